@@ -1,0 +1,17 @@
+package io.shredlog.runtime;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** One data folder. It is drawn at random when a node finds its folder empty. */
+public record DiskId(@JsonValue String value) {
+  @JsonCreator
+  public static DiskId of(String value) {
+    return new DiskId(value);
+  }
+
+  @Override
+  public String toString() {
+    return value;
+  }
+}

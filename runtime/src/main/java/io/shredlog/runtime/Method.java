@@ -1,0 +1,19 @@
+package io.shredlog.runtime;
+
+/** A call between nodes. Its name is unique in the cluster. */
+public record Method<Q, R>(String name, Lane lane, Codec<Q> request, Codec<R> reply) {
+  /** Each lane has its own connection, so that a large message never delays an urgent one. */
+  public enum Lane {
+    /** Small and urgent: heartbeats, votes, leases. */
+    CONTROL,
+    /** What a client is waiting for: replication and key look-ups. */
+    LIVE,
+    /** Files, snapshots and other background traffic. */
+    BULK
+  }
+
+  /** A method whose request and reply are records. */
+  public static <Q, R> Method<Q, R> of(String name, Lane lane, Class<Q> request, Class<R> reply) {
+    return new Method<>(name, lane, Codec.cbor(request), Codec.cbor(reply));
+  }
+}

@@ -1,0 +1,22 @@
+package io.shredlog.runtime;
+
+/** A node's threads. Logic never makes its own, and never blocks waiting for another. */
+public interface Threads {
+  /** One of the few loops that Raft groups and other busy state share, handed out in turn. */
+  Loop sharedLoop();
+
+  /** The loop for light, urgent work, such as leases and metadata. */
+  Loop controlLoop();
+
+  /** For computation that a client is waiting for, such as sealing an append. */
+  Workers live();
+
+  /** For background computation and its file access. Runs at a lower priority. */
+  Workers bulk();
+
+  /** For calls that wait on the disk, such as a sync. */
+  Workers disk();
+
+  /** How many cores the node may use. */
+  int cores();
+}
