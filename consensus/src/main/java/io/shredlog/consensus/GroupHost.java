@@ -1,0 +1,50 @@
+package io.shredlog.consensus;
+
+import io.shredlog.runtime.DiskId;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.NodeId;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs all of a node's Raft replicas, and knows whether its disk can be trusted. Thread-safe. */
+public interface GroupHost {
+  /**
+   * Reads or draws the disk's id, and starts serving. Blocks on the disk.
+   *
+   * @param witnesses the nodes that remember how new this disk is: the controllers, or for a keeper
+   *     the keepers. The list may include this node. Every host can be a witness.
+   */
+  static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
+    throw new UnsupportedOperationException("the host is not written yet");
+  }
+
+  DiskId diskId();
+
+  /**
+   * Completes once enough witnesses have answered: true if this data folder is an old copy of
+   * itself, so that anything it once confirmed, a deletion for instance, may have been undone.
+   */
+  CompletableFuture<Boolean> diskWasRolledBack();
+
+  /**
+   * Opens a replica. Blocks on the disk, so on a running node call it from a worker. The state
+   * machine is restored and caught up afterwards.
+   */
+  <R> Replica<R> open(GroupSpec<R> spec);
+
+  /** The open replica of a group. */
+  Optional<Replica<?>> find(GroupId id);
+
+  /** Every open replica, by name. */
+  List<Replica<?>> replicas();
+
+  /** The groups that have a folder on this disk, open or not. Blocks on the disk. */
+  List<GroupId> stored();
+
+  /** Durably deletes the folder of a group that is not open. */
+  CompletableFuture<Void> delete(GroupId id);
+
+  /** Hands over what this node leads, closes every replica, and reports to the witnesses. */
+  CompletableFuture<Void> close();
+}

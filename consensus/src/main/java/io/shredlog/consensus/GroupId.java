@@ -1,0 +1,43 @@
+package io.shredlog.consensus;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** Names a Raft group and its folder. A name is never used again once its group is deleted. */
+public record GroupId(@JsonValue String name) implements Comparable<GroupId> {
+  private static final int MAX_LENGTH = 250;
+
+  public GroupId {
+    if (name.isEmpty()
+        || name.length() > MAX_LENGTH
+        || name.charAt(0) == '.'
+        || name.contains("/")) {
+      throw new IllegalArgumentException("a group's name must be usable as a folder's name");
+    }
+  }
+
+  @JsonCreator
+  public static GroupId of(String name) {
+    return new GroupId(name);
+  }
+
+  /** The folder that holds this group's vote and snapshot, and that goes with its replica. */
+  public String folder() {
+    return "groups/" + name;
+  }
+
+  /** The folder for the group's log. */
+  public String logFolder() {
+    return folder() + "/log";
+  }
+
+  @Override
+  public int compareTo(GroupId other) {
+    return name.compareTo(other.name);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,59 @@
+package io.shredlog.consensus;
+
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to open one replica.
+ *
+ * @param founders the group's first voters, the same list everywhere and for ever; the first of
+ *     them campaigns at once
+ * @param log a store already open in {@link GroupId#logFolder}, which the replica will close; by
+ *     default the host's factory opens one
+ * @param loop by default one of the shared loops
+ */
+public record GroupSpec<R>(
+    GroupId id,
+    List<NodeId> founders,
+    Origin origin,
+    StateMachine<R> machine,
+    @Nullable LogStore log,
+    @Nullable Loop loop) {
+
+  /** What it means if this disk holds nothing of the group. Otherwise it is ignored. */
+  public enum Origin {
+    /** The group was founded on this very disk, so this replica has promised nothing yet. */
+    FOUNDER,
+    /** Nobody recorded the founding disks, so the first election needs every founder's vote. */
+    BOOTSTRAP,
+    /** A later member, or a founder's new disk. It counts once it has caught up from a leader. */
+    JOINER
+  }
+
+  public GroupSpec {
+    founders = List.copyOf(founders);
+  }
+
+  /** A replica of a group whose founding disks are on record. */
+  public static <R> GroupSpec<R> of(
+      GroupId id, List<NodeId> founders, boolean foundedOnThisDisk, StateMachine<R> machine) {
+    Origin origin = foundedOnThisDisk ? Origin.FOUNDER : Origin.JOINER;
+    return new GroupSpec<>(id, founders, origin, machine, null, null);
+  }
+
+  /** A replica of a group that is founded from settings alone, such as the controller. */
+  public static <R> GroupSpec<R> bootstrap(
+      GroupId id, List<NodeId> founders, StateMachine<R> machine) {
+    return new GroupSpec<>(id, founders, Origin.BOOTSTRAP, machine, null, null);
+  }
+
+  public GroupSpec<R> withLog(LogStore own) {
+    return new GroupSpec<>(id, founders, origin, machine, own, loop);
+  }
+
+  public GroupSpec<R> withLoop(Loop own) {
+    return new GroupSpec<>(id, founders, origin, machine, log, own);
+  }
+}

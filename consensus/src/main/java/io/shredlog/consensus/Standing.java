@@ -1,0 +1,11 @@
+package io.shredlog.consensus;
+
+/** How far a replica's disk can be trusted to remember what the replica promised. */
+public enum Standing {
+  /** It remembers everything, so its votes and acknowledgements count. */
+  SOUND,
+  /** No witness has said. It counts only in an election that every voter joins. */
+  UNPROVEN,
+  /** It is empty, old or damaged. It counts again once it has caught up from a confirmed leader. */
+  BEHIND
+}
