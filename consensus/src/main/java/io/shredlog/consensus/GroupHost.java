@@ -15,6 +15,7 @@ public interface GroupHost {
    * @param witnesses the nodes that remember how new this disk is: the controllers, or for a keeper
    *     the keepers. The list may include this node. Every host can be a witness.
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
     throw new UnsupportedOperationException("the host is not written yet");
   }

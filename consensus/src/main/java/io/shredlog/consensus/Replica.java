@@ -26,12 +26,16 @@ public interface Replica<R> {
   /**
    * Appends a command, and gives its result once a majority has synced it and it is applied here,
    * before the next is applied. Commands enter the log in call order, without waiting for each
-   * other. A leader that loses its majority fails them within three seconds. One whose disk or
-   * queue is full refuses with {@code UNAVAILABLE}, and may accept the next.
+   * other. A leader that loses its majority fails them within three seconds.
    */
   CompletableFuture<R> propose(byte[] command);
 
-  /** Proposes only if this replica leads in that term, for a command decided on its state. */
+  /**
+   * Proposes only if this replica leads in that term, for a command decided on its state. No
+   * command is skipped: if one fails, so does every later one of that term, and {@link
+   * StateMachine#becameFollower} follows. So a leader whose disk stays full, or that is given
+   * hundreds of megabytes more than it can commit, steps down.
+   */
   CompletableFuture<R> propose(long term, byte[] command);
 
   /**
