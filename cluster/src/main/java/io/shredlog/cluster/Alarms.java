@@ -1,0 +1,26 @@
+package io.shredlog.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cluster's alarms. They are soft state, held by the node that sees the cause: raise one again
+ * for as long as its cause lasts, and keep a cause that must survive a crash in durable state.
+ * Thread-safe and cheap.
+ */
+public interface Alarms {
+  /** Shows the alarm for this long, unless it is raised again or cleared. */
+  void raise(Alarm alarm, Duration lasts);
+
+  /** Shows the alarm for 30 s. */
+  default void raise(Alarm alarm) {
+    raise(alarm, Duration.ofSeconds(30));
+  }
+
+  /** Ends the same alarm, if this node raised it. */
+  void clear(Alarm alarm);
+
+  /** Every node's alarms, as of about a second ago. */
+  CompletableFuture<List<Alarm>> list();
+}

@@ -1,0 +1,57 @@
+package io.shredlog.cluster;
+
+import java.util.List;
+
+/**
+ * A consumer of one stream: a principal or, on an open cluster, a client id.
+ *
+ * @param declared false for one that is known only because it fetched or committed
+ * @param types the entity types that it wants; none means all
+ * @param generation the generation that it has been moved to; it never reads below the oldest
+ */
+public record ConsumerInfo(
+    String name,
+    String streamId,
+    boolean declared,
+    Reads reads,
+    List<String> types,
+    long maxStallMillis,
+    int generation) {
+
+  /** By {@link #keyOf}. */
+  public static final Table<ConsumerInfo> TABLE = new Table<>("consumers", ConsumerInfo.class);
+
+  public static final long DEFAULT_MAX_STALL_MILLIS = 45_000;
+
+  /** The form in which a consumer gets personal values. */
+  public enum Reads {
+    OPEN,
+    SEALED
+  }
+
+  public static String keyOf(String streamId, String name) {
+    return streamId + "/" + name;
+  }
+
+  /** Every known consumer of a stream, by name. */
+  public static List<ConsumerInfo> of(Rows rows, StreamInfo stream) {
+    return rows.withPrefix(TABLE, keyOf(stream.id(), ""));
+  }
+
+  public String key() {
+    return keyOf(streamId, name);
+  }
+
+  /** Whether the stream's newest generation answers it. */
+  public boolean moved(StreamInfo stream) {
+    return Math.max(generation, stream.oldestGeneration()) >= stream.newestGeneration();
+  }
+
+  public ConsumerInfo movedTo(int newGeneration) {
+    return new ConsumerInfo(name, streamId, declared, reads, types, maxStallMillis, newGeneration);
+  }
+
+  public ConsumerInfo declaredAs(Reads newReads) {
+    return new ConsumerInfo(name, streamId, true, newReads, types, maxStallMillis, generation);
+  }
+}

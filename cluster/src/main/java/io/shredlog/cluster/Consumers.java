@@ -1,0 +1,29 @@
+package io.shredlog.cluster;
+
+import java.util.List;
+
+/** Decides what each consumer is served. Thread-safe, and cheap enough for every fetch. */
+public interface Consumers {
+  /** The decision. */
+  sealed interface Route permits View, Refused {}
+
+  /**
+   * What to serve.
+   *
+   * @param generation which generation answers; one that is already retired means the next
+   * @param stored whether sealed events go out in their stored form; if not, they are opened
+   * @param types the entity types to serve; none means all
+   * @param quarantine whether parts under the quarantine key are opened too
+   */
+  record View(int generation, boolean stored, List<String> types, boolean quarantine)
+      implements Route {}
+
+  /** Serve nothing, and answer with an authorization error. An alarm has been raised. */
+  record Refused(String reason) implements Route {}
+
+  /** Routes a consumer, checking its grants, and makes it known if it wasn't. */
+  Route route(String consumer, StreamInfo stream);
+
+  /** Makes a consumer known, as when it commits an offset. */
+  void seen(String consumer, StreamInfo stream);
+}

@@ -1,0 +1,10 @@
+package io.shredlog.cluster;
+
+/** The metadata at one moment. Immutable; reading a row again costs one map look-up. */
+public interface Image extends Rows {
+  /** Rises with every change. */
+  long version();
+
+  /** The version at which the table last changed, or 0. */
+  long versionOf(Table<?> table);
+}

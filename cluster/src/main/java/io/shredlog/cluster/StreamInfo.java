@@ -1,0 +1,105 @@
+package io.shredlog.cluster;
+
+import io.shredlog.consensus.GroupId;
+import io.shredlog.runtime.Refusal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream, which clients see as a topic.
+ *
+ * <p>Each migration makes a new <em>generation</em> of it. Outside a migration the oldest and the
+ * newest are the same; from its first step until retirement the newest is one higher.
+ *
+ * @param id 32 hexadecimal digits, never reused; also the Kafka topic id
+ * @param foundingPolicy the policy that sealed it from its first event, if any
+ * @param policy the policy now attached, if any; a partition goes by the one in its own log
+ * @param retentionMillis how long events are kept, or 0 for ever
+ * @param retentionBytes how much each partition keeps, or 0 for everything
+ */
+public record StreamInfo(
+    String name,
+    String id,
+    int partitions,
+    Contents contents,
+    @Nullable String foundingPolicy,
+    @Nullable String policy,
+    int oldestGeneration,
+    int newestGeneration,
+    long retentionMillis,
+    long retentionBytes) {
+
+  /** By name. */
+  public static final Table<StreamInfo> TABLE = new Table<>("streams", StreamInfo.class);
+
+  /** What the oldest generation holds. */
+  public enum Contents {
+    /** Possibly personal data in the clear. */
+    PLAINTEXT,
+    /** Only sealed events. */
+    SEALED,
+    /** Nothing personal, by the operator's word. */
+    NO_PERSONAL_DATA
+  }
+
+  /** The stream with that name, or a refusal. */
+  public static StreamInfo require(Rows rows, String name) {
+    StreamInfo stream = rows.get(TABLE, name);
+    if (stream == null) {
+      throw Refusal.notFound("There is no stream '" + name + "'. See `shredlog stream list`.");
+    }
+    return stream;
+  }
+
+  /** The stream with that id, if any. Looks at every stream. */
+  public static @Nullable StreamInfo withId(Rows rows, String id) {
+    return rows.all(TABLE).stream().filter(s -> s.id().equals(id)).findAny().orElse(null);
+  }
+
+  public GroupId group(int partition) {
+    return GroupKind.partition(id, partition);
+  }
+
+  public List<GroupId> groups() {
+    return IntStream.range(0, partitions).mapToObj(this::group).toList();
+  }
+
+  public boolean migrating() {
+    return newestGeneration > oldestGeneration;
+  }
+
+  /** With a policy attached and a new generation begun. */
+  public StreamInfo migratingTo(String newPolicy) {
+    return with(contents, newPolicy, oldestGeneration, oldestGeneration + 1);
+  }
+
+  /** With an amended policy. */
+  public StreamInfo amended(String newPolicy) {
+    return with(contents, newPolicy, oldestGeneration, newestGeneration);
+  }
+
+  /** With the old generation gone. */
+  public StreamInfo retired() {
+    return with(Contents.SEALED, policy, newestGeneration, newestGeneration);
+  }
+
+  StreamInfo classified(Contents newContents) {
+    return with(newContents, policy, oldestGeneration, newestGeneration);
+  }
+
+  private StreamInfo with(
+      Contents newContents, @Nullable String newPolicy, int oldest, int newest) {
+    return new StreamInfo(
+        name,
+        id,
+        partitions,
+        newContents,
+        foundingPolicy,
+        newPolicy,
+        oldest,
+        newest,
+        retentionMillis,
+        retentionBytes);
+  }
+}

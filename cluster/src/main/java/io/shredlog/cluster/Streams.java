@@ -1,0 +1,30 @@
+package io.shredlog.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and deletes streams. Failures are refusals: a taken name is a {@code CONFLICT}. */
+public interface Streams {
+  /**
+   * A stream to be made. Sealed contents need a policy, which the caller has checked.
+   *
+   * @param retentionMillis how long events are kept, or 0 for ever
+   * @param retentionBytes how much each partition keeps, or 0 for everything
+   */
+  record NewStream(
+      String name,
+      int partitions,
+      StreamInfo.Contents contents,
+      @Nullable String policy,
+      long retentionMillis,
+      long retentionBytes) {}
+
+  /** Refuses what {@link #create} would, going by this node's image. */
+  void check(NewStream stream);
+
+  /** Completes once the nodes know the stream, having waited a little for its leaders. */
+  CompletableFuture<StreamInfo> create(NewStream stream);
+
+  /** Its plaintext copies stay listed until each disk has deleted them. */
+  CompletableFuture<Void> delete(String name);
+}
