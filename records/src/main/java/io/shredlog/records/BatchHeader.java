@@ -1,0 +1,123 @@
+package io.shredlog.records;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads the header of the batch at a buffer's position, without decoding its records. Nothing here
+ * moves the position. Call {@link #check} first on bytes that nothing else vouches for.
+ */
+public final class BatchHeader {
+  /** The header's size in bytes. */
+  public static final int SIZE = 61;
+
+  static final int LENGTH_AT = 8;
+  static final int LEADER_EPOCH_AT = 12;
+  static final int MAGIC_AT = 16;
+  static final int CRC_AT = 17;
+  static final int ATTRIBUTES_AT = 21;
+  static final byte MAGIC = 2;
+
+  private BatchHeader() {}
+
+  /**
+   * Checks that a whole version 2 batch is there and that its checksum holds.
+   *
+   * @throws BadBatchException if not
+   */
+  public static void check(ByteBuffer batch) {
+    if (batch.remaining() > MAGIC_AT && batch.get(batch.position() + MAGIC_AT) != MAGIC) {
+      throw new BadBatchException(
+          BadBatchException.Reason.UNSUPPORTED,
+          "Only message format 2 is supported. Use a client for Kafka 0.11 or later.");
+    }
+    if (batch.remaining() < SIZE || size(batch) < SIZE || size(batch) > batch.remaining()) {
+      throw BadBatchException.corrupt("its length is wrong");
+    }
+    if (checksum(batch) != batch.getInt(batch.position() + CRC_AT)) {
+      throw BadBatchException.corrupt("its checksum is wrong");
+    }
+  }
+
+  static int checksum(ByteBuffer batch) {
+    var crc = new CRC32C();
+    crc.update(batch.slice(batch.position() + ATTRIBUTES_AT, size(batch) - ATTRIBUTES_AT));
+    return (int) crc.getValue();
+  }
+
+  /** The whole batch's size in bytes, header included. */
+  public static int size(ByteBuffer batch) {
+    return LEADER_EPOCH_AT + batch.getInt(batch.position() + LENGTH_AT);
+  }
+
+  public static long baseOffset(ByteBuffer batch) {
+    return batch.getLong(batch.position());
+  }
+
+  /** The last offset that the batch covers, which may lie past its last event. */
+  public static long lastOffset(ByteBuffer batch) {
+    return baseOffset(batch) + batch.getInt(batch.position() + 23);
+  }
+
+  /** Moves the batch and all its events to other offsets. The checksum stays valid. */
+  public static void setBaseOffset(ByteBuffer batch, long offset) {
+    batch.putLong(batch.position(), offset);
+  }
+
+  public static int leaderEpoch(ByteBuffer batch) {
+    return batch.getInt(batch.position() + LEADER_EPOCH_AT);
+  }
+
+  /** The checksum stays valid. */
+  public static void setLeaderEpoch(ByteBuffer batch, int epoch) {
+    batch.putInt(batch.position() + LEADER_EPOCH_AT, epoch);
+  }
+
+  /** Kafka's codec number: 0 for none, then gzip, snappy, lz4 and zstd. */
+  public static int codec(ByteBuffer batch) {
+    return attributes(batch) & 7;
+  }
+
+  static boolean hasAppendTime(ByteBuffer batch) {
+    return (attributes(batch) & 8) != 0;
+  }
+
+  public static boolean isTransactional(ByteBuffer batch) {
+    return (attributes(batch) & 16) != 0;
+  }
+
+  public static boolean isControl(ByteBuffer batch) {
+    return (attributes(batch) & 32) != 0;
+  }
+
+  static long baseTimestamp(ByteBuffer batch) {
+    return batch.getLong(batch.position() + 27);
+  }
+
+  /** Exact in a batch from {@link BatchWriter}. A producer may leave it unset. */
+  public static long maxTimestamp(ByteBuffer batch) {
+    return batch.getLong(batch.position() + 35);
+  }
+
+  /** The idempotent producer, or -1. */
+  public static long producerId(ByteBuffer batch) {
+    return batch.getLong(batch.position() + 43);
+  }
+
+  public static short producerEpoch(ByteBuffer batch) {
+    return batch.getShort(batch.position() + 51);
+  }
+
+  public static int baseSequence(ByteBuffer batch) {
+    return batch.getInt(batch.position() + 53);
+  }
+
+  /** How many events the batch holds. */
+  public static int count(ByteBuffer batch) {
+    return batch.getInt(batch.position() + 57);
+  }
+
+  private static int attributes(ByteBuffer batch) {
+    return batch.getShort(batch.position() + ATTRIBUTES_AT);
+  }
+}

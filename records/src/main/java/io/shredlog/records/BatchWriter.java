@@ -1,0 +1,143 @@
+package io.shredlog.records;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Encodes events as version 2 batches, one after another in a reused array. Each event keeps its
+ * offset and timestamp. It never writes an empty batch, on which some clients stall. Not
+ * thread-safe.
+ */
+public final class BatchWriter {
+  private final Compression compression;
+  private final Bytes finished = new Bytes();
+  private final Bytes records = new Bytes();
+  private int count;
+  private long baseOffset;
+  private long lastOffset;
+  private long baseTimestamp;
+  private long maxTimestamp;
+  private long producerId = -1;
+  private short producerEpoch = -1;
+  private int baseSequence = -1;
+
+  public BatchWriter(Compression compression) {
+    this.compression = compression;
+  }
+
+  /** Forgets everything written and keeps the memory. */
+  public BatchWriter clear() {
+    finished.clear();
+    resetBatch();
+    return this;
+  }
+
+  /** Adds an event to the open batch, opening one if needed. Offsets must rise within a batch. */
+  public void add(EventBatch from, int event) {
+    long offset = from.offset(event);
+    long timestamp = from.timestamp(event);
+    if (count > 0 && offset <= lastOffset) {
+      throw new IllegalArgumentException("Offset " + offset + " does not follow " + lastOffset);
+    }
+    if (count > 0 && offset - baseOffset > Integer.MAX_VALUE) {
+      endBatch();
+    }
+    if (count++ == 0) {
+      baseOffset = offset;
+      baseTimestamp = timestamp;
+      maxTimestamp = timestamp;
+    }
+    lastOffset = offset;
+    maxTimestamp = Math.max(maxTimestamp, timestamp);
+    long timeDelta = timestamp - baseTimestamp;
+    long offsetDelta = offset - baseOffset;
+    int body = from.bodyLength(event);
+    records.putVarint(1L + Bytes.varintSize(timeDelta) + Bytes.varintSize(offsetDelta) + body);
+    records.put(0);
+    records.putVarint(timeDelta);
+    records.putVarint(offsetDelta);
+    records.put(from.bytes(), from.bodyStart(event), body);
+  }
+
+  /** Adds every event to the open batch. */
+  public BatchWriter addAll(EventBatch from) {
+    for (int event = 0; event < from.count(); event++) {
+      add(from, event);
+    }
+    return this;
+  }
+
+  /** Names the open batch's idempotent producer. By default it has none. */
+  public BatchWriter producer(long id, short epoch, int baseSequence) {
+    this.producerId = id;
+    this.producerEpoch = epoch;
+    this.baseSequence = baseSequence;
+    return this;
+  }
+
+  /** Makes the open batch cover offsets past its last event, so that its reader skips them. */
+  public BatchWriter coverThrough(long offset) {
+    if (count > 0) {
+      lastOffset = Math.max(lastOffset, Math.min(offset, baseOffset + Integer.MAX_VALUE));
+    }
+    return this;
+  }
+
+  /** The size of the open batch's events, before compression. */
+  public int openBytes() {
+    return records.size();
+  }
+
+  /** The size of the finished batches. */
+  public int finishedBytes() {
+    return finished.size();
+  }
+
+  /** Finishes the open batch, if it has events. */
+  public BatchWriter endBatch() {
+    if (count > 0) {
+      int start = finished.size();
+      finished.reserve(BatchHeader.SIZE);
+      finished.setSize(start + BatchHeader.SIZE);
+      compression.compress(records, finished);
+      writeHeader(ByteBuffer.wrap(finished.array(), start, finished.size() - start).slice());
+    }
+    resetBatch();
+    return this;
+  }
+
+  private void writeHeader(ByteBuffer batch) {
+    int noLeaderEpoch = -1;
+    batch
+        .putLong(baseOffset)
+        .putInt(batch.limit() - BatchHeader.LEADER_EPOCH_AT)
+        .putInt(noLeaderEpoch)
+        .put(BatchHeader.MAGIC)
+        .position(BatchHeader.ATTRIBUTES_AT)
+        .putShort((short) compression.codec)
+        .putInt((int) (lastOffset - baseOffset))
+        .putLong(baseTimestamp)
+        .putLong(maxTimestamp)
+        .putLong(producerId)
+        .putShort(producerEpoch)
+        .putInt(baseSequence)
+        .putInt(count)
+        .rewind();
+    batch.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(batch));
+  }
+
+  private void resetBatch() {
+    records.clear();
+    count = 0;
+    producer(-1, (short) -1, -1);
+  }
+
+  /** Finishes the open batch, and returns a view of all batches, good until the next change. */
+  public ByteBuffer buffer() {
+    return endBatch().finished.buffer();
+  }
+
+  /** Finishes the open batch, and returns a copy of all batches. */
+  public byte[] toArray() {
+    return endBatch().finished.toArray();
+  }
+}

@@ -1,0 +1,84 @@
+package io.shredlog.records;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A growing byte array, kept for reuse. Growth replaces {@link #array}. Not thread-safe. */
+public final class Bytes {
+  private byte[] array = new byte[256];
+  private int size;
+
+  public byte[] array() {
+    return array;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Cuts the content short, or takes in bytes written into reserved room. */
+  public void setSize(int size) {
+    this.size = size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Makes room for that many more bytes, and returns the array. */
+  public byte[] reserve(int more) {
+    if (more > array.length - size) {
+      int needed = Math.addExact(size, more);
+      array = Arrays.copyOf(array, Math.max(needed, array.length + (array.length >> 1)));
+    }
+    return array;
+  }
+
+  public void put(int oneByte) {
+    reserve(1)[size++] = (byte) oneByte;
+  }
+
+  public void put(byte[] from) {
+    put(from, 0, from.length);
+  }
+
+  public void put(byte[] from, int start, int length) {
+    System.arraycopy(from, start, reserve(length), size, length);
+    size += length;
+  }
+
+  /** Appends a zigzag varint, as Kafka's records use for both int and long. */
+  public void putVarint(long value) {
+    byte[] to = reserve(10);
+    int at = size;
+    long rest = (value << 1) ^ (value >> 63);
+    while ((rest & ~0x7fL) != 0) {
+      to[at++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    to[at++] = (byte) rest;
+    size = at;
+  }
+
+  /** Appends a varint length and the bytes. A length of -1 stands for null. */
+  public void putField(byte[] from, int start, int length) {
+    putVarint(length);
+    if (length > 0) {
+      put(from, start, length);
+    }
+  }
+
+  /** How many bytes {@link #putVarint} writes. */
+  public static int varintSize(long value) {
+    return (70 - Long.numberOfLeadingZeros(((value << 1) ^ (value >> 63)) | 1)) / 7;
+  }
+
+  /** A view of the content, good until the next change. */
+  public ByteBuffer buffer() {
+    return ByteBuffer.wrap(array, 0, size);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(array, size);
+  }
+}

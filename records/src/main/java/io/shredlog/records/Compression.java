@@ -1,0 +1,120 @@
+package io.shredlog.records;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.utils.BufferSupplier;
+
+/** How we compress the batches that we write. All of Kafka's codecs are read. */
+public enum Compression {
+  /** For responses, since every client decodes it. */
+  NONE(0),
+  /** For stored batches. */
+  ZSTD(4);
+
+  private static final int ZSTD_LEVEL = 1;
+
+  // A context costs more to make than a batch does to compress, and holds native memory.
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  final int codec;
+
+  Compression(int codec) {
+    this.codec = codec;
+  }
+
+  void compress(Bytes from, Bytes to) {
+    if (this == NONE) {
+      to.put(from.array(), 0, from.size());
+      return;
+    }
+    int room = Math.toIntExact(Zstd.compressBound(from.size()));
+    int written =
+        COMPRESSOR
+            .get()
+            .compressByteArray(to.reserve(room), to.size(), room, from.array(), 0, from.size());
+    to.setSize(to.size() + written);
+  }
+
+  /** Appends the decompressed bytes, which may not exceed the limit. */
+  static void decompress(int codec, ByteBuffer from, Bytes to, int limit) {
+    if (codec == NONE.codec) {
+      copy(from, to, limit);
+    } else if (codec == ZSTD.codec) {
+      unzstd(from, to, limit);
+    } else {
+      inflate(kafkaCodec(codec), from, to, limit);
+    }
+  }
+
+  private static void copy(ByteBuffer from, Bytes to, int limit) {
+    int length = from.remaining();
+    if (length > limit) {
+      throw BadBatchException.tooLarge(limit);
+    }
+    from.get(to.reserve(length), to.size(), length);
+    to.setSize(to.size() + length);
+  }
+
+  private static void unzstd(ByteBuffer from, Bytes to, int limit) {
+    ByteBuffer heap =
+        from.hasArray() ? from : ByteBuffer.allocate(from.remaining()).put(from).flip();
+    // Streaming producers don't state the size, so guess, and grow until it fits.
+    for (long guess = 3L * heap.remaining() + 256; ; ) {
+      byte[] array = to.reserve((int) Math.min(guess, limit));
+      int room = Math.min(array.length - to.size(), limit);
+      try {
+        int start = heap.arrayOffset() + heap.position();
+        int written =
+            DECOMPRESSOR
+                .get()
+                .decompressByteArray(array, to.size(), room, heap.array(), start, heap.remaining());
+        to.setSize(to.size() + written);
+        return;
+      } catch (ZstdException e) {
+        if (Math.abs(e.getErrorCode()) != Zstd.errDstSizeTooSmall()) {
+          throw BadBatchException.corrupt("it does not decompress");
+        }
+        if (room == limit) {
+          throw BadBatchException.tooLarge(limit);
+        }
+        guess = 2L * room;
+      }
+    }
+  }
+
+  private static org.apache.kafka.common.compress.Compression kafkaCodec(int codec) {
+    return switch (codec) {
+      case 1 -> org.apache.kafka.common.compress.Compression.gzip().build();
+      case 2 -> org.apache.kafka.common.compress.Compression.snappy().build();
+      case 3 -> org.apache.kafka.common.compress.Compression.lz4().build();
+      default ->
+          throw new BadBatchException(
+              BadBatchException.Reason.UNSUPPORTED, "The record batch names an unknown codec.");
+    };
+  }
+
+  private static void inflate(
+      org.apache.kafka.common.compress.Compression codec, ByteBuffer from, Bytes to, int limit) {
+    int start = to.size();
+    try (InputStream in = codec.wrapForInput(from, BatchHeader.MAGIC, BufferSupplier.NO_CACHING)) {
+      int step = 16 << 10;
+      for (int read = 0; read >= 0 && to.size() - start <= limit; ) {
+        read = in.read(to.reserve(step), to.size(), step);
+        to.setSize(to.size() + Math.max(read, 0));
+      }
+    } catch (IOException | RuntimeException e) {
+      throw BadBatchException.corrupt("it does not decompress");
+    }
+    if (to.size() - start > limit) {
+      throw BadBatchException.tooLarge(limit);
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package io.shredlog.records;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decoded events, from one Kafka batch or many, as spans of one reused array. Events are numbered
+ * from 0 and keep their own offsets, gaps included. A length of -1 is a null.
+ *
+ * <p>It owns a copy of what it read. One thread may change it; any number may then read it.
+ */
+public final class EventBatch {
+  /** The most that one Kafka batch may decompress to, unless the caller says otherwise. */
+  public static final int DEFAULT_LIMIT_BYTES = 256 << 20;
+
+  // Each event has one row of these columns in `spans`.
+  private static final int BODY = 0;
+  private static final int END = 1;
+  private static final int KEY = 2;
+  private static final int KEY_LENGTH = 3;
+  private static final int VALUE = 4;
+  private static final int VALUE_LENGTH = 5;
+  private static final int FIRST_HEADER = 6;
+  private static final int HEADER_COUNT = 7;
+  private static final int COLUMNS = 8;
+  private static final int HEADER_COLUMNS = 4;
+
+  private final Bytes data = new Bytes();
+  private final Cursor cursor = new Cursor();
+  private long[] offsets = new long[16];
+  private long[] timestamps = new long[16];
+  private int[] spans = new int[16 * COLUMNS];
+  private int[] headerSpans = new int[16 * HEADER_COLUMNS];
+  private int headerSpansUsed;
+  private int count;
+
+  /** A batch of these events. */
+  public static EventBatch of(List<Event> events) {
+    var batch = new EventBatch();
+    events.forEach(batch::add);
+    return batch;
+  }
+
+  /** Forgets the events and keeps the memory. */
+  public EventBatch clear() {
+    data.clear();
+    count = 0;
+    headerSpansUsed = 0;
+    return this;
+  }
+
+  /** Appends the events of every batch from the buffer's position to its limit. */
+  public EventBatch readAll(ByteBuffer batches) {
+    while (batches.hasRemaining()) {
+      read(batches);
+    }
+    return this;
+  }
+
+  /** As {@link #read(ByteBuffer, int)}, with the default limit. */
+  public EventBatch read(ByteBuffer batch) {
+    return read(batch, DEFAULT_LIMIT_BYTES);
+  }
+
+  /**
+   * Appends the events of the one batch at the buffer's position, and moves the position past it.
+   * The checksum, every length and the rising order of offsets are checked.
+   *
+   * @throws BadBatchException with the events and the position unchanged
+   */
+  public EventBatch read(ByteBuffer batch, int limitBytes) {
+    BatchHeader.check(batch);
+    int size = BatchHeader.size(batch);
+    int start = data.size();
+    int countBefore = count;
+    try {
+      ByteBuffer records =
+          batch.slice(batch.position() + BatchHeader.SIZE, size - BatchHeader.SIZE);
+      Compression.decompress(BatchHeader.codec(batch), records, data, limitBytes);
+      indexRecords(batch, start);
+    } catch (BadBatchException e) {
+      data.setSize(start);
+      count = countBefore;
+      throw e;
+    }
+    batch.position(batch.position() + size);
+    return this;
+  }
+
+  private void indexRecords(ByteBuffer header, int start) {
+    long baseOffset = BatchHeader.baseOffset(header);
+    int lastDelta = (int) (BatchHeader.lastOffset(header) - baseOffset);
+    long baseTimestamp = BatchHeader.baseTimestamp(header);
+    boolean appendTime = BatchHeader.hasAppendTime(header);
+    cursor.reset(data.array(), start, data.size());
+    int delta = -1;
+    for (int left = BatchHeader.count(header); left != 0; left--) {
+      int length = cursor.varint(0, cursor.remaining());
+      int end = cursor.skip(1) + length;
+      long timestamp = baseTimestamp + cursor.varlong();
+      delta = cursor.varint(delta + 1, lastDelta);
+      indexBody(baseOffset + delta, appendTime ? BatchHeader.maxTimestamp(header) : timestamp);
+      if (cursor.position() != end) {
+        throw BadBatchException.corrupt("a record's length is wrong");
+      }
+    }
+    if (cursor.remaining() != 0) {
+      throw BadBatchException.corrupt("its count of records is wrong");
+    }
+  }
+
+  private void indexBody(long offset, long timestamp) {
+    if (count == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * count);
+      timestamps = Arrays.copyOf(timestamps, 2 * count);
+      spans = Arrays.copyOf(spans, 2 * count * COLUMNS);
+    }
+    int row = count * COLUMNS;
+    spans[row + BODY] = cursor.position();
+    indexField(spans, row + KEY, -1);
+    indexField(spans, row + VALUE, -1);
+    int headers = cursor.varint(0, cursor.remaining());
+    spans[row + FIRST_HEADER] = headerSpansUsed;
+    spans[row + HEADER_COUNT] = headers;
+    for (int h = 0; h < headers; h++) {
+      if (headerSpansUsed == headerSpans.length) {
+        headerSpans = Arrays.copyOf(headerSpans, 2 * headerSpansUsed);
+      }
+      indexField(headerSpans, headerSpansUsed, 0);
+      indexField(headerSpans, headerSpansUsed + 2, -1);
+      headerSpansUsed += HEADER_COLUMNS;
+    }
+    spans[row + END] = cursor.position();
+    offsets[count] = offset;
+    timestamps[count++] = timestamp;
+  }
+
+  private void indexField(int[] table, int at, int leastLength) {
+    int length = cursor.varint(leastLength, Integer.MAX_VALUE);
+    table[at] = cursor.skip(length);
+    table[at + 1] = length;
+  }
+
+  /**
+   * Starts a new event. The caller appends its body to the result, in Kafka's encoding (key, value,
+   * count of headers, headers), then calls {@link #endEvent}.
+   */
+  public Bytes beginEvent() {
+    data.setSize(count == 0 ? 0 : spans[(count - 1) * COLUMNS + END]);
+    return data;
+  }
+
+  /** Completes the event that {@link #beginEvent} started. */
+  public void endEvent(long offset, long timestamp) {
+    cursor.reset(data.array(), count == 0 ? 0 : spans[(count - 1) * COLUMNS + END], data.size());
+    indexBody(offset, timestamp);
+  }
+
+  /** Appends a copy of another batch's event. */
+  public void add(EventBatch from, int event) {
+    beginEvent().put(from.bytes(), from.bodyStart(event), from.bodyLength(event));
+    endEvent(from.offset(event), from.timestamp(event));
+  }
+
+  public void add(Event event) {
+    Bytes body = beginEvent();
+    putField(body, event.key());
+    putField(body, event.value());
+    body.putVarint(event.headers().size());
+    for (Event.Header header : event.headers()) {
+      putField(body, header.name().getBytes(StandardCharsets.UTF_8));
+      putField(body, header.value());
+    }
+    endEvent(event.offset(), event.timestamp());
+  }
+
+  private static void putField(Bytes body, byte @Nullable [] field) {
+    if (field == null) {
+      body.putVarint(-1);
+    } else {
+      body.putField(field, 0, field.length);
+    }
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** The decoded size of all events. */
+  public int sizeBytes() {
+    return data.size();
+  }
+
+  /** The array that every span points into. Adding events may replace it. */
+  public byte[] bytes() {
+    return data.array();
+  }
+
+  public long offset(int event) {
+    return offsets[event];
+  }
+
+  public long timestamp(int event) {
+    return timestamps[event];
+  }
+
+  /** Where the event's key, value and headers lie together, in Kafka's encoding. */
+  public int bodyStart(int event) {
+    return spans[event * COLUMNS + BODY];
+  }
+
+  public int bodyLength(int event) {
+    return spans[event * COLUMNS + END] - bodyStart(event);
+  }
+
+  public int keyStart(int event) {
+    return spans[event * COLUMNS + KEY];
+  }
+
+  public int keyLength(int event) {
+    return spans[event * COLUMNS + KEY_LENGTH];
+  }
+
+  public int valueStart(int event) {
+    return spans[event * COLUMNS + VALUE];
+  }
+
+  public int valueLength(int event) {
+    return spans[event * COLUMNS + VALUE_LENGTH];
+  }
+
+  public int headerCount(int event) {
+    return spans[event * COLUMNS + HEADER_COUNT];
+  }
+
+  public int headerNameStart(int event, int header) {
+    return headerSpans[headerRow(event, header)];
+  }
+
+  public int headerNameLength(int event, int header) {
+    return headerSpans[headerRow(event, header) + 1];
+  }
+
+  public int headerValueStart(int event, int header) {
+    return headerSpans[headerRow(event, header) + 2];
+  }
+
+  public int headerValueLength(int event, int header) {
+    return headerSpans[headerRow(event, header) + 3];
+  }
+
+  /** Whether the header's name is exactly these bytes. */
+  public boolean headerIs(int event, int header, byte[] name) {
+    int start = headerNameStart(event, header);
+    return Arrays.equals(
+        bytes(), start, start + headerNameLength(event, header), name, 0, name.length);
+  }
+
+  private int headerRow(int event, int header) {
+    return spans[event * COLUMNS + FIRST_HEADER] + header * HEADER_COLUMNS;
+  }
+
+  /** A copy of one event. */
+  public Event event(int event) {
+    var headers = new ArrayList<Event.Header>();
+    for (int h = 0; h < headerCount(event); h++) {
+      var name =
+          new String(
+              bytes(),
+              headerNameStart(event, h),
+              headerNameLength(event, h),
+              StandardCharsets.UTF_8);
+      headers.add(
+          new Event.Header(name, copy(headerValueStart(event, h), headerValueLength(event, h))));
+    }
+    return new Event(
+        offset(event),
+        timestamp(event),
+        copy(keyStart(event), keyLength(event)),
+        copy(valueStart(event), valueLength(event)),
+        headers);
+  }
+
+  /** Copies of all events. */
+  public List<Event> events() {
+    return IntStream.range(0, count).mapToObj(this::event).toList();
+  }
+
+  private byte @Nullable [] copy(int start, int length) {
+    return length < 0 ? null : Arrays.copyOfRange(bytes(), start, start + length);
+  }
+}

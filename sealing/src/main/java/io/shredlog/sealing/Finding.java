@@ -1,0 +1,36 @@
+package io.shredlog.sealing;
+
+/**
+ * An event that the policy cannot wholly attribute. It holds nothing from the event's content.
+ *
+ * @param event its number in the batch
+ * @param path the nearest path that the policy declares, or {@code key}, {@code header} or {@code
+ *     value}
+ * @param quarantined whether the policy keeps it anyway; if not, it cannot be sealed
+ */
+public record Finding(
+    int event, long offset, String entityType, Reason reason, String path, boolean quarantined) {
+
+  /** Why an event cannot be attributed. */
+  public enum Reason {
+    MALFORMED_JSON("its value is not valid JSON"),
+    TOO_DEEP("its value is nested more than 1,000 levels deep"),
+    REPEATED_MEMBER("a member's name is repeated"),
+    UNKNOWN_TYPE("its entity type is missing or is not in the policy"),
+    NO_ID("it has personal values and no id to say whose they are"),
+    UNDECLARED_FIELD(
+        "it has a field that the policy does not declare, and is not about one person");
+
+    private final String text;
+
+    Reason(String text) {
+      this.text = text;
+    }
+  }
+
+  /** One sentence for a producer or an operator. */
+  public String message() {
+    return "The policy cannot attribute this event (type %s, at %s): %s."
+        .formatted(entityType, path, reason.text);
+  }
+}

@@ -1,0 +1,170 @@
+package io.shredlog.sealing;
+
+import java.util.Arrays;
+
+/**
+ * The people that some events need, each once, with what the registry says of them. Entries are
+ * numbered from 0 in the order added. Reusable, and used by one thread at a time.
+ */
+public final class KeyBatch {
+  /** The size of a data key in bytes. */
+  public static final int KEY_SIZE = 32;
+
+  /** What is known of a person. An unreachable registry leaves them {@link #PENDING}. */
+  public enum Outcome {
+    /** Not looked up yet. */
+    PENDING,
+    /** Their key is here. */
+    LIVE,
+    /** The ledger has their tombstone. */
+    ERASED,
+    /** No key and no tombstone. */
+    UNKNOWN,
+    /** No tombstone, and the key was not asked for. Enough for masking. */
+    NOT_ERASED
+  }
+
+  private static final Outcome[] OUTCOMES = Outcome.values();
+
+  private long[] ids = new long[2 * 16];
+  private byte[] outcomes = new byte[16];
+  private long[] positions = new long[16];
+  private byte[] keys = new byte[16 * KEY_SIZE];
+
+  // Open addressing, at most half full. A slot holds an entry's number plus one.
+  private int[] slots = new int[32];
+  private int size;
+
+  /** Forgets everyone, zeroes the keys and keeps the memory. */
+  public KeyBatch clear() {
+    Arrays.fill(keys, 0, size * KEY_SIZE, (byte) 0);
+    if (size > slots.length / 32) {
+      Arrays.fill(slots, 0);
+    } else {
+      // Newest first, so that the probe sequence of each remaining entry stays whole.
+      for (int entry = size - 1; entry >= 0; entry--) {
+        slots[slotOf(hi(entry), lo(entry))] = 0;
+      }
+    }
+    size = 0;
+    return this;
+  }
+
+  /** Returns the person's entry, adding it as {@link Outcome#PENDING} if it is new. */
+  public int add(long hi, long lo) {
+    if (size == outcomes.length) {
+      grow();
+    }
+    int slot = slotOf(hi, lo);
+    if (slots[slot] == 0) {
+      ids[2 * size] = hi;
+      ids[2 * size + 1] = lo;
+      outcomes[size] = (byte) Outcome.PENDING.ordinal();
+      slots[slot] = ++size;
+    }
+    return slots[slot] - 1;
+  }
+
+  public int add(KeyId id) {
+    return add(id.hi(), id.lo());
+  }
+
+  /** The person's entry, or -1. */
+  public int indexOf(long hi, long lo) {
+    return slots[slotOf(hi, lo)] - 1;
+  }
+
+  private int slotOf(long hi, long lo) {
+    int mask = slots.length - 1;
+    int slot = (int) (((hi ^ lo) * 0x9e3779b97f4a7c15L) >>> 32) & mask;
+    while (slots[slot] != 0 && (hi(slots[slot] - 1) != hi || lo(slots[slot] - 1) != lo)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private void grow() {
+    ids = Arrays.copyOf(ids, 4 * size);
+    outcomes = Arrays.copyOf(outcomes, 2 * size);
+    positions = Arrays.copyOf(positions, 2 * size);
+    byte[] outgrown = keys;
+    keys = Arrays.copyOf(keys, 2 * size * KEY_SIZE);
+    Arrays.fill(outgrown, (byte) 0);
+    slots = new int[4 * size];
+    for (int entry = 0; entry < size; entry++) {
+      slots[slotOf(hi(entry), lo(entry))] = entry + 1;
+    }
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long hi(int entry) {
+    return ids[2 * entry];
+  }
+
+  public long lo(int entry) {
+    return ids[2 * entry + 1];
+  }
+
+  public KeyId id(int entry) {
+    return new KeyId(hi(entry), lo(entry));
+  }
+
+  public Outcome outcome(int entry) {
+    return OUTCOMES[outcomes[entry]];
+  }
+
+  /** How many entries have that outcome. */
+  public int count(Outcome outcome) {
+    int count = 0;
+    for (int entry = 0; entry < size; entry++) {
+      count += outcomes[entry] == outcome.ordinal() ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** The ledger position of an erased person's tombstone. */
+  public long erasedAt(int entry) {
+    return positions[entry];
+  }
+
+  /** All keys: an entry's starts at {@code entry * KEY_SIZE}. Adding people may replace it. */
+  public byte[] secretKeys() {
+    return keys;
+  }
+
+  /** Marks the entry live, once its key has been written into {@link #secretKeys}. */
+  public void setLive(int entry) {
+    outcomes[entry] = (byte) Outcome.LIVE.ordinal();
+  }
+
+  public void setLive(int entry, byte[] key, int keyStart) {
+    System.arraycopy(key, keyStart, keys, entry * KEY_SIZE, KEY_SIZE);
+    setLive(entry);
+  }
+
+  public void setErased(int entry, long ledgerPosition) {
+    setKeyless(entry, Outcome.ERASED);
+    positions[entry] = ledgerPosition;
+  }
+
+  public void setUnknown(int entry) {
+    setKeyless(entry, Outcome.UNKNOWN);
+  }
+
+  public void setNotErased(int entry) {
+    setKeyless(entry, Outcome.NOT_ERASED);
+  }
+
+  /** Forgets the entry's outcome, so that it can be looked up again. */
+  public void setPending(int entry) {
+    setKeyless(entry, Outcome.PENDING);
+  }
+
+  private void setKeyless(int entry, Outcome outcome) {
+    Arrays.fill(keys, entry * KEY_SIZE, (entry + 1) * KEY_SIZE, (byte) 0);
+    outcomes[entry] = (byte) outcome.ordinal();
+  }
+}
