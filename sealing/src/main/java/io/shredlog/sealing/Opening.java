@@ -9,22 +9,22 @@ import io.shredlog.records.EventBatch;
 public final class Opening {
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** A collected event's entity type. */
   public String type(int event) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** A sealed event's entity type, with no need to collect. */
   public String typeOf(EventBatch sealed, int event) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether any collected event has a part under the quarantine key. */
   public boolean hasQuarantined() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /**
@@ -33,6 +33,10 @@ public final class Opening {
    * @throws UnopenableException if a key is unknown or an envelope does not authenticate
    */
   public int open(boolean mayReadQuarantine, EventBatch out) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
+  }
+
+  private static RuntimeException unfinished() {
+    return new UnsupportedOperationException();
   }
 }

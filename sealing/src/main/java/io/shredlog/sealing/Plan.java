@@ -12,46 +12,50 @@ import java.util.random.RandomGenerator;
 public final class Plan {
   /** Reads the events, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** The event's entity type. */
   public String type(int event) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** The events that cannot be wholly attributed, in order, quarantined ones included. */
   public List<Finding> findings() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether every finding is quarantined, as {@link #seal} needs. */
   public boolean sealable() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether the event had an undeclared field, which went to its one person. */
   public boolean drifted(int event) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether the event names the person. */
   public boolean names(int event, KeyId person) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Everyone must be live or erased. Returns how many events lost an erased person's values. */
   public int seal(RandomGenerator entropy, EventBatch out) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Gives what an open reader may see. Needs no keys. Returns how many events lost values. */
   public int mask(EventBatch out) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** As {@link #mask}, but a finding that awaits an amendment keeps its values. For disks. */
   public int scrub(EventBatch out) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
+  }
+
+  private static RuntimeException unfinished() {
+    return new UnsupportedOperationException();
   }
 }

@@ -14,26 +14,30 @@ public final class Policy {
 
   /** Reads a policy's YAML, or throws an invalid Refusal that names the line. */
   public static Policy parse(String text) {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** The YAML that it was read from. */
   public String text() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Every type that an event can have: the declared ones, then the two built in. */
   public List<String> types() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether events that cannot be attributed are kept. */
   public boolean quarantines() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
   }
 
   /** Whether ids are hashed in lower case. */
   public boolean ignoresCase() {
-    throw new UnsupportedOperationException();
+    throw unfinished();
+  }
+
+  private static RuntimeException unfinished() {
+    return new UnsupportedOperationException();
   }
 }
