@@ -6,6 +6,7 @@ import io.shredlog.records.EventBatch;
  * Opens sealed events: {@link #collect}, look the keys up, then {@link #open}. It needs no policy.
  * Reusable, and used by one thread at a time.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Opening {
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {

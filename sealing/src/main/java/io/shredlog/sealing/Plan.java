@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
  * scrub, any number of times. Each of those appends one event for each event scanned, with its
  * offset and timestamp. Reusable, and used by one thread at a time.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Plan {
   /** Reads the events, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {

@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import java.util.List;
 
 /** A stream's policy: what stays clear, and whose everything else is. Immutable. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Policy {
   /** The type of a record whose value is null or empty. */
   public static final String NO_VALUE = "no_value";
