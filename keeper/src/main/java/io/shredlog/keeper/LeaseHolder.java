@@ -1,0 +1,38 @@
+package io.shredlog.keeper;
+
+/**
+ * A process's right to use keys and serve personal data, renewed in the background. No erasure
+ * reaches {@code key-destroyed} while a valid lease has yet to apply it. So whoever sees {@link
+ * #valid}, and after that finds no tombstone for a person, may send that person's data.
+ * Thread-safe.
+ */
+public interface LeaseHolder extends AutoCloseable {
+  /** Where a new holder begins to read the ledger. */
+  enum Start {
+    /** The sink is given every tombstone. */
+    FROM_START,
+    /** The sink, which holds nothing yet, is given those that come later. */
+    FROM_END
+  }
+
+  /** Takes in the ledger. Calls come one at a time, on a loop. */
+  interface Sink {
+    /** Makes these tombstones, which follow the last, take effect before it returns. */
+    void apply(Tombstones tombstones);
+
+    /**
+     * The last renewal was 10 s ago: drop every key. Tombstones will go on from where they were.
+     */
+    void wipe();
+  }
+
+  /** Whether the lease holds now. It reads the clock. */
+  boolean valid();
+
+  /** The sink has applied the ledger this far. */
+  long position();
+
+  /** Gives up the lease. */
+  @Override
+  void close();
+}

@@ -1,0 +1,45 @@
+package io.shredlog.keeper;
+
+import io.shredlog.runtime.Codec;
+import java.nio.ByteBuffer;
+
+/**
+ * The ledger's tombstones after one position and through another, in order: all of them, or those
+ * of one shard. Positions are dense from 1, with one for each erased key id.
+ *
+ * @param packed the position and the id's two halves, for each in turn
+ */
+public record Tombstones(long after, long through, long[] packed) {
+  public static final int LONGS_EACH = 3;
+
+  public static final Codec<Tombstones> CODEC = Codec.of(Tombstones::toBytes, Tombstones::read);
+
+  public int size() {
+    return packed.length / LONGS_EACH;
+  }
+
+  public long position(int index) {
+    return packed[index * LONGS_EACH];
+  }
+
+  public long hi(int index) {
+    return packed[index * LONGS_EACH + 1];
+  }
+
+  public long lo(int index) {
+    return packed[index * LONGS_EACH + 2];
+  }
+
+  private byte[] toBytes() {
+    var out = ByteBuffer.allocate((2 + packed.length) * Long.BYTES);
+    out.asLongBuffer().put(after).put(through).put(packed);
+    return out.array();
+  }
+
+  private static Tombstones read(byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes).asLongBuffer();
+    var tombstones = new Tombstones(in.get(), in.get(), new long[in.remaining()]);
+    in.get(tombstones.packed);
+    return tombstones;
+  }
+}

@@ -1,0 +1,139 @@
+package io.shredlog.keeper.client;
+
+import io.shredlog.keeper.LeaseHolder;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.runtime.Clock;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * Follows the ledger and renews a lease. The two use separate calls and lanes, so that no storm of
+ * tombstones delays a renewal.
+ */
+final class Lease implements LeaseHolder {
+  private static final Duration RENEW_EVERY = Duration.ofMillis(400);
+  private static final Duration RENEWAL_TRY = Duration.ofMillis(700);
+  private static final Duration RENEWAL_LIMIT = Duration.ofMillis(1500);
+  private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+  private static final long WIPE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Clock clock;
+  private final Loop loop;
+  private final Loop sinkLoop;
+  private final LedgerClient ledger;
+  private final Sink sink;
+  private final String holder;
+
+  // Invariant: this is when a granted renewal was asked for, not when it was answered, so that a
+  // reply delayed past an erasure starts no fresh lease.
+  private volatile long renewedAtNanos;
+  private volatile long position;
+  private volatile boolean closed;
+  private boolean following;
+  private boolean wiped = true;
+  private int renewalsInFlight;
+  private long reportedPosition;
+
+  private Lease(Env env, LedgerClient ledger, Sink sink) {
+    this.clock = env.clock();
+    this.loop = env.threads().controlLoop();
+    this.sinkLoop = env.threads().sharedLoop();
+    this.ledger = ledger;
+    this.sink = sink;
+    this.holder = "node " + env.self() + " (" + env.entropy().hex(8) + ")";
+    this.renewedAtNanos = clock.nanos() - WIPE_AFTER_NANOS;
+  }
+
+  static Lease start(Env env, LedgerClient ledger, Sink sink, Start start) {
+    var lease = new Lease(env, ledger, sink);
+    lease.loop.execute(
+        () -> {
+          if (start == Start.FROM_START) {
+            lease.following = true;
+            lease.follow();
+          }
+          lease.tick();
+        });
+    return lease;
+  }
+
+  @Override
+  public boolean valid() {
+    return !closed && clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos();
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void tick() {
+    if (!closed) {
+      wipeIfDue();
+      renew();
+      loop.after(valid() ? RENEW_EVERY : RENEW_EVERY.dividedBy(2), this::tick);
+    }
+  }
+
+  private void wipeIfDue() {
+    if (!wiped && clock.nanos() - renewedAtNanos >= WIPE_AFTER_NANOS) {
+      wiped = true;
+      sinkLoop.execute(sink::wipe);
+    }
+  }
+
+  private void renew() {
+    long askedAtNanos = clock.nanos();
+    reportedPosition = position;
+    renewalsInFlight++;
+    var renewal = new LedgerCalls.Renewal(ledger.cluster(), holder, reportedPosition);
+    loop.when(
+        ledger.call(LedgerCalls.RENEW, renewal, RENEWAL_TRY, RENEWAL_LIMIT),
+        reply -> {
+          renewalsInFlight--;
+          if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {
+            renewedAtNanos = askedAtNanos;
+            wiped = false;
+          }
+          if (!following) {
+            following = true;
+            position = reply.end();
+            follow();
+          }
+          reportProgress();
+        },
+        _ -> renewalsInFlight--);
+  }
+
+  private void reportProgress() {
+    if (renewalsInFlight == 0 && position > reportedPosition && !closed) {
+      renew();
+    }
+  }
+
+  private void follow() {
+    if (!closed) {
+      var range = new LedgerCalls.Range(position, Long.MAX_VALUE, true);
+      sinkLoop.when(
+          ledger.call(LedgerCalls.TOMBSTONES, range),
+          this::apply,
+          _ -> loop.after(RETRY_AFTER, this::follow));
+    }
+  }
+
+  private void apply(Tombstones tombstones) {
+    if (tombstones.size() > 0 && !closed) {
+      sink.apply(tombstones);
+      position = tombstones.through();
+      loop.execute(this::reportProgress);
+    }
+    follow();
+  }
+}

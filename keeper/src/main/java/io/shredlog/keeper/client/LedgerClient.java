@@ -1,0 +1,143 @@
+package io.shredlog.keeper.client;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Leaders;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.LeaseHolder;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.keyring.Address;
+import io.shredlog.keeper.keyring.OpenPage;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.keeper.ledger.LedgerCalls.Caller;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls the ledger's leader on behalf of one cluster. */
+public final class LedgerClient implements Ledger {
+  private static final Duration PER_TRY = Duration.ofSeconds(2);
+  private static final Duration LIMIT = Duration.ofSeconds(10);
+  private static final Duration PER_SLOW_TRY = Duration.ofSeconds(8);
+  private static final Duration SLOW_LIMIT = Duration.ofSeconds(20);
+  private static final int PAGES_PER_CALL = 1024;
+
+  private final Env env;
+  private final Leaders leaders;
+  private final String cluster;
+
+  public LedgerClient(Env env, Leaders leaders, String cluster) {
+    this.env = env;
+    this.leaders = leaders;
+    this.cluster = cluster;
+  }
+
+  public String cluster() {
+    return cluster;
+  }
+
+  public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
+    return call(method, request, PER_TRY, LIMIT);
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      Method<Q, R> method, Q request, Duration perTry, Duration limit) {
+    return leaders.call(GroupKind.LEDGER.group(0), method, request, perTry, limit);
+  }
+
+  /** Commits a command, and waits for whatever it destroys. */
+  public CompletableFuture<LedgerCalls.Outcome> submit(Command.Request command) {
+    var submission = new LedgerCalls.Submission(cluster, command);
+    return command.slow()
+        ? call(LedgerCalls.SUBMIT, submission, PER_SLOW_TRY, SLOW_LIMIT)
+        : call(LedgerCalls.SUBMIT, submission);
+  }
+
+  @Override
+  public CompletableFuture<Identity> identity() {
+    return call(LedgerCalls.IDENTITY, new Caller(cluster));
+  }
+
+  @Override
+  public LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start) {
+    return Lease.start(env, this, sink, start);
+  }
+
+  @Override
+  public CompletableFuture<Tombstones> tombstones(long after, long through) {
+    return call(LedgerCalls.TOMBSTONES, new LedgerCalls.Range(after, through, false));
+  }
+
+  @Override
+  public Timer feed(int shard, Shard target) {
+    return ShardFeed.start(env.threads().controlLoop(), this, shard, target);
+  }
+
+  @Override
+  public CompletableFuture<ShardKeyring> keyring(int shard) {
+    var wanted = new ArrayList<>(List.of(Address.TOP.child(shard)));
+    return loadPages(shard, wanted, new ArrayList<>(), Long.MAX_VALUE);
+  }
+
+  // The pages may come from several generations. Later ones only lack more, so the whole is at
+  // least as punctured as the oldest.
+  private CompletableFuture<ShardKeyring> loadPages(
+      int shard, List<Address> wanted, List<OpenPage> pages, long puncturedThrough) {
+    int end = Math.min(wanted.size(), pages.size() + PAGES_PER_CALL);
+    var request =
+        new LedgerCalls.PagesWanted(cluster, List.copyOf(wanted.subList(pages.size(), end)));
+    return call(LedgerCalls.KEYRING, request, PER_SLOW_TRY.dividedBy(2), LIMIT)
+        .thenComposeAsync(
+            reply -> {
+              for (OpenPage page : reply.pages()) {
+                pages.add(page);
+                for (int branch : page.children()) {
+                  wanted.add(page.address().child(branch));
+                }
+              }
+              long through = Math.min(puncturedThrough, reply.puncturedThrough());
+              return pages.size() < wanted.size()
+                  ? loadPages(shard, wanted, pages, through)
+                  : CompletableFuture.completedFuture(new ShardKeyring(shard, through, pages));
+            },
+            env.threads().live());
+  }
+
+  @Override
+  public CompletableFuture<byte[]> secret(String name) {
+    return call(LedgerCalls.SECRET, new LedgerCalls.Named(cluster, name));
+  }
+
+  @Override
+  public CompletableFuture<Void> destroySecret(String name) {
+    return submit(new Command.DestroySecret(name)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> destroySlots(int shard, long from, long to) {
+    return submit(new Command.DestroySlots(shard, from, to)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> note(String name, byte[] content) {
+    return submit(new Command.Note(name, content)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<SortedMap<String, byte[]>> notes(String prefix) {
+    return call(LedgerCalls.NOTES, new LedgerCalls.Named(cluster, prefix))
+        .thenApply(LedgerCalls.Notes::byName);
+  }
+
+  @Override
+  public CompletableFuture<Identity> takeOver() {
+    return submit(new Command.TakeOver()).thenCompose(_ -> identity());
+  }
+}
