@@ -1,0 +1,80 @@
+package io.shredlog.keys;
+
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's view of the key registry. Thread-safe.
+ *
+ * <p>The four outcomes of a look-up never stand in for each other. Live, erased and unknown are
+ * written into the batch; unavailable fails the future with a retriable {@link
+ * io.shredlog.runtime.Refusal}, at once if the node has no lease, and otherwise within a lease
+ * period. Leave a batch alone until its future has ended; after that nothing here touches it.
+ * Futures may complete on any thread.
+ */
+public interface Keys {
+  /** What to do about the people in a batch. */
+  enum Need {
+    /** For sealing. Everyone ends live or erased. A key is given out only once it is durable. */
+    CREATE,
+    /** For opening. Makes no key. Unknown means that a confirmed leader has no record of them. */
+    FIND,
+    /**
+     * For masking plaintext. Everyone ends erased or not erased. Needs a lease but no round trip,
+     * so the future is always complete.
+     */
+    ERASED_OR_NOT
+  }
+
+  /** Who is waiting. Bulk work has its own cache and queues, so it can't displace live work. */
+  enum Urgency {
+    LIVE,
+    BULK
+  }
+
+  /**
+   * Turns people's ids into key ids.
+   *
+   * @throws io.shredlog.runtime.Refusal unavailable, until {@link #ready} has completed
+   */
+  PersonHasher hasher();
+
+  /** Completes once the node has first heard from the keepers. */
+  CompletableFuture<Void> ready();
+
+  /** Whether the node holds a lease now. */
+  boolean leased();
+
+  /**
+   * Gives every id in the batch its outcome. The future is already complete if the cache knew
+   * everyone. Check the ticket after using the keys, just before the result leaves the node.
+   */
+  CompletableFuture<KeyTicket> resolve(KeyBatch batch, Need need, Urgency urgency);
+
+  /**
+   * Asks the shards' leaders what they hold, past all caches and tombstones aside. Gives one of
+   * {@code KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased
+   * person may still have a key until their erasure is {@code key-destroyed}.
+   */
+  CompletableFuture<byte[]> confirm(KeyBatch batch);
+
+  /**
+   * How many tombstones this node has applied. Positions count from 1, one for each erased person.
+   * A look-up that starts later reflects them all.
+   */
+  long ledgerPosition();
+
+  /** Who was erased at a position from 1 to {@link #ledgerPosition}. */
+  KeyId tombstoneAt(long position);
+
+  /** The position of a person's tombstone, or 0 if this node has seen none. Needs no lease. */
+  long erasedAt(long idHi, long idLo);
+
+  /**
+   * Calls the listener after each run of tombstones, and when keys are wiped for want of a lease,
+   * so that it can drop opened data whose tickets no longer hold. It must be quick.
+   */
+  void onInvalidation(Runnable listener);
+}
