@@ -1,0 +1,49 @@
+package io.shredlog.log;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One consumer's request for events.
+ *
+ * @param minBytes waits for this many bytes, up to {@code maxWait}
+ * @param maxBytes the first batch is sent even if it is larger
+ */
+public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes, Duration maxWait) {
+
+  /**
+   * Who is asking.
+   *
+   * @param mayOpen false refuses every view that shows personal values, plaintext included
+   * @param takesEmptyBatches the client moves past a batch that has no records, as all do that use
+   *     Fetch version 12. A filtered consumer's position then advances over unwanted events.
+   */
+  public record Reader(
+      String name, boolean mayOpen, boolean mayReadQuarantine, boolean takesEmptyBatches) {}
+
+  /** Where to read one partition. */
+  public record Want(PartitionId partition, long offset, int maxBytes) {}
+
+  /**
+   * One partition's events, as whole uncompressed v2 batches. The first may start before the offset
+   * asked for. The buffers are shared: don't change their bytes.
+   */
+  public record Part(
+      PartitionId partition,
+      Outcome outcome,
+      long logStartOffset,
+      long highWatermark,
+      List<ByteBuffer> batches) {}
+
+  /** An answer that may still be withdrawn. */
+  @FunctionalInterface
+  public interface Answer {
+    /**
+     * What may be sent now: one part for each want, in order. Call it once, from any thread, just
+     * before writing to the socket. Events that an erasure or a lapsed lease has overtaken are left
+     * out, and the client asks again.
+     */
+    List<Part> release();
+  }
+}

@@ -1,0 +1,81 @@
+package io.shredlog.log;
+
+import io.shredlog.consensus.Replica;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * This node's replica of a partition. Reads work on any replica, and see only committed events.
+ * Changes need the leader: they complete once applied here, fail as {@link Replica#propose} does,
+ * and can safely be repeated. Thread-safe.
+ */
+public interface Partition {
+  PartitionId id();
+
+  /** The Raft replica, for its loop, its leader and its members. */
+  Replica replica();
+
+  /** The partition's folder on this disk. It is deleted with the replica. */
+  String folder();
+
+  /** What has been applied so far. */
+  PartitionState state();
+
+  /** The plug-in that was made for this replica. */
+  PartitionHistory history();
+
+  /**
+   * Reads a generation's stored batches, from the log or from its history, on the bulk workers. The
+   * page ends at a batch boundary, after about {@code maxBytes} of stored bytes, and does not cross
+   * a marker. Fails as {@code UNAVAILABLE} while this replica lacks the offset or repairs it.
+   */
+  CompletableFuture<StoredPage> readStored(int generation, long offset, int maxBytes);
+
+  /**
+   * Reads from the disk through the consumers' read path, past its cache, on the bulk workers. The
+   * page starts at {@code offset} and ends no later than {@code endOffset}. Fails as {@code
+   * UNAVAILABLE} without keys, or for a generation that this replica has not reached or has
+   * retired.
+   */
+  CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes);
+
+  /** Attaches a policy, unless that version or a later one is attached. Reads are then masked. */
+  CompletableFuture<Void> attachPolicy(PartitionState.AttachedPolicy policy);
+
+  /** Commits the generation's marker, whose policy must be attached, and gives its offset S. */
+  CompletableFuture<Long> startSealing(int generation);
+
+  /** Gives the bytes to {@link PartitionHistory#apply} on every replica, in log order. */
+  CompletableFuture<Void> note(byte[] note);
+
+  /** Retires every generation before this one. Each replica then deletes its log below S. */
+  CompletableFuture<Void> retireBefore(int generation);
+
+  /** Whether this disk has durably deleted all of its log below the generation's marker. */
+  boolean hasDeletedBefore(int generation);
+
+  /** The log's files on this disk that hold committed offsets below the one given, oldest first. */
+  List<Segment> segmentsBelow(long offset);
+
+  /**
+   * Rewrites a segment below the newest marker on this disk alone, atomically and durably, on the
+   * bulk workers. {@code change} gets its batches a page at a time, and gives for each one either
+   * itself or a replacement that covers the same offsets. A damaged segment is repaired only from a
+   * peer's copy that is clean through as much.
+   *
+   * @param cleanThrough the ledger position to record in the new file
+   */
+  CompletableFuture<Void> rewrite(
+      Segment segment,
+      long cleanThrough,
+      Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change);
+
+  /**
+   * One file of the log. Replicas cut their files at different places, but always at a marker.
+   *
+   * @param firstIndex the Raft index that names it
+   * @param cleanThrough the ledger position that it is scrubbed to, or 0
+   */
+  record Segment(long firstIndex, long baseOffset, long endOffset, long bytes, long cleanThrough) {}
+}

@@ -1,0 +1,46 @@
+package io.shredlog.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds each generation's events below its marker, for one replica. Its replicated state changes
+ * only through notes. Every method but the reads and {@link #isComplete} is called on the replica's
+ * loop.
+ */
+public interface PartitionHistory {
+  /** Makes the plug-in as a replica opens. The partition may be used once this has returned. */
+  @FunctionalInterface
+  interface Factory {
+    PartitionHistory create(Partition partition);
+  }
+
+  /** Applies a committed note. After a restart, the notes since the last snapshot come again. */
+  void apply(byte[] note);
+
+  /** The replicated state. It is taken often, so keep it small. */
+  byte[] snapshot();
+
+  /** Replaces the replicated state. */
+  void restore(byte[] snapshot);
+
+  /** A policy, marker or retirement was applied, or a snapshot was restored. */
+  default void changed(PartitionState state) {}
+
+  /**
+   * About {@code maxBytes} of sealed batches, and at least one offset, from below the generation's
+   * marker. Fails as {@code UNAVAILABLE} while this replica lacks them. Must not block.
+   */
+  CompletableFuture<StoredPage> read(int generation, long offset, int maxBytes);
+
+  /**
+   * An offset before which no event of the generation's history has this timestamp or a later one.
+   * The caller scans on from there, so the closer the better. Must not block.
+   */
+  long offsetNear(int generation, long timestamp);
+
+  /** Whether this disk has every file that the notes name. A learner is promoted only then. */
+  boolean isComplete();
+
+  /** The replica is closing. Files under {@link Partition#folder} are deleted with it, if it is. */
+  void close();
+}

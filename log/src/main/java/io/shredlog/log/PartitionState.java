@@ -1,0 +1,42 @@
+package io.shredlog.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica has applied of its partition's log.
+ *
+ * <p>Each migration makes a new <em>generation</em> of the stream, with the same offsets.
+ * Generation 0 is plaintext. A stream that is created with a policy has generation 1 from offset 0.
+ *
+ * @param startOffset the first offset that consumers can read
+ * @param endOffset the offset after the last committed event
+ * @param policies every policy attached, oldest first
+ * @param markers where each generation's sealing began, generation 1 first
+ * @param oldestGeneration the generations before this one are retired
+ */
+public record PartitionState(
+    long startOffset,
+    long endOffset,
+    List<AttachedPolicy> policies,
+    List<Long> markers,
+    int oldestGeneration) {
+
+  /** A policy's text, its version in the stream (from 1), and the generation that it seals. */
+  public record AttachedPolicy(int generation, int version, String text) {}
+
+  /** The generation that new events are stored in. */
+  public int generation() {
+    return markers.size();
+  }
+
+  /** The offset S from which a generation's events are in the log; its history holds the rest. */
+  public long marker(int generation) {
+    return generation == 0 ? 0 : markers.get(generation - 1);
+  }
+
+  /** The newest policy, if any. */
+  public @Nullable AttachedPolicy policy() {
+    return policies.isEmpty() ? null : policies.getLast();
+  }
+}

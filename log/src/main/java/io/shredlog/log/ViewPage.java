@@ -1,0 +1,20 @@
+package io.shredlog.log;
+
+import io.shredlog.keys.KeyTicket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every event of a view from {@code baseOffset} up to {@code endOffset}, as consumers get them.
+ *
+ * @param batch one uncompressed v2 batch in a heap buffer; no bytes if there are no events
+ * @param types each event's entity type, in order
+ * @param ticket says whether an erasure has overtaken the page; null if it needed no keys
+ */
+public record ViewPage(
+    long baseOffset,
+    long endOffset,
+    ByteBuffer batch,
+    List<String> types,
+    @Nullable KeyTicket ticket) {}

@@ -1,0 +1,146 @@
+package io.shredlog.storage;
+
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.StoredFormat;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** A log's files: their names, where the log starts, and how far it is known to be synced. */
+final class LogFolder {
+  /**
+   * Where the log starts. Writing it is what commits a compaction or a reset.
+   *
+   * @param epoch counts resets; segments of other epochs are leftovers
+   */
+  record Start(long epoch, long firstIndex, long termBefore) {}
+
+  private record Synced(long epoch, long index) {}
+
+  private static final StoredFormat<Start> START =
+      new StoredFormat<>("LOGS", 1, Codec.cbor(Start.class));
+  private static final StoredFormat<Synced> SYNCED =
+      new StoredFormat<>(
+          "LOGM",
+          1,
+          Codec.of(
+              mark -> ByteBuffer.allocate(16).putLong(mark.epoch()).putLong(mark.index()).array(),
+              bytes ->
+                  new Synced(ByteBuffer.wrap(bytes).getLong(), ByteBuffer.wrap(bytes).getLong(8))));
+
+  private final Disk disk;
+  private final String folder;
+  private final DiskFile syncedFile;
+  private volatile Start start;
+
+  LogFolder(Disk disk, String folder) {
+    this.disk = disk;
+    this.folder = folder;
+    start = START.read(disk, folder + "/start").orElse(new Start(0, 1, 0));
+    syncedFile = disk.create(folder + "/synced");
+  }
+
+  Start start() {
+    return start;
+  }
+
+  void startAt(Start next) {
+    START.write(disk, folder + "/start", next);
+    start = next;
+  }
+
+  String segmentPath(long firstIndex) {
+    return String.format(Locale.ROOT, "%s/%d-%020d.log", folder, start.epoch(), firstIndex);
+  }
+
+  /** Opens the segments that follow on from the start without a gap. */
+  List<Segment> load(Layout layout) {
+    List<Segment> segments = new ArrayList<>();
+    long next = start.firstIndex();
+    while (disk.exists(segmentPath(next))) {
+      Optional<Segment> found = Segment.load(disk, layout, segmentPath(next), next);
+      if (found.isEmpty() || found.get().nextIndex() == next) {
+        found.ifPresent(Segment::close);
+        break;
+      }
+      if (!segments.isEmpty() && !disk.exists(segments.getLast().path() + Segment.INDEX_SUFFIX)) {
+        segments.getLast().saveIndexFile();
+      }
+      segments.add(found.get());
+      next = found.get().nextIndex();
+    }
+    return segments;
+  }
+
+  /**
+   * Notes that the log is synced this far. The note itself is not synced, so it may lag: it tells a
+   * torn tail from damage without adding to the cost of an append.
+   */
+  void noteSynced(long index) {
+    try {
+      syncedFile.write(0, ByteBuffer.wrap(SYNCED.encode(new Synced(start.epoch(), index))));
+    } catch (DiskFullException _) {
+      // Only the first note takes space, and having none is safe.
+    }
+  }
+
+  /** Durably lowers the note, before entries are dropped. */
+  void lowerSynced(long index) {
+    if (synced() > index) {
+      noteSynced(index);
+    }
+    syncedFile.sync();
+  }
+
+  /** An index that the log was certainly synced through. */
+  long synced() {
+    try {
+      Synced mark = SYNCED.decode("synced", disk.read(folder + "/synced"));
+      return mark.epoch() == start.epoch() ? mark.index() : 0;
+    } catch (DamagedException _) {
+      return 0;
+    }
+  }
+
+  /** Durably deletes every segment but these, with unfinished rewrites. */
+  void keepOnly(List<Segment> segments) {
+    Set<String> kept = new HashSet<>();
+    for (Segment segment : segments) {
+      kept.add(segment.path());
+      kept.add(segment.path() + Segment.INDEX_SUFFIX);
+    }
+    delete(path -> !kept.contains(path));
+  }
+
+  /** Durably deletes the segments before the start, with their unfinished rewrites. */
+  void deleteBeforeStart() {
+    String first = segmentPath(start.firstIndex());
+    delete(path -> path.compareTo(first) < 0);
+  }
+
+  private void delete(Predicate<String> unwanted) {
+    for (String name : disk.list(folder)) {
+      if (name.contains(".log") && unwanted.test(folder + "/" + name)) {
+        disk.delete(folder + "/" + name);
+      }
+    }
+    sync();
+  }
+
+  void sync() {
+    disk.syncFolder(folder);
+  }
+
+  void close() {
+    syncedFile.close();
+  }
+}

@@ -1,0 +1,231 @@
+package io.shredlog.storage;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.StoredFormat;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.storage.SegmentIndex.Point;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One file of consecutive entries. One thread at a time may change it; any may read it. */
+final class Segment {
+  /**
+   * The start of the file.
+   *
+   * @param fileId random, so that a rewritten file never takes its predecessor's index
+   */
+  private record Header(long fileId, long stamp) {}
+
+  private static final int HEADER_BYTES = 28;
+  private static final int MAX_BLOCK_BYTES = 1 << 20;
+  private static final StoredFormat<Header> HEADER =
+      new StoredFormat<>(
+          "SEGM",
+          1,
+          Codec.of(
+              header ->
+                  ByteBuffer.allocate(16).putLong(header.fileId()).putLong(header.stamp()).array(),
+              bytes ->
+                  new Header(ByteBuffer.wrap(bytes).getLong(), ByteBuffer.wrap(bytes).getLong(8))));
+  private static final StoredFormat<SegmentIndex.Stored> INDEX =
+      new StoredFormat<>("SIDX", 1, Codec.cbor(SegmentIndex.Stored.class));
+
+  static final String INDEX_SUFFIX = ".index";
+
+  private final Disk disk;
+  private final Layout layout;
+  private final String path;
+  private final DiskFile file;
+  private final long firstIndex;
+  private final Header header;
+  private final SegmentIndex index;
+
+  private Segment(
+      Disk disk,
+      Layout layout,
+      String path,
+      DiskFile file,
+      long firstIndex,
+      Header header,
+      SegmentIndex index) {
+    this.disk = disk;
+    this.layout = layout;
+    this.path = path;
+    this.file = file;
+    this.firstIndex = firstIndex;
+    this.header = header;
+    this.index = index;
+  }
+
+  /** Starts an empty segment that belongs at {@code path}, and is written at {@code pathNow}. */
+  static Segment create(
+      Env env, Layout layout, String path, String pathNow, long firstIndex, long stamp) {
+    var header = new Header(env.entropy().nextLong(), stamp);
+    DiskFile file = env.disk().create(pathNow);
+    try {
+      file.truncate(0);
+      file.write(0, ByteBuffer.wrap(HEADER.encode(header)));
+    } catch (DiskFullException e) {
+      file.close();
+      env.disk().delete(pathNow);
+      throw e;
+    }
+    var index = new SegmentIndex(firstIndex, HEADER_BYTES);
+    return new Segment(env.disk(), layout, path, file, firstIndex, header, index);
+  }
+
+  /** Opens and syncs a file, up to its first bad frame; nothing if even its header is bad. */
+  static Optional<Segment> load(Disk disk, Layout layout, String path, long firstIndex) {
+    DiskFile file = disk.create(path);
+    Header header;
+    try {
+      var bytes = ByteBuffer.allocate((int) Math.min(HEADER_BYTES, file.size()));
+      file.read(0, bytes);
+      header = HEADER.decode(path, bytes.array());
+    } catch (DamagedException _) {
+      file.close();
+      return Optional.empty();
+    }
+    Optional<SegmentIndex> saved = savedIndex(disk, path, header);
+    SegmentIndex index = saved.orElseGet(() -> new SegmentIndex(firstIndex, HEADER_BYTES));
+    var segment = new Segment(disk, layout, path, file, firstIndex, header, index);
+    if (saved.isEmpty()) {
+      segment.indexUpTo(Long.MAX_VALUE);
+      file.sync();
+      if (layout.indexed()) {
+        disk.delete(path + INDEX_SUFFIX);
+      }
+    }
+    return Optional.of(segment);
+  }
+
+  private static Optional<SegmentIndex> savedIndex(Disk disk, String path, Header header) {
+    try {
+      return INDEX
+          .read(disk, path + INDEX_SUFFIX)
+          .filter(stored -> stored.fileId() == header.fileId())
+          .map(SegmentIndex::new);
+    } catch (DamagedException _) {
+      return Optional.empty();
+    }
+  }
+
+  String path() {
+    return path;
+  }
+
+  long firstIndex() {
+    return firstIndex;
+  }
+
+  long nextIndex() {
+    return index.end().nextIndex();
+  }
+
+  long stamp() {
+    return header.stamp();
+  }
+
+  SegmentIndex index() {
+    return index;
+  }
+
+  /** Adds all of the entries or, on a full disk, none. */
+  void append(List<Entry> entries) {
+    long position = index.end().position();
+    try {
+      file.write(position, Frames.encode(entries));
+    } catch (DiskFullException e) {
+      file.truncate(position);
+      throw e;
+    }
+    entries.forEach(entry -> index.add(entry, layout));
+  }
+
+  /** Entries from one that the segment holds, up to any damage after the first. */
+  List<Entry> read(long from, long to, int maxBytes) {
+    Point start = index.lastWhere(point -> point.nextIndex() <= from);
+    Point end = index.end();
+    int blockBytes = Math.clamp(maxBytes / 4, SegmentIndex.SPACING_BYTES, MAX_BLOCK_BYTES);
+    var reader =
+        new Frames.Reader(file, start.position(), start.nextIndex(), end.position(), blockBytes);
+    while (reader.index() < from) {
+      if (!reader.skip()) {
+        throw new DamagedException(path);
+      }
+    }
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    do {
+      Entry entry = reader.next();
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      bytes += Frames.sizeOf(entry);
+    } while (reader.index() <= to && bytes < maxBytes);
+    if (entries.isEmpty()) {
+      throw new DamagedException(path);
+    }
+    return entries;
+  }
+
+  /** Durably drops this entry, all after it, and any bytes that follow them. */
+  void truncateFrom(long from) {
+    forgetIndexFile();
+    if (from < nextIndex()) {
+      index.rewindTo(index.lastWhere(point -> point.nextIndex() <= from));
+      indexUpTo(from);
+    }
+    if (nextIndex() != from) {
+      throw new DamagedException(path);
+    }
+    file.truncate(index.end().position());
+    file.sync();
+  }
+
+  private void indexUpTo(long nextIndex) {
+    Point start = index.end();
+    var reader =
+        new Frames.Reader(
+            file, start.position(), start.nextIndex(), Long.MAX_VALUE, MAX_BLOCK_BYTES);
+    for (Entry entry; reader.index() < nextIndex && (entry = reader.next()) != null; ) {
+      index.add(entry, layout);
+    }
+  }
+
+  /** Saves the index of a synced segment that will not grow. Losing it costs only a scan. */
+  void saveIndexFile() {
+    if (layout.indexed()) {
+      try (DiskFile out = disk.create(path + INDEX_SUFFIX)) {
+        out.truncate(0);
+        out.write(0, ByteBuffer.wrap(INDEX.encode(index.stored(header.fileId()))));
+      } catch (DiskFullException _) {
+        disk.delete(path + INDEX_SUFFIX);
+      }
+    }
+  }
+
+  /** Must precede any change to the file: a saved index would hide the change after a crash. */
+  private void forgetIndexFile() {
+    if (disk.exists(path + INDEX_SUFFIX)) {
+      disk.delete(path + INDEX_SUFFIX);
+      disk.syncFolder(Disk.folderOf(path));
+    }
+  }
+
+  void sync() {
+    file.sync();
+  }
+
+  void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,423 @@
+package io.shredlog.storage;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.LogStore;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.storage.LogFolder.Start;
+import io.shredlog.storage.SegmentIndex.Point;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft log in checksummed segment files.
+ *
+ * <p>Locks are taken in the order {@code reshaping}, {@code syncing}, {@code this}. An append takes
+ * only the last and a read takes none, so neither ever waits for a sync.
+ */
+public final class SegmentLog implements LogStore {
+  /**
+   * One file of the log.
+   *
+   * @param endOffset its highest offset label, or {@link Layout#NONE}
+   * @param maxTime its highest time label, or {@link Layout#NONE}
+   * @param stamp the number given to its last rewrite, or 0
+   */
+  public record Span(
+      long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp) {}
+
+  /** The log at one moment. No segment is empty. It is replaced whenever a read could be misled. */
+  private record Shape(long firstIndex, long termBefore, List<Segment> segments) {
+    Shape with(List<Segment> others) {
+      return new Shape(firstIndex, termBefore, List.copyOf(others));
+    }
+
+    long lastIndex() {
+      return (segments.isEmpty() ? firstIndex : segments.getLast().nextIndex()) - 1;
+    }
+
+    /** The last segment that starts at or before the index. */
+    @Nullable Segment at(long index) {
+      for (int i = segments.size() - 1; i >= 0; i--) {
+        if (segments.get(i).firstIndex() <= index) {
+          return segments.get(i);
+        }
+      }
+      return null;
+    }
+  }
+
+  private final Env env;
+  private final Layout layout;
+  private final LogFolder folder;
+  private final Object reshaping = new Object();
+  private final Object syncing = new Object();
+
+  private volatile Shape shape;
+  private volatile long deletedBefore;
+  private volatile boolean endsInDamage;
+  private volatile boolean closed;
+
+  /** The segments written since the last sync began, oldest first. */
+  private final List<Segment> unsynced = new ArrayList<>();
+
+  private boolean folderUnsynced;
+
+  /** The last segment, unless the next append must start a new one. */
+  private @Nullable Segment growing;
+
+  private SegmentLog(Env env, String path, Layout layout) {
+    this.env = env;
+    this.layout = layout;
+    folder = new LogFolder(env.disk(), path);
+    Start start = folder.start();
+    shape = new Shape(start.firstIndex(), start.termBefore(), List.copyOf(folder.load(layout)));
+  }
+
+  /** Opens a log that snapshots keep short. */
+  public static SegmentLog open(Env env, String folder) {
+    return open(env, folder, Layout.PLAIN);
+  }
+
+  /** Opens the log in a folder, or makes an empty one. Blocks on the disk. */
+  public static SegmentLog open(Env env, String folder, Layout layout) {
+    var log = new SegmentLog(env, folder, layout);
+    log.endsInDamage = log.folder.synced() > log.lastIndex();
+    if (!log.endsInDamage) {
+      log.dropFrom(log.lastIndex() + 1);
+    }
+    log.folder.deleteBeforeStart();
+    log.deletedBefore = log.firstIndex();
+    return log;
+  }
+
+  @Override
+  public long firstIndex() {
+    return shape.firstIndex();
+  }
+
+  @Override
+  public long lastIndex() {
+    return shape.lastIndex();
+  }
+
+  /** No file holds an entry before this index, even after a crash. */
+  public long deletedBefore() {
+    return deletedBefore;
+  }
+
+  @Override
+  public boolean endsInDamage() {
+    return endsInDamage;
+  }
+
+  @Override
+  public long term(long index) {
+    Shape now = shape;
+    Segment segment = now.at(index);
+    return segment == null ? now.termBefore() : segment.index().term(index);
+  }
+
+  @Override
+  public void append(List<Entry> entries) {
+    long next = lastIndex() + 1;
+    if (endsInDamage || (!entries.isEmpty() && entries.getFirst().index() != next)) {
+      throw new IllegalStateException("entries must follow on from an undamaged end");
+    }
+    try {
+      int from = 0;
+      for (int to = 1; to <= entries.size(); to++) {
+        if (to == entries.size() || startsSegment(entries.get(to))) {
+          appendToOneSegment(entries.subList(from, to));
+          from = to;
+        }
+      }
+    } catch (DiskFullException e) {
+      truncateFrom(next);
+      throw e;
+    }
+  }
+
+  private boolean startsSegment(Entry entry) {
+    return entry.kind() == Entry.Kind.COMMAND && layout.startsSegment(entry);
+  }
+
+  private synchronized void appendToOneSegment(List<Entry> entries) {
+    Segment last = growing;
+    if (last != null
+        && last.index().end().position() < layout.segmentBytes()
+        && !startsSegment(entries.getFirst())) {
+      last.append(entries);
+      markUnsynced(last);
+      return;
+    }
+    long firstIndex = entries.getFirst().index();
+    String path = folder.segmentPath(firstIndex);
+    Segment fresh = Segment.create(env, layout, path, path, firstIndex, 0);
+    try {
+      fresh.append(entries);
+    } catch (DiskFullException e) {
+      fresh.close();
+      env.disk().delete(path);
+      throw e;
+    }
+    if (last != null) {
+      markUnsynced(last); // The next sync then saves its index.
+    }
+    markUnsynced(fresh);
+    folderUnsynced = true;
+    growing = fresh;
+    List<Segment> segments = new ArrayList<>(shape.segments());
+    segments.add(fresh);
+    shape = shape.with(segments);
+  }
+
+  private void markUnsynced(Segment segment) {
+    if (!unsynced.contains(segment)) {
+      unsynced.add(segment);
+    }
+  }
+
+  @Override
+  public void sync() {
+    synchronized (syncing) {
+      List<Segment> written;
+      boolean newFiles;
+      long through;
+      synchronized (this) {
+        written = List.copyOf(unsynced);
+        newFiles = folderUnsynced;
+        through = lastIndex();
+        unsynced.clear();
+        folderUnsynced = false;
+      }
+      if (closed || written.isEmpty()) {
+        return;
+      }
+      written.forEach(Segment::sync);
+      if (newFiles) {
+        folder.sync();
+      }
+      folder.noteSynced(through);
+      written.subList(0, written.size() - 1).forEach(Segment::saveIndexFile);
+    }
+  }
+
+  /** Truncation is rare, so it is made durable at once, which spares recovery a hard case. */
+  @Override
+  public void truncateFrom(long index) {
+    if (index <= lastIndex() || endsInDamage) {
+      dropFrom(index);
+      endsInDamage = false;
+    }
+  }
+
+  private void dropFrom(long index) {
+    synchronized (reshaping) {
+      synchronized (syncing) {
+        synchronized (this) {
+          folder.lowerSynced(index - 1);
+          List<Segment> kept = keep(segment -> segment.firstIndex() < index);
+          folder.keepOnly(kept);
+          growing = null;
+          if (!kept.isEmpty()) {
+            kept.getLast().truncateFrom(index);
+            growing = kept.getLast();
+          }
+          shape = shape.with(kept);
+        }
+      }
+    }
+  }
+
+  /** Closes and forgets the other segments. */
+  private synchronized List<Segment> keep(Predicate<Segment> wanted) {
+    List<Segment> before = shape.segments();
+    shape = shape.with(before.stream().filter(wanted).toList());
+    unsynced.removeIf(wanted.negate());
+    before.stream().filter(wanted.negate()).forEach(Segment::close);
+    return shape.segments();
+  }
+
+  @Override
+  public void reset(long index, long term) {
+    synchronized (reshaping) {
+      synchronized (syncing) {
+        synchronized (this) {
+          deletedBefore = 0;
+          folder.startAt(new Start(folder.start().epoch() + 1, index + 1, term));
+          folder.keepOnly(keep(_ -> false));
+          shape = new Shape(index + 1, term, List.of());
+          growing = null;
+          endsInDamage = false;
+          deletedBefore = index + 1;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void compact(long firstNeeded) {
+    synchronized (reshaping) {
+      Segment first = shape.at(firstNeeded);
+      if (closed || first == null || first.firstIndex() == firstIndex()) {
+        return;
+      }
+      sync();
+      long firstIndex = first.firstIndex();
+      long termBefore = term(firstIndex - 1);
+      folder.startAt(new Start(folder.start().epoch(), firstIndex, termBefore));
+      List<Segment> dropped;
+      synchronized (syncing) {
+        synchronized (this) {
+          List<Segment> all = shape.segments();
+          dropped = all.subList(0, all.indexOf(first));
+          shape =
+              new Shape(
+                  firstIndex, termBefore, List.copyOf(all.subList(dropped.size(), all.size())));
+          unsynced.removeAll(dropped);
+        }
+      }
+      dropped.forEach(Segment::close);
+      folder.deleteBeforeStart();
+      deletedBefore = firstIndex;
+    }
+  }
+
+  /** Gives entries from one segment only. */
+  @Override
+  @SuppressWarnings("ReferenceEquality") // An equal shape may follow a truncation.
+  public List<Entry> read(long from, long to, int maxBytes) {
+    while (true) {
+      Shape before = shape;
+      Segment segment = before.at(from);
+      if (closed || segment == null || from >= segment.nextIndex() || from > to) {
+        return List.of();
+      }
+      try {
+        List<Entry> entries = segment.read(from, to, maxBytes);
+        if (shape == before) {
+          return entries;
+        }
+      } catch (RuntimeException e) {
+        synchronized (this) { // Waits for a truncation that is under way.
+          if (shape == before) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  /** An index at, or up to 64 KiB before, the first command that ends after the offset. */
+  public long seekOffset(long offset) {
+    return seek(point -> point.endOffset() <= offset);
+  }
+
+  /** An index at, or up to 64 KiB before, the first command with this time or a later one. */
+  public long seekTime(long time) {
+    return seek(point -> point.maxTime() < time);
+  }
+
+  private long seek(Predicate<Point> early) {
+    Shape now = shape;
+    for (Segment segment : now.segments()) {
+      if (!early.test(segment.index().end())) {
+        return segment.index().lastWhere(early).nextIndex();
+      }
+    }
+    return now.lastIndex() + 1;
+  }
+
+  /** The log's files, oldest first. */
+  public List<Span> spans() {
+    return shape.segments().stream().map(SegmentLog::spanOf).toList();
+  }
+
+  /** The file that holds an entry, if any does. */
+  public @Nullable Span spanAt(long index) {
+    Segment segment = shape.at(index);
+    return segment == null || index >= segment.nextIndex() ? null : spanOf(segment);
+  }
+
+  private static Span spanOf(Segment segment) {
+    Point end = segment.index().end();
+    return new Span(
+        segment.firstIndex(),
+        end.nextIndex() - 1,
+        end.endOffset(),
+        end.maxTime(),
+        end.position(),
+        segment.stamp());
+  }
+
+  /**
+   * Starts a replacement for the file that holds an entry. That file stops growing.
+   *
+   * @return null if the log no longer holds the entry
+   */
+  public @Nullable SegmentRewrite rewrite(long index, long stamp) {
+    synchronized (reshaping) {
+      Segment old;
+      synchronized (this) {
+        old = shape.at(index);
+        if (closed || old == null || index >= old.nextIndex()) {
+          return null;
+        }
+        if (old.equals(growing)) {
+          growing = null;
+        }
+      }
+      String temporary = old.path() + "." + env.entropy().hex(4) + ".tmp";
+      Segment fresh = Segment.create(env, layout, old.path(), temporary, old.firstIndex(), stamp);
+      return new SegmentRewrite(this, env.disk(), old, fresh, temporary);
+    }
+  }
+
+  /** Puts a synced file in a segment's place, unless that segment has changed or gone. */
+  boolean swap(Segment old, Segment fresh, String temporary) {
+    synchronized (reshaping) {
+      long last = fresh.nextIndex() - 1;
+      synchronized (this) {
+        if (closed
+            || !shape.segments().contains(old)
+            || old.equals(growing)
+            || old.nextIndex() != fresh.nextIndex()
+            || old.index().term(last) != fresh.index().term(last)
+            || !env.disk().exists(temporary)) {
+          return false;
+        }
+      }
+      sync();
+      env.disk().rename(temporary, old.path());
+      folder.sync();
+      synchronized (syncing) {
+        synchronized (this) {
+          shape =
+              shape.with(shape.segments().stream().map(s -> s.equals(old) ? fresh : s).toList());
+        }
+      }
+      old.close();
+      fresh.saveIndexFile();
+      return true;
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (reshaping) {
+      synchronized (syncing) {
+        synchronized (this) {
+          if (!closed) {
+            closed = true;
+            shape = shape.with(shape.segments());
+            shape.segments().forEach(Segment::close);
+            folder.close();
+          }
+        }
+      }
+    }
+  }
+}
