@@ -15,12 +15,11 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
   /**
    * Who is asking.
    *
-   * @param mayOpen false refuses every view that shows personal values, plaintext included
+   * @param name the consumer, whose declaration and grants decide what it is served
    * @param takesEmptyBatches the client moves past a batch that has no records, as all do that use
    *     Fetch version 12. A filtered consumer's position then advances over unwanted events.
    */
-  public record Reader(
-      String name, boolean mayOpen, boolean mayReadQuarantine, boolean takesEmptyBatches) {}
+  public record Reader(String name, boolean takesEmptyBatches) {}
 
   /** Where to read one partition. */
   public record Want(PartitionId partition, long offset, int maxBytes) {}
