@@ -1,5 +1,6 @@
 package io.shredlog.keys;
 
+import io.shredlog.keeper.KeyInspector;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
@@ -55,10 +56,13 @@ public interface Keys {
 
   /**
    * Asks the shards' leaders what they hold, past all caches and tombstones aside. Gives one of
-   * {@code KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased
+   * {@link KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased
    * person may still have a key until their erasure is {@code key-destroyed}.
    */
   CompletableFuture<byte[]> confirm(KeyBatch batch);
+
+  /** The same question as {@link #confirm}, for an operator who is waiting. */
+  KeyInspector inspector();
 
   /**
    * How many tombstones this node has applied. Positions count from 1, one for each erased person.

@@ -1,0 +1,241 @@
+package io.shredlog.keys.client;
+
+import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.keys.Keys;
+import io.shredlog.keys.client.ShardClient.Part;
+import io.shredlog.keys.ledger.LedgerView;
+import io.shredlog.keys.shard.Answers;
+import io.shredlog.keys.shard.HostedShards;
+import io.shredlog.keys.shard.Question;
+import io.shredlog.keys.table.KeyCache;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Threads;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Looks keys up in the nearest place that can answer: the cache, the node's tombstones, a shard
+ * replica on this node, and then the shard's leader.
+ */
+public final class Resolver implements Keys {
+  private static final int[] NO_MISSES = {};
+
+  private final Threads threads;
+  private final LedgerView view;
+  private final HostedShards hosted;
+  private final ShardClient shards;
+  private final LeasedCache liveCache;
+  private final LeasedCache bulkCache;
+  private final CompletableFuture<PersonHasher> hasher;
+
+  /** The live cache may take a sixteenth of the node's memory, and the bulk cache an eighth. */
+  public Resolver(NodeContext node, LedgerView view, HostedShards hosted) {
+    this.threads = node.env().threads();
+    this.view = view;
+    this.hosted = hosted;
+    this.shards = new ShardClient(node);
+    this.liveCache = new LeasedCache(view, node.memoryBytes() / 16);
+    this.bulkCache = new LeasedCache(view, node.memoryBytes() / 8);
+    this.hasher = view.met().thenApply(identity -> new PersonHasher(identity.hashKey()));
+    view.addKeyHolder(liveCache);
+    view.addKeyHolder(bulkCache);
+  }
+
+  @Override
+  public CompletableFuture<KeyTicket> resolve(KeyBatch batch, Need need, Urgency urgency) {
+    LeasedCache cache = urgency == Urgency.LIVE ? liveCache : bulkCache;
+    KeyCache.Admission admission;
+    try {
+      admission = cache.admission();
+    } catch (Refusal noLease) {
+      return CompletableFuture.failedFuture(noLease);
+    }
+    long[] ids = idsOf(batch);
+    // The position is read first, so whatever is erased during the look-up makes the ticket stale.
+    KeyTicket ticket = new Ticket(view, ids, view.position());
+    int[] misses =
+        need == Need.ERASED_OR_NOT ? markErased(batch) : fillLocally(batch, cache, admission);
+    if (misses.length == 0) {
+      return CompletableFuture.completedFuture(ticket);
+    }
+    var kind = need == Need.CREATE ? Question.Kind.CREATE : Question.Kind.FIND;
+    return shards
+        .ask(ids, misses, kind, urgency)
+        .thenApplyAsync(
+            parts -> {
+              fill(batch, parts, cache);
+              return ticket;
+            },
+            urgency == Urgency.LIVE ? threads.live() : threads.bulk());
+  }
+
+  @Override
+  public CompletableFuture<byte[]> confirm(KeyBatch batch) {
+    return inspect(idsOf(batch), Urgency.BULK);
+  }
+
+  @Override
+  public KeyInspector inspector() {
+    return ids -> inspect(ids, Urgency.LIVE);
+  }
+
+  @Override
+  public PersonHasher hasher() {
+    if (!hasher.isDone()) {
+      throw LedgerView.noLease();
+    }
+    return hasher.resultNow();
+  }
+
+  @Override
+  public CompletableFuture<Void> ready() {
+    return hasher.thenAccept(_ -> {});
+  }
+
+  @Override
+  public boolean leased() {
+    return view.leased();
+  }
+
+  @Override
+  public long ledgerPosition() {
+    return view.position();
+  }
+
+  @Override
+  public KeyId tombstoneAt(long position) {
+    return view.erased().at(position);
+  }
+
+  @Override
+  public long erasedAt(long idHi, long idLo) {
+    return view.erased().positionOf(idHi, idLo);
+  }
+
+  @Override
+  public void onInvalidation(Runnable listener) {
+    view.addListener(listener);
+  }
+
+  /** The memory that the caches hold. */
+  public long cacheBytes() {
+    return liveCache.keys().bytes() + bulkCache.keys().bytes();
+  }
+
+  private int[] markErased(KeyBatch batch) {
+    for (int entry = 0; entry < batch.size(); entry++) {
+      if (!markIfErased(batch, entry)) {
+        batch.setNotErased(entry);
+      }
+    }
+    return NO_MISSES;
+  }
+
+  private boolean markIfErased(KeyBatch batch, int entry) {
+    long position = erasedAt(batch.hi(entry), batch.lo(entry));
+    if (position != 0) {
+      batch.setErased(entry, position);
+    }
+    return position != 0;
+  }
+
+  /** Answers what this node can, and gives the entries that are left. */
+  private int[] fillLocally(KeyBatch batch, LeasedCache cache, KeyCache.Admission admission) {
+    byte[] keys = batch.secretKeys();
+    int[] misses = NO_MISSES;
+    int count = 0;
+    for (int entry = 0; entry < batch.size(); entry++) {
+      long hi = batch.hi(entry);
+      long lo = batch.lo(entry);
+      if (cache.keys().get(hi, lo, keys, entry * KEY_SIZE)) {
+        batch.setLive(entry);
+      } else if (markIfErased(batch, entry)) {
+        continue;
+      } else if (hosted.unwrap(shards.shardOf(hi, lo), hi, lo, keys, entry * KEY_SIZE)) {
+        batch.setLive(entry);
+        cache.keys().put(hi, lo, keys, entry * KEY_SIZE, admission);
+      } else {
+        batch.setPending(entry);
+        misses = count == 0 ? new int[batch.size() - entry] : misses;
+        misses[count++] = entry;
+      }
+    }
+    return count == misses.length ? misses : Arrays.copyOf(misses, count);
+  }
+
+  private void fill(KeyBatch batch, List<Part> parts, LeasedCache cache) {
+    try {
+      KeyCache.Admission admission = cache.admission();
+      for (Part part : parts) {
+        for (int i = 0; i < part.indexes().length; i++) {
+          int entry = part.indexes()[i];
+          // An erasure may have overtaken the reply.
+          if (!markIfErased(batch, entry) && take(part.answers(), i, batch, entry)) {
+            cache
+                .keys()
+                .put(
+                    batch.hi(entry),
+                    batch.lo(entry),
+                    batch.secretKeys(),
+                    entry * KEY_SIZE,
+                    admission);
+          }
+        }
+      }
+    } finally {
+      parts.forEach(part -> part.answers().wipe());
+    }
+  }
+
+  /** Copies one answer into the batch, and says whether it was a key. */
+  private static boolean take(Answers answers, int index, KeyBatch batch, int entry) {
+    switch (answers.verdict(index)) {
+      case KEY -> batch.setLive(entry, answers.bytes(), answers.keyAt(index));
+      case ERASED -> batch.setErased(entry, answers.erasedAt(index));
+      case NO_KEY -> batch.setUnknown(entry);
+      case PUNCTURED -> throw new IllegalStateException("only an inspection says punctured");
+    }
+    return answers.verdict(index) == Answers.Verdict.KEY;
+  }
+
+  private CompletableFuture<byte[]> inspect(long[] ids, Urgency urgency) {
+    int[] all = IntStream.range(0, ids.length / 2).toArray();
+    return shards
+        .ask(ids, all, Question.Kind.INSPECT, urgency)
+        .thenApplyAsync(parts -> findings(parts, all.length), threads.live());
+  }
+
+  private static byte[] findings(List<Part> parts, int count) {
+    byte[] findings = new byte[count];
+    for (Part part : parts) {
+      for (int i = 0; i < part.indexes().length; i++) {
+        findings[part.indexes()[i]] =
+            switch (part.answers().verdict(i)) {
+              case NO_KEY -> KeyInspector.NEVER_HAD_KEY;
+              case KEY -> KeyInspector.HAS_KEY;
+              case PUNCTURED -> KeyInspector.KEY_PUNCTURED;
+              case ERASED -> throw new IllegalStateException("an inspection ignores tombstones");
+            };
+      }
+    }
+    return findings;
+  }
+
+  private static long[] idsOf(KeyBatch batch) {
+    long[] ids = new long[2 * batch.size()];
+    for (int entry = 0; entry < batch.size(); entry++) {
+      ids[2 * entry] = batch.hi(entry);
+      ids[2 * entry + 1] = batch.lo(entry);
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,85 @@
+package io.shredlog.keys.client;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keys.Keys.Urgency;
+import io.shredlog.keys.shard.Answers;
+import io.shredlog.keys.shard.Question;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the key shards' leaders about any number of people at once. Thread-safe. */
+final class ShardClient {
+  /** Some of the answers. The nth is about the id at {@code indexes[n]} of those asked. */
+  record Part(int[] indexes, Answers answers) {}
+
+  private final int shards;
+  private final List<ShardQueue> queues = new ArrayList<>();
+
+  ShardClient(NodeContext node) {
+    this.shards = node.settings().keyShards();
+    for (int shard = 0; shard < shards; shard++) {
+      Loop loop = node.env().threads().sharedLoop();
+      for (Question.Kind kind : Question.Kind.values()) {
+        for (Urgency urgency : Urgency.values()) {
+          queues.add(new ShardQueue(node.env(), loop, node.leaders(), shard, kind, urgency));
+        }
+      }
+    }
+  }
+
+  int shardOf(long hi, long lo) {
+    return Identity.shardOf(hi, lo, shards);
+  }
+
+  /** Asks about the ids at some indexes of {@code hi, lo, hi, lo...}. */
+  CompletableFuture<List<Part>> ask(
+      long[] ids, int[] indexes, Question.Kind kind, Urgency urgency) {
+    int[] ends = new int[shards + 1];
+    for (int index : indexes) {
+      ends[shardOf(ids[2 * index], ids[2 * index + 1]) + 1]++;
+    }
+    for (int shard = 0; shard < shards; shard++) {
+      ends[shard + 1] += ends[shard];
+    }
+    int[] byShard = new int[indexes.length];
+    for (int index : indexes) {
+      byShard[ends[shardOf(ids[2 * index], ids[2 * index + 1])]++] = index;
+    }
+    var parts = new ArrayList<CompletableFuture<Part>>();
+    int from = 0;
+    for (int shard = 0; shard < shards; shard++) {
+      while (from < ends[shard]) {
+        int to = Math.min(ends[shard], from + Question.MAX_IDS);
+        parts.add(ask(queue(shard, kind, urgency), ids, Arrays.copyOfRange(byShard, from, to)));
+        from = to;
+      }
+    }
+    // The answers that did come hold keys, which nobody else will zero.
+    return Futures.all(parts)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                parts.forEach(part -> part.thenAccept(arrived -> arrived.answers.wipe()));
+              }
+            });
+  }
+
+  private static CompletableFuture<Part> ask(ShardQueue queue, long[] ids, int[] indexes) {
+    long[] chosen = new long[2 * indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      chosen[2 * i] = ids[2 * indexes[i]];
+      chosen[2 * i + 1] = ids[2 * indexes[i] + 1];
+    }
+    return queue.ask(chosen).thenApply(answers -> new Part(indexes, answers));
+  }
+
+  private ShardQueue queue(int shard, Question.Kind kind, Urgency urgency) {
+    int perShard = queues.size() / shards;
+    return queues.get(shard * perShard + 2 * kind.ordinal() + urgency.ordinal());
+  }
+}

@@ -1,0 +1,50 @@
+package io.shredlog.keys.client;
+
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.keys.ledger.LedgerView;
+
+/** A look-up's ids, and how far the ledger has been searched for them. */
+final class Ticket implements KeyTicket {
+  private final LedgerView view;
+  private final long[] ids;
+  private final long position;
+  // Racing checks may set it back, which only repeats a search.
+  private volatile long clearThrough;
+  private volatile boolean stale;
+
+  /** The ids are packed as {@code hi, lo, hi, lo...}. */
+  Ticket(LedgerView view, long[] ids, long position) {
+    this.view = view;
+    this.ids = ids;
+    this.position = position;
+    this.clearThrough = position;
+  }
+
+  @Override
+  public State check() {
+    boolean leased = view.leased();
+    long latest = view.position();
+    if (!stale && latest > clearThrough) {
+      if (anyErasedSince()) {
+        stale = true;
+      } else {
+        clearThrough = latest;
+      }
+    }
+    return stale ? State.STALE : leased ? State.VALID : State.NO_LEASE;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  private boolean anyErasedSince() {
+    for (int i = 0; i < ids.length; i += 2) {
+      if (view.erased().positionOf(ids[i], ids[i + 1]) > position) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,149 @@
+package io.shredlog.keys.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.LeaseHolder;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node knows of the keepers: who they are, whether it holds a lease, and every tombstone.
+ * Thread-safe.
+ *
+ * <p>The rule for anyone who serves keys or data: see {@link #leased} first, and only then look for
+ * a tombstone. An erasure can't have been reported in between without its tombstone being here.
+ */
+public final class LedgerView {
+  private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+
+  private final Ledger ledger;
+  private final Loop loop;
+  private final ErasedPeople erased = new ErasedPeople();
+  private final List<LeaseHolder.Sink> keyHolders = new CopyOnWriteArrayList<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Identity> met = new CompletableFuture<>();
+  private volatile @Nullable Identity identity;
+  private volatile long registryTag;
+  private volatile @Nullable LeaseHolder lease;
+  // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
+  private volatile long position;
+
+  public LedgerView(Ledger ledger, Loop loop) {
+    this.ledger = ledger;
+    this.loop = loop;
+  }
+
+  /** Adds something that holds keys. It hears of tombstones after {@link #erased} has them. */
+  public void addKeyHolder(LeaseHolder.Sink holder) {
+    keyHolders.add(holder);
+  }
+
+  /** Adds a listener, which runs once every key holder has taken in tombstones or been wiped. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Keeps trying to reach the keepers, and then holds a lease. */
+  public void start() {
+    loop.when(
+        refreshIdentity(),
+        first -> {
+          lease = ledger.lease(new Intake(), LeaseHolder.Start.FROM_START);
+          met.complete(first);
+        },
+        _ -> loop.after(RETRY_AFTER, this::start));
+  }
+
+  /** Asks the keepers again whether this cluster is their owner, as it is after a takeover. */
+  public CompletableFuture<Identity> refreshIdentity() {
+    return ledger.identity().thenApplyAsync(this::adopt, loop);
+  }
+
+  /** Completes once the keepers have first answered. */
+  public CompletableFuture<Identity> met() {
+    return met;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public ErasedPeople erased() {
+    return erased;
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public boolean leased() {
+    LeaseHolder held = lease;
+    return held != null && held.valid();
+  }
+
+  /** The registry's identity; or a refusal, until {@link #met}. */
+  public Identity identity() {
+    Identity known = identity;
+    if (known == null) {
+      throw noLease();
+    }
+    return known;
+  }
+
+  /** The {@link #tagOf} these keepers, or 0 until {@link #met}. */
+  public long registryTag() {
+    return registryTag;
+  }
+
+  /** The 64 bits by which a shard's log names its registry. Never zero. */
+  public static long tagOf(Identity identity) {
+    return UUID.nameUUIDFromBytes(identity.registryId().getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  /** Throws {@link #noLease} unless the lease holds. */
+  public void requireLease() {
+    if (!leased()) {
+      throw noLease();
+    }
+  }
+
+  /** The refusal of a node with no lease. */
+  public static Refusal noLease() {
+    return Refusal.unavailable(
+        "The key registry is out of reach: this node has no lease from the keepers."
+            + " See `shredlog cluster status`, and try again.");
+  }
+
+  private Identity adopt(Identity heard) {
+    Identity known = identity;
+    Identity newest = known == null || heard.epoch() > known.epoch() ? heard : known;
+    identity = newest;
+    registryTag = tagOf(newest);
+    return newest;
+  }
+
+  private final class Intake implements LeaseHolder.Sink {
+    @Override
+    public void apply(Tombstones tombstones) {
+      erased.add(tombstones);
+      keyHolders.forEach(holder -> holder.apply(tombstones));
+      position = erased.size();
+      listeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public void wipe() {
+      keyHolders.forEach(LeaseHolder.Sink::wipe);
+      listeners.forEach(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.shredlog.keys.shard;
+
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keys.ledger.LedgerView;
+import io.shredlog.keys.shard.Answers.Verdict;
+import io.shredlog.keys.table.RowTable;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Refusal;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The answering of one question by one replica. Keys never change, so any replica with a lease may
+ * give one out. Only a new key, or the word that there is none, needs the leader.
+ */
+final class Inquiry {
+  private final Env env;
+  private final LedgerView view;
+  private final ShardMachine shard;
+  private final Question question;
+
+  Inquiry(Env env, LedgerView view, ShardMachine shard, Question question) {
+    this.env = env;
+    this.view = view;
+    this.shard = shard;
+    this.question = question;
+  }
+
+  CompletableFuture<Answers> answer() {
+    view.requireLease();
+    CompletableFuture<?> settled;
+    if (question.kind() == Question.Kind.INSPECT) {
+      settled = shard.replica().confirmLeadership();
+    } else {
+      long[] strangers = strangers();
+      if (strangers.length == 0) {
+        return CompletableFuture.completedFuture(read());
+      }
+      settled =
+          question.kind() == Question.Kind.CREATE
+              ? create(strangers)
+              : shard.replica().confirmLeadership();
+    }
+    return settled.thenApplyAsync(_ -> read(), env.threads().live());
+  }
+
+  /** The ids asked about that have neither a row nor a tombstone. */
+  private long[] strangers() {
+    ShardTable table = shard.table();
+    long[] ids = new long[question.ids().length];
+    int length = 0;
+    for (int i = 0; i < question.size(); i++) {
+      long hi = question.hi(i);
+      long lo = question.lo(i);
+      if (table.find(hi, lo) == RowTable.ABSENT && !view.erased().contains(hi, lo)) {
+        ids[length++] = hi;
+        ids[length++] = lo;
+      }
+    }
+    return Arrays.copyOf(ids, length);
+  }
+
+  private CompletableFuture<?> create(long[] ids) {
+    if (!view.identity().owner()) {
+      throw Refusal.denied(
+          "This cluster is a read-only drill, and makes no keys."
+              + " Write to the cluster that owns the keepers.");
+    }
+    return shard.propose(ShardFormat.create(view.identity(), ids, env.entropy()));
+  }
+
+  private Answers read() {
+    view.requireLease();
+    if (shard.foreign()) {
+      throw shard.foreignRefusal();
+    }
+    ShardKeyring keyring = shard.keyring().get();
+    if (keyring == null) {
+      throw notReady();
+    }
+    ShardTable table = shard.table();
+    var answers = Answers.blank(question.size());
+    boolean whole = true;
+    for (int i = 0; i < question.size() && whole; i++) {
+      if (question.kind() == Question.Kind.INSPECT) {
+        inspect(i, table, keyring, answers);
+      } else {
+        whole = lookUp(i, table, keyring, answers);
+      }
+    }
+    // A wiped keyring makes every slot look punctured, so it must still be the one held.
+    if (!whole || !keyring.equals(shard.keyring().get()) || !view.leased()) {
+      answers.wipe();
+      throw notReady();
+    }
+    if (question.kind() == Question.Kind.INSPECT) {
+      answers.wipeKeys();
+    }
+    return answers;
+  }
+
+  /** False if the leaf is gone though no tombstone is here yet: this replica is behind. */
+  private boolean lookUp(int i, ShardTable table, ShardKeyring keyring, Answers answers) {
+    int row = table.find(question.hi(i), question.lo(i));
+    long erasedAt = row == RowTable.ABSENT ? 0 : table.erasedAt(row);
+    if (erasedAt == 0) {
+      erasedAt = view.erased().positionOf(question.hi(i), question.lo(i));
+    }
+    if (erasedAt != 0) {
+      answers.setErased(i, erasedAt);
+    } else if (row != RowTable.ABSENT) {
+      answers.set(i, Verdict.KEY);
+      return table.unwrap(row, keyring, answers.bytes(), answers.keyAt(i));
+    }
+    return true;
+  }
+
+  private void inspect(int i, ShardTable table, ShardKeyring keyring, Answers answers) {
+    int row = table.find(question.hi(i), question.lo(i));
+    long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : table.slot(row);
+    if (slot != Ledger.NO_SLOT) {
+      boolean unwraps = keyring.leaf(slot, answers.bytes(), answers.keyAt(i));
+      answers.set(i, unwraps ? Verdict.KEY : Verdict.PUNCTURED);
+    }
+  }
+
+  private Refusal notReady() {
+    return Refusal.unavailable(
+        "Key shard %d is catching up with the keepers. Try again.".formatted(shard.number()));
+  }
+}

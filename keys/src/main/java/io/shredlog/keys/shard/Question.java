@@ -1,0 +1,61 @@
+package io.shredlog.keys.shard;
+
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Method;
+import java.nio.ByteBuffer;
+
+/**
+ * A batched look-up for one shard's leader. Asking twice does no harm.
+ *
+ * @param ids packed as {@code hi, lo, hi, lo...}
+ */
+public record Question(int shard, Kind kind, long[] ids) {
+  /** The most ids in one question, so that none holds a thread or a loop for long. */
+  public static final int MAX_IDS = 2048;
+
+  private static final Codec<Question> CODEC = Codec.of(Question::toBytes, Question::read);
+
+  /** For look-ups that a client is waiting for. */
+  public static final Method<Question, Answers> LIVE =
+      new Method<>("keys.ask", Method.Lane.LIVE, CODEC, Answers.CODEC);
+
+  /** For the rest. */
+  public static final Method<Question, Answers> BULK =
+      new Method<>("keys.ask-bulk", Method.Lane.BULK, CODEC, Answers.CODEC);
+
+  /** Ordinals are sent, so new kinds go last. */
+  public enum Kind {
+    /** Their keys, making those that are missing. */
+    CREATE,
+    /** Their keys, if they have any. */
+    FIND,
+    /** Whether a key would unwrap, tombstones aside. No key is sent. */
+    INSPECT
+  }
+
+  public int size() {
+    return ids.length / 2;
+  }
+
+  long hi(int index) {
+    return ids[2 * index];
+  }
+
+  long lo(int index) {
+    return ids[2 * index + 1];
+  }
+
+  private byte[] toBytes() {
+    var out = ByteBuffer.allocate(Integer.BYTES + 1 + ids.length * Long.BYTES);
+    out.putInt(shard).put((byte) kind.ordinal()).asLongBuffer().put(ids);
+    return out.array();
+  }
+
+  private static Question read(byte[] bytes) {
+    var in = ByteBuffer.wrap(bytes);
+    var question =
+        new Question(in.getInt(), Kind.values()[in.get()], new long[in.remaining() / Long.BYTES]);
+    in.asLongBuffer().get(question.ids);
+    return question;
+  }
+}

@@ -1,0 +1,145 @@
+package io.shredlog.keys.shard;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.StateMachine;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.ledger.LedgerView;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Timer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a key shard. While it leads, it takes the ledger's tombstones into its log. */
+final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard {
+  private final int number;
+  private final LedgerView view;
+  private final HeldKeyring keyring;
+  private volatile ShardTable table = new ShardTable();
+  private volatile @Nullable Replica<Optional<long[]>> replica;
+  private boolean leading;
+  private @Nullable Timer feed;
+
+  ShardMachine(int number, LedgerView view) {
+    this.number = number;
+    this.view = view;
+    this.keyring = new HeldKeyring(number, view, () -> table);
+  }
+
+  int number() {
+    return number;
+  }
+
+  ShardTable table() {
+    return table;
+  }
+
+  HeldKeyring keyring() {
+    return keyring;
+  }
+
+  Replica<Optional<long[]>> replica() {
+    return Objects.requireNonNull(replica);
+  }
+
+  /** Whether the keys here were wrapped by other keepers than the node's. Needs their identity. */
+  boolean foreign() {
+    return table.registry() != 0 && table.registry() != view.registryTag();
+  }
+
+  /** Starts whatever had to wait for the keepers. Called often, from any thread. */
+  void tend() {
+    if (view.met().isDone() && !foreign()) {
+      keyring.loadIfMissing();
+      feedIfLeading();
+    } else {
+      keyring.wipe();
+    }
+  }
+
+  void close() {
+    becameFollower();
+    keyring.close();
+  }
+
+  /** Commits a command, and gives the slots that it erased. */
+  CompletableFuture<long[]> propose(byte[] command) {
+    return replica().propose(command).thenApply(slots -> slots.orElseThrow(this::foreignRefusal));
+  }
+
+  Refusal foreignRefusal() {
+    return Refusal.unavailable(
+        "Key shard %d holds keys that other keepers wrapped, so it serves none. Start the keepers from their own data folders."
+            .formatted(number));
+  }
+
+  @Override
+  public long appliedThrough() {
+    return table.erasedThrough();
+  }
+
+  // The slots are the committed result, never this replica's own view: a deposed leader would say
+  // "no key" of someone to whom its successor has just given one.
+  @Override
+  public CompletableFuture<long[]> erase(Tombstones tombstones) {
+    return tombstones.size() == 0
+        ? CompletableFuture.completedFuture(new long[0])
+        : propose(ShardFormat.erase(view.identity(), tombstones));
+  }
+
+  @Override
+  public void attach(Replica<Optional<long[]>> attached) {
+    replica = attached;
+  }
+
+  @Override
+  public Optional<long[]> apply(Entry command) {
+    Optional<long[]> slots = ShardFormat.apply(command.payload(), table);
+    if (slots.isPresent() && slots.get().length > 0) {
+      keyring.puncture(slots.get());
+    }
+    return slots;
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return ShardFormat.snapshot(table);
+  }
+
+  @Override
+  public Runnable restore(long index, InputStream in) throws IOException {
+    ShardTable restored = ShardFormat.restore(in);
+    return () -> {
+      table = restored;
+      keyring.recheck();
+    };
+  }
+
+  @Override
+  public void becameLeader(long term) {
+    synchronized (this) {
+      leading = true;
+    }
+    tend();
+  }
+
+  @Override
+  public synchronized void becameFollower() {
+    leading = false;
+    if (feed != null) {
+      feed.cancel();
+      feed = null;
+    }
+  }
+
+  private synchronized void feedIfLeading() {
+    if (leading && feed == null && view.identity().owner()) {
+      feed = view.ledger().feed(number, this);
+    }
+  }
+}

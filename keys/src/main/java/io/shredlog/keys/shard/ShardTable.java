@@ -1,0 +1,147 @@
+package io.shredlog.keys.shard;
+
+import static io.shredlog.keeper.Ledger.NO_SLOT;
+import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.table.RowTable;
+import io.shredlog.sealing.KeyId;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+
+/**
+ * A key shard's replicated state: one row for each key made, and one for each tombstone. One thread
+ * changes it; any thread reads.
+ *
+ * <p>A key's row is its id, its slot, and the key wrapped: XORed with that slot's leaf, which wraps
+ * nothing else. Drawing the wrapped form at random is the same as drawing the key, so a leader
+ * proposes keys without knowing their slots, and no key exists before its entry commits.
+ *
+ * <p>A tombstone's row is the id, the negated ledger position, and the slot that the person had.
+ */
+public final class ShardTable {
+  /** The size of a row. */
+  public static final int ROW_BYTES = KeyId.SIZE + Long.BYTES + KEY_SIZE;
+
+  private static final int SLOT_AT = KeyId.SIZE;
+  private static final int WRAPPED_AT = SLOT_AT + Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+
+  private final RowTable rows = new RowTable(ROW_BYTES);
+  private final ByteBuffer newRow = ByteBuffer.allocate(ROW_BYTES);
+  // Invariant: above every slot in a row, so no slot is given out twice.
+  private long nextSlot;
+  private volatile long erasedThrough;
+  private volatile long registry;
+
+  /** The person's newest row, or {@link RowTable#ABSENT}. */
+  public int find(long hi, long lo) {
+    return rows.find(hi, lo);
+  }
+
+  /** The ledger position in a tombstone's row; 0 for a key's. */
+  public long erasedAt(int row) {
+    return Math.max(0, -rows.longAt(row, SLOT_AT));
+  }
+
+  /** The slot that a row's person has or had, or {@code NO_SLOT}. */
+  public long slot(int row) {
+    return rows.longAt(row, erasedAt(row) == 0 ? SLOT_AT : WRAPPED_AT);
+  }
+
+  /** Writes out the key in a key's row, or says that its leaf is gone. */
+  public boolean unwrap(int row, ShardKeyring keyring, byte[] into, int offset) {
+    if (!keyring.leaf(rows.longAt(row, SLOT_AT), into, offset)) {
+      return false;
+    }
+    for (int i = 0; i < KEY_SIZE; i += Long.BYTES) {
+      LONGS.set(
+          into, offset + i, (long) LONGS.get(into, offset + i) ^ rows.longAt(row, WRAPPED_AT + i));
+    }
+    return true;
+  }
+
+  /** How many rows there are. */
+  public int size() {
+    return rows.size();
+  }
+
+  /** A copy of consecutive rows. */
+  public byte[] copy(int firstRow, int count) {
+    return rows.copy(firstRow, count);
+  }
+
+  /** The memory held. */
+  public long bytes() {
+    return rows.bytes();
+  }
+
+  /** Every tombstone of this shard up to this ledger position has a row. */
+  public long erasedThrough() {
+    return erasedThrough;
+  }
+
+  /** The tag of the registry whose keyring wraps these keys; 0 before the first command. */
+  public long registry() {
+    return registry;
+  }
+
+  /** Takes the first registry named, and says whether this is that one. */
+  boolean bind(long tag) {
+    if (registry == 0) {
+      registry = tag;
+    }
+    return registry == tag;
+  }
+
+  /** Gives a key to each person offered who has no row. An offer is an id and a wrapped key. */
+  void create(long lowestSlot, ByteBuffer offers) {
+    for (; offers.hasRemaining(); offers.position(offers.position() + KEY_SIZE)) {
+      long hi = offers.getLong();
+      long lo = offers.getLong();
+      if (find(hi, lo) == RowTable.ABSENT) {
+        newRow.clear().putLong(hi).putLong(lo).putLong(Math.max(nextSlot, lowestSlot));
+        add(newRow.put(offers.array(), offers.position(), KEY_SIZE).array(), 0);
+      }
+    }
+  }
+
+  /** Records tombstones, and gives each one's slot. Repeating it gives the same. */
+  long[] erase(Tombstones tombstones) {
+    long[] slots = new long[tombstones.size()];
+    for (int i = 0; i < slots.length; i++) {
+      int row = find(tombstones.hi(i), tombstones.lo(i));
+      slots[i] = row == RowTable.ABSENT ? NO_SLOT : slot(row);
+      if (row == RowTable.ABSENT || erasedAt(row) == 0) {
+        newRow.clear().putLong(tombstones.hi(i)).putLong(tombstones.lo(i));
+        newRow.putLong(-tombstones.position(i)).putLong(slots[i]).putLong(0).putLong(0).putLong(0);
+        add(newRow.array(), 0);
+      }
+    }
+    advanceTo(tombstones.through());
+    return slots;
+  }
+
+  void advanceTo(long ledgerPosition) {
+    erasedThrough = Math.max(erasedThrough, ledgerPosition);
+  }
+
+  /** Adds those of another copy's rows that come next. Rows that would leave a gap are ignored. */
+  public void load(int firstRow, ByteBuffer copied) {
+    for (int row = firstRow; copied.hasRemaining(); row++) {
+      if (row == size()) {
+        add(copied.array(), copied.position());
+      }
+      copied.position(copied.position() + ROW_BYTES);
+    }
+  }
+
+  private void add(byte[] row, int offset) {
+    nextSlot = Math.max(nextSlot, (long) LONGS.get(row, offset + SLOT_AT) + 1);
+    rows.append(row, offset);
+  }
+}
