@@ -158,9 +158,12 @@ public final class Resolver implements Keys {
       long lo = batch.lo(entry);
       if (cache.keys().get(hi, lo, keys, entry * KEY_SIZE)) {
         batch.setLive(entry);
-      } else if (markIfErased(batch, entry)) {
         continue;
-      } else if (hosted.unwrap(shards.shardOf(hi, lo), hi, lo, keys, entry * KEY_SIZE)) {
+      }
+      if (markIfErased(batch, entry)) {
+        continue;
+      }
+      if (hosted.unwrap(shards.shardOf(hi, lo), hi, lo, keys, entry * KEY_SIZE)) {
         batch.setLive(entry);
         cache.keys().put(hi, lo, keys, entry * KEY_SIZE, admission);
       } else {
