@@ -1,0 +1,153 @@
+package io.shredlog.simulator;
+
+import io.shredlog.runtime.Frame;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The simulated network. Until told otherwise it is quick, orderly and loses nothing. */
+public final class SimNetwork {
+  private static final long LEAST_DELAY_NANOS = 100_000;
+  private static final long JITTER_NANOS = 500_000;
+
+  /** Lets a test lose or hold up chosen messages. */
+  @FunctionalInterface
+  public interface Interceptor {
+    /** How much later the message arrives, or null to lose it. */
+    @Nullable Duration delay(NodeId from, NodeId to, String method, boolean reply);
+  }
+
+  private record Link(NodeId from, NodeId to) {}
+
+  private record Wire(Link link, Method.Lane lane) {}
+
+  private final SimWorld world;
+  private final Set<Link> cut = new HashSet<>();
+  private final Set<NodeId> isolated = new HashSet<>();
+  private final Map<Wire, Long> lastArrival = new HashMap<>();
+  private Interceptor interceptor = (_, _, _, _) -> Duration.ZERO;
+  private double loss;
+  private double repeats;
+  private double reordering;
+  private long longestDetourNanos = 1;
+  private long messages;
+  private long bytes;
+
+  SimNetwork(SimWorld world) {
+    this.world = world;
+  }
+
+  /** Loses, repeats and holds up these shares of all messages between machines. */
+  public void degrade(double lost, double repeated, double reordered, Duration longestDetour) {
+    loss = lost;
+    repeats = repeated;
+    reordering = reordered;
+    longestDetourNanos = Math.max(1, longestDetour.toNanos());
+  }
+
+  /** Loses what one node sends to another, but not what comes back. */
+  public void cut(NodeId from, NodeId to) {
+    cut.add(new Link(from, to));
+  }
+
+  /** Loses everything between two sides. */
+  public void partition(Collection<NodeId> side, Collection<NodeId> other) {
+    for (NodeId a : side) {
+      for (NodeId b : other) {
+        cut(a, b);
+        cut(b, a);
+      }
+    }
+  }
+
+  /** Loses everything to and from a node. */
+  public void isolate(NodeId node) {
+    isolated.add(node);
+  }
+
+  public void intercept(Interceptor newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
+  /** Ends every fault. */
+  public void heal() {
+    cut.clear();
+    isolated.clear();
+    intercept((_, _, _, _) -> Duration.ZERO);
+    degrade(0, 0, 0, Duration.ZERO);
+  }
+
+  /** Messages sent so far. */
+  public long messages() {
+    return messages;
+  }
+
+  /** Their size. */
+  public long bytes() {
+    return bytes;
+  }
+
+  void carry(SimProcess sender, NodeId to, Method.Lane lane, Frame frame) {
+    SimProcess receiver = world.machine(to).process();
+    if (receiver != null) {
+      deliver(sender, receiver, lane, frame, frame.method());
+    } else if (open(new Link(sender.machine().id(), to))) {
+      sender.at(world.nanos() + JITTER_NANOS, () -> sender.endpoint().notSent(to, frame));
+    }
+  }
+
+  private boolean open(Link link) {
+    return link.from().equals(link.to())
+        || !(cut.contains(link) || isolated.contains(link.from()) || isolated.contains(link.to()));
+  }
+
+  private void deliver(
+      SimProcess sender, SimProcess receiver, Method.Lane lane, Frame frame, String method) {
+    var link = new Link(sender.machine().id(), receiver.machine().id());
+    boolean remote = !link.from().equals(link.to());
+    if (sender.ended() || !open(link) || (remote && chance(loss))) {
+      return;
+    }
+    boolean reply = frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.REFUSAL;
+    Duration held = interceptor.delay(link.from(), link.to(), method, reply);
+    if (held == null) {
+      return;
+    }
+    messages++;
+    bytes += frame.body().length;
+    long due = world.nanos() + LEAST_DELAY_NANOS + world.random().nextLong(JITTER_NANOS);
+    long arrival = lastArrival.merge(new Wire(link, lane), due, Math::max) + held.toNanos();
+    // A repeated request is answered once: a refusal of the copy must not pass for the outcome.
+    var answered = new boolean[1];
+    for (int copies = remote && chance(repeats) ? 2 : 1; copies > 0; copies--) {
+      long detour = remote && chance(reordering) ? world.random().nextLong(longestDetourNanos) : 0;
+      var copy = new Frame(frame.type(), frame.id(), frame.method(), frame.body().clone());
+      receiver.at(
+          arrival + detour,
+          () -> {
+            boolean first = !answered[0];
+            answered[0] = true;
+            receiver
+                .endpoint()
+                .received(
+                    link.from(),
+                    copy,
+                    answer -> {
+                      if (first) {
+                        deliver(receiver, sender, lane, answer, method);
+                      }
+                    });
+          });
+    }
+  }
+
+  private boolean chance(double probability) {
+    return probability > 0 && world.random().nextDouble() < probability;
+  }
+}
