@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.runtime.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,44 @@ import java.util.List;
  */
 public record ClusterSettings(
     String clusterId, int keyShards, int groupShards, boolean secure, List<NodeInfo> founders) {
+
+  /** The id of a local cluster's first keeper. */
+  public static final int FIRST_KEEPER = 101;
+
+  /** The most processes in a local cluster. */
+  public static final int MOST_LOCAL_PROCESSES = 20;
+
+  /**
+   * A cluster on loopback, each process its own failure domain. Kafka ports start at {@code port},
+   * and peer and admin ports follow in blocks of {@link #MOST_LOCAL_PROCESSES}.
+   */
+  public static ClusterSettings local(
+      String clusterId, int nodes, int keepers, int port, boolean secure) {
+    var founders = new ArrayList<NodeInfo>();
+    for (int i = 0; i < nodes + keepers; i++) {
+      boolean log = i < nodes;
+      String name = log ? "node-" + (i + 1) : "keeper-" + (i - nodes + 1);
+      List<Role> roles =
+          !log
+              ? List.of(Role.KEEPER)
+              : i < 3
+                  ? List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)
+                  : List.of(Role.LOG, Role.KEY_SHARD);
+      founders.add(
+          new NodeInfo(
+              new NodeId(log ? i + 1 : FIRST_KEEPER + i - nodes),
+              name,
+              roles,
+              name,
+              "127.0.0.1",
+              port + MOST_LOCAL_PROCESSES + i,
+              log ? port + i : 0,
+              log ? port + 2 * MOST_LOCAL_PROCESSES + i : 0,
+              null,
+              false));
+    }
+    return new ClusterSettings(clusterId, 3, 3, secure, List.copyOf(founders));
+  }
 
   /** The first nodes that have a role. */
   public List<NodeId> foundersWith(Role role) {

@@ -25,8 +25,8 @@ public interface Hosting {
     Replica replica();
 
     /**
-     * The group has left this node, or is gone: stop it and delete its files. Also called, just
-     * after opening, for a group that left while the node was down.
+     * The group has left this node, or is gone: stop it and delete its files. A group that left
+     * while the node was down loses its folder without being opened, so keep every file there.
      */
     default CompletableFuture<Void> delete() {
       return replica().delete();

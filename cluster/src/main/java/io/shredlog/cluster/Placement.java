@@ -4,6 +4,7 @@ import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.NodeId;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param streamId for a partition, its {@link StreamInfo#id}
  * @param number the partition's or shard's number
  * @param founders the group's first members, for ever
- * @param foundingDisks the founders' disks at that time, where known
+ * @param foundingDisks the founders' disks at that time
  * @param replicas where it should be; the first is the preferred leader
  * @param leaving nodes that keep their replica until the group has removed them
  */
@@ -53,6 +54,16 @@ public record Placement(
 
   /** The same, once the group has removed the nodes that were leaving. */
   public Placement settled() {
-    return new Placement(kind, streamId, number, founders, foundingDisks, replicas, List.of());
+    // A founder that leaves deletes its replica, so if it ever returns it is a newcomer.
+    List<DiskId> disks =
+        IntStream.range(0, founders.size())
+            .mapToObj(i -> leaving.contains(founders.get(i)) ? DiskId.NONE : foundingDisks.get(i))
+            .toList();
+    return new Placement(kind, streamId, number, founders, disks, replicas, List.of());
+  }
+
+  /** Whether the group was founded on this disk of this node, and has never left it. */
+  public boolean foundedOn(NodeId node, DiskId disk) {
+    return founders.contains(node) && foundingDisks.get(founders.indexOf(node)).equals(disk);
   }
 }

@@ -61,7 +61,7 @@ public record PlaintextCopy(
         id, kind, description, stream, streamId, node, disk, cleanThrough, reason);
   }
 
-  PlaintextCopy lost() {
+  public PlaintextCopy lost() {
     String lost = description + ", now lost";
     return new PlaintextCopy(
         id, LOST_DISK, lost, stream, streamId, node, disk, cleanThrough, writtenOff);

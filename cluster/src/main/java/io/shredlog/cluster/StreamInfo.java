@@ -84,7 +84,7 @@ public record StreamInfo(
     return with(Contents.SEALED, policy, newestGeneration, newestGeneration);
   }
 
-  StreamInfo classified(Contents newContents) {
+  public StreamInfo classified(Contents newContents) {
     return with(newContents, policy, oldestGeneration, newestGeneration);
   }
 

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 
 /** One data folder. It is drawn at random when a node finds its folder empty. */
 public record DiskId(@JsonValue String value) {
+  /** Equal to no real disk's id. */
+  public static final DiskId NONE = new DiskId("");
+
   @JsonCreator
   public static DiskId of(String value) {
     return new DiskId(value);

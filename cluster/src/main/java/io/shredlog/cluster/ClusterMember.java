@@ -1,0 +1,163 @@
+package io.shredlog.cluster;
+
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.health.HealthBoard;
+import io.shredlog.cluster.health.HealthReporter;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.metadata.Controller;
+import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.cluster.metadata.ImageCache;
+import io.shredlog.cluster.metadata.MetadataClient;
+import io.shredlog.cluster.placement.Balancer;
+import io.shredlog.cluster.placement.Enrolment;
+import io.shredlog.cluster.placement.LeaderFinder;
+import io.shredlog.cluster.placement.ReplicaKeeper;
+import io.shredlog.cluster.streams.ConsumerRouter;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.PolicyReader;
+import io.shredlog.cluster.streams.StreamCatalog;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.LogStore;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a process a member of its cluster, which is all that its services then need. */
+public final class ClusterMember {
+  /** How long a node that the cluster already knows waits for the controller before going on. */
+  private static final Duration CONTROLLER_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+  /** What differs between the members of a cluster. */
+  public record Setup(
+      NodeInfo self,
+      ClusterSettings settings,
+      long memoryBytes,
+      LogStore.Factory logs,
+      PolicyReader policies) {}
+
+  private final Env env;
+  private final Setup setup;
+  private final Loop loop;
+  private final GroupHost groups;
+  private final Leaders leaders;
+  private final MetadataClient metadata;
+  private final HealthReporter health;
+  private final @Nullable Controller foundingController;
+
+  /** Starts the node's Raft host, and follows the controller. Blocks on the disk. */
+  public ClusterMember(Env env, Setup setup) {
+    this.env = env;
+    this.setup = setup;
+    this.loop = env.threads().sharedLoop();
+    ClusterSettings settings = setup.settings();
+    var cache = new ImageCache(env);
+    Role witnesses = setup.self().has(Role.KEEPER) ? Role.KEEPER : Role.CONTROLLER;
+    this.groups = GroupHost.start(env, setup.logs(), settings.foundersWith(witnesses));
+    this.leaders = new LeaderFinder(env, groups, settings, cache::image);
+    this.metadata = new MetadataClient(env, cache, leaders);
+    this.health = new HealthReporter(env, metadata, leaders);
+    // The controller can't wait for the metadata to say where it is.
+    Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
+    var hosts = placed != null ? placed.hosts() : settings.foundersWith(Role.CONTROLLER);
+    this.foundingController = hosts.contains(env.self()) ? openController() : null;
+    if (setup.self().has(Role.CONTROLLER)) {
+      Balancer.start(loop, metadata, new HealthBoard(env, loop, metadata));
+    }
+  }
+
+  /** This node's copy of the metadata, which is empty until it first hears from the controller. */
+  public Image image() {
+    return metadata.image();
+  }
+
+  /** Completes once the cluster knows this node by its disk. Waits as long as that takes. */
+  public CompletableFuture<NodeContext> join() {
+    var enrolled =
+        persist(tx -> Enrolment.enrol(tx, setup.settings(), env.self(), groups.diskId()));
+    CompletableFuture<Void> current = enrolled.copy();
+    loop.after(CONTROLLER_WAIT, () -> current.complete(null));
+    var known = new CompletableFuture<Void>();
+    Timer watch =
+        metadata.watch(
+            loop,
+            image -> {
+              if (Enrolment.complete(image, env.self(), groups.diskId())) {
+                known.complete(null);
+              }
+            });
+    enrolled.exceptionally(
+        error -> {
+          known.completeExceptionally(error);
+          return null;
+        });
+    groups
+        .diskWasRolledBack()
+        .thenAccept(
+            old -> {
+              if (old) {
+                persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId()));
+              }
+            });
+    return current
+        .thenCompose(_ -> known)
+        .thenApplyAsync(
+            _ -> {
+              watch.cancel();
+              return context();
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> persist(Consumer<Transaction> changes) {
+    return metadata
+        .update(changes)
+        .exceptionallyCompose(
+            error ->
+                Refusal.of(error).retriable()
+                    ? loop.sleep(RETRY_PAUSE).thenCompose(_ -> persist(changes))
+                    : CompletableFuture.failedFuture(Futures.cause(error)));
+  }
+
+  private Controller openController() {
+    return new Controller(
+        env, groups, setup.settings().foundersWith(Role.CONTROLLER), metadata::leadershipChanged);
+  }
+
+  private NodeContext context() {
+    ClusterSettings settings = setup.settings();
+    var hosting = new ReplicaKeeper(env, groups, metadata);
+    hosting.register(
+        GroupKind.CONTROLLER,
+        (_, _) -> (foundingController != null ? foundingController : openController())::replica);
+    Access access = (_, _, _) -> !settings.secure();
+    var streams = new StreamCatalog(env, metadata, leaders, health);
+    var context =
+        new NodeContext(
+            env,
+            setup.self().withDisk(groups.diskId()),
+            settings,
+            setup.memoryBytes(),
+            groups,
+            metadata,
+            hosting,
+            leaders,
+            health,
+            access,
+            streams,
+            new ConsumerRouter(loop, metadata, health, access, settings.secure()),
+            new AdminApi());
+    StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
+    ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
+    StatusRoutes.serve(context, health);
+    return context;
+  }
+}

@@ -1,0 +1,27 @@
+package io.shredlog.cluster.health;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Nothing;
+import java.util.List;
+
+/** What nodes tell the controller's leader about themselves, and what it says of them all. */
+public final class HealthCalls {
+  /** One node's word. */
+  public record Report(List<Alarm> alarms, long freeBytes, long totalBytes) {}
+
+  /** A node's last report, and whether it is recent. */
+  public record NodeHealth(NodeId node, boolean up, Report report) {}
+
+  /** Every node. */
+  public record Overview(List<NodeHealth> nodes) {}
+
+  static final Method<Report, Nothing> REPORT =
+      Method.of("health.report", Method.Lane.LIVE, Report.class, Nothing.class);
+
+  static final Method<Nothing, Overview> OVERVIEW =
+      Method.of("health.overview", Method.Lane.LIVE, Nothing.class, Overview.class);
+
+  private HealthCalls() {}
+}

@@ -1,0 +1,111 @@
+package io.shredlog.cluster.metadata;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.metadata.MetadataMachine.Update;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.StoredFormat;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the metadata. It is kept on disk too, to start with no controller. */
+public final class ImageCache {
+  private static final Logger LOG = LoggerFactory.getLogger(ImageCache.class);
+  private static final String PATH = "metadata";
+  private static final Duration SAVE_DELAY = Duration.ofMillis(200);
+
+  private final Env env;
+  private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
+  private volatile StoredImage image = StoredImage.EMPTY;
+  private boolean saving;
+
+  /** Blocks on the disk. */
+  public ImageCache(Env env) {
+    this.env = env;
+    try {
+      StoredImage.FORMAT.read(env.disk(), PATH).ifPresent(whole -> image = StoredImage.of(whole));
+    } catch (StoredFormat.DamagedException e) {
+      LOG.warn("The copy of the metadata is damaged, and will be fetched again.");
+    }
+  }
+
+  public Image image() {
+    return image;
+  }
+
+  StoredImage stored() {
+    return image;
+  }
+
+  /** Takes what is new in an update. Updates may come in any order. */
+  synchronized StoredImage apply(Update update) {
+    StoredImage next = image;
+    StoredImage.Whole whole = update.whole();
+    if (whole != null && whole.version() > next.version()) {
+      next = StoredImage.of(whole);
+    }
+    for (Delta delta : update.deltas()) {
+      if (delta.version() == next.version() + 1) {
+        next = next.with(delta);
+      }
+    }
+    if (next.version() > image.version()) {
+      image = next;
+      watchers.forEach(Runnable::run);
+      saveSoon();
+    }
+    return next;
+  }
+
+  Timer watch(Loop loop, Consumer<Image> watcher) {
+    var queued = new AtomicBoolean();
+    var cancelled = new AtomicBoolean();
+    Runnable wake =
+        () -> {
+          if (!queued.getAndSet(true)) {
+            loop.execute(
+                () -> {
+                  queued.set(false);
+                  if (!cancelled.get()) {
+                    watcher.accept(image);
+                  }
+                });
+          }
+        };
+    watchers.add(wake);
+    wake.run();
+    return () -> {
+      cancelled.set(true);
+      watchers.remove(wake);
+    };
+  }
+
+  private synchronized void saveSoon() {
+    if (!saving) {
+      saving = true;
+      env.threads().controlLoop().after(SAVE_DELAY, () -> env.threads().disk().execute(this::save));
+    }
+  }
+
+  private void save() {
+    StoredImage saved = image;
+    try {
+      StoredImage.FORMAT.write(env.disk(), PATH, saved.whole());
+    } catch (DiskFullException e) {
+      LOG.warn("The disk is full, so the copy of the metadata on it stays as it was.");
+    }
+    synchronized (this) {
+      saving = false;
+      if (image.version() > saved.version()) {
+        saveSoon();
+      }
+    }
+  }
+}

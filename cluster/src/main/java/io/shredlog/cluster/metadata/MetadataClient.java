@@ -1,0 +1,162 @@
+package io.shredlog.cluster.metadata;
+
+import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
+import io.shredlog.cluster.metadata.ControllerCalls.Since;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a node's image current, and runs its transactions. */
+public final class MetadataClient implements Metadata {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration WATCH_TRY = Controller.WATCH_HOLD.multipliedBy(2);
+  private static final Duration SPREAD_TRY = Duration.ofSeconds(5);
+
+  private final Env env;
+  private final Loop loop;
+  private final ImageCache cache;
+  private final Leaders leaders;
+  private final List<Shift> shifts = new ArrayList<>();
+  private boolean leading;
+
+  public MetadataClient(Env env, ImageCache cache, Leaders leaders) {
+    this.env = env;
+    this.loop = env.threads().sharedLoop();
+    this.cache = cache;
+    this.leaders = leaders;
+    loop.execute(this::follow);
+  }
+
+  private void follow() {
+    loop.when(
+        leaders.call(GROUP, ControllerCalls.WATCH, since(), WATCH_TRY, PATIENCE),
+        update -> {
+          cache.apply(update);
+          follow();
+        },
+        _ -> loop.after(Controller.WATCH_HOLD, this::follow));
+  }
+
+  private Since since() {
+    return new Since(cache.image().version());
+  }
+
+  @Override
+  public Image image() {
+    return cache.image();
+  }
+
+  @Override
+  public CompletableFuture<Image> latest() {
+    return confirmed().thenApply(image -> image);
+  }
+
+  private CompletableFuture<StoredImage> confirmed() {
+    return ask(ControllerCalls.LATEST, since()).thenApplyAsync(cache::apply, loop);
+  }
+
+  @Override
+  public Timer watch(Loop on, Consumer<Image> watcher) {
+    return cache.watch(on, watcher);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> transact(Function<Transaction, T> function) {
+    return attempt(function, 1, env.clock().nanos() + PATIENCE.toNanos());
+  }
+
+  private <T> CompletableFuture<T> attempt(
+      Function<Transaction, T> function, int attempts, long deadlineNanos) {
+    return confirmed()
+        .thenComposeAsync(
+            image -> {
+              var draft = new Draft(image);
+              T result = function.apply(draft);
+              Draft.Commit commit = draft.commit();
+              if (commit.changes().isEmpty()) {
+                return CompletableFuture.completedFuture(result);
+              }
+              return ask(ControllerCalls.COMMIT, new Proposal(image.version(), commit))
+                  .thenComposeAsync(
+                      outcome -> {
+                        cache.apply(outcome.update());
+                        return outcome.committed()
+                            ? CompletableFuture.completedFuture(result)
+                            : retry(function, attempts, deadlineNanos);
+                      },
+                      loop);
+            },
+            loop);
+  }
+
+  private <T> CompletableFuture<T> retry(
+      Function<Transaction, T> function, int attempts, long deadlineNanos) {
+    if (env.clock().nanos() - deadlineNanos > 0) {
+      // The conflict may have been with an earlier copy of this very commit.
+      throw Refusal.timedOut("The metadata is changing too fast to be updated. Try again.");
+    }
+    return loop.sleep(Duration.ofMillis(env.entropy().nextLong(1L << Math.min(attempts, 8))))
+        .thenCompose(_ -> attempt(function, attempts + 1, deadlineNanos));
+  }
+
+  private <Q, R> CompletableFuture<R> ask(Method<Q, R> method, Q request) {
+    return leaders.call(GROUP, method, request);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSpread() {
+    return leaders
+        .call(GROUP, ControllerCalls.SPREAD, since(), SPREAD_TRY, PATIENCE)
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public synchronized void whileLeading(Loop on, Duty duty) {
+    var shift = new Shift(on, duty);
+    shifts.add(shift);
+    shift.set(leading);
+  }
+
+  /** This node's controller replica has begun, or ceased, to lead. */
+  public synchronized void leadershipChanged(boolean now) {
+    leading = now;
+    shifts.forEach(shift -> shift.set(now));
+  }
+
+  /** A duty, and whether it is running. */
+  private static final class Shift {
+    private final Loop loop;
+    private final Duty duty;
+    private @Nullable Timer running;
+
+    Shift(Loop loop, Duty duty) {
+      this.loop = loop;
+      this.duty = duty;
+    }
+
+    void set(boolean on) {
+      loop.execute(
+          () -> {
+            if (running != null) {
+              running.cancel();
+            }
+            running = on ? duty.start() : null;
+          });
+    }
+  }
+}

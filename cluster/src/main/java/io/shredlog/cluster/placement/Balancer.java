@@ -1,0 +1,68 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.health.HealthBoard;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** The controller's duty of moving replicas off lost and draining nodes, and evening the rest. */
+public final class Balancer {
+  /** Long enough for a restart or a short cut-off to cost no copying. */
+  public static final Duration LOST_AFTER = Duration.ofSeconds(90);
+
+  // The ledger moves only by an operator's order, since its members hold shares.
+  private static final List<GroupKind> KINDS =
+      List.of(GroupKind.KEY_SHARD, GroupKind.GROUP_SHARD, GroupKind.PARTITION);
+
+  private final Metadata metadata;
+  private final HealthBoard health;
+  private boolean busy;
+
+  private Balancer(Metadata metadata, HealthBoard health) {
+    this.metadata = metadata;
+    this.health = health;
+  }
+
+  public static void start(Loop loop, Metadata metadata, HealthBoard health) {
+    var balancer = new Balancer(metadata, health);
+    metadata.whileLeading(loop, () -> loop.every(Duration.ofSeconds(1), () -> balancer.tick(loop)));
+  }
+
+  private void tick(Loop loop) {
+    Set<NodeId> silent = health.silentFor(HealthBoard.DOWN_AFTER);
+    Set<NodeId> lost = health.silentFor(LOST_AFTER);
+    if (!busy && !moves(metadata.image(), silent, lost).isEmpty()) {
+      busy = true;
+      loop.when(
+          metadata.update(tx -> moves(tx, silent, lost).forEach(move -> Placements.put(tx, move))),
+          _ -> busy = false,
+          _ -> busy = false);
+    }
+  }
+
+  /** The placements to change now. */
+  static List<Placement> moves(Rows rows, Set<NodeId> silent, Set<NodeId> lost) {
+    var moves = new ArrayList<Placement>();
+    for (Placement placement : rows.all(Placement.TABLE)) {
+      if (placement.kind() == GroupKind.CONTROLLER) {
+        new Planner(rows, GroupKind.CONTROLLER, silent)
+            .improve(placement, lost)
+            .ifPresent(moves::add);
+      }
+    }
+    for (GroupKind kind : KINDS) {
+      var planner = new Planner(rows, kind, silent);
+      rows.all(Placement.TABLE).stream()
+          .filter(placement -> placement.kind() == kind)
+          .forEach(placement -> planner.improve(placement, lost).ifPresent(moves::add));
+    }
+    return moves;
+  }
+}

@@ -1,0 +1,227 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.ReplicaStatus;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds leaders: from this node's own replicas, or else by asking the nodes that host them. */
+public final class LeaderFinder implements Leaders {
+  private static final Method<Question, Answer> WHO_LEADS =
+      Method.of("leaders.who", Method.Lane.CONTROL, Question.class, Answer.class);
+  private static final Duration ASK_TIMEOUT = Duration.ofMillis(400);
+  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
+
+  private record Question(List<GroupId> groups) {}
+
+  private record Answer(List<Sighting> sightings) {}
+
+  private record Sighting(GroupId group, NodeId leader, long term) {}
+
+  private record Known(Leader leader, long atNanos) {}
+
+  private final Env env;
+  private final Loop loop;
+  private final GroupHost host;
+  private final ClusterSettings settings;
+  private final Supplier<Image> image;
+  private final Map<GroupId, Known> known = new ConcurrentHashMap<>();
+  private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
+
+  public LeaderFinder(Env env, GroupHost host, ClusterSettings settings, Supplier<Image> image) {
+    this.env = env;
+    this.loop = env.threads().controlLoop();
+    this.host = host;
+    this.settings = settings;
+    this.image = image;
+    env.rpc()
+        .serve(
+            WHO_LEADS,
+            (_, question) -> CompletableFuture.completedFuture(ownSightings(question.groups())));
+    loop.every(Duration.ofMinutes(1), this::forgetDeletedGroups);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      GroupId group, Method<Q, R> method, Q request, Duration perTry, Duration limit) {
+    var call = new Call<>(group, method, request, perTry, env.clock().nanos() + limit.toNanos());
+    Sighting own = ownSighting(group);
+    call.attempt(own != null ? own.leader() : lastToAnswer.get(group));
+    return call.result;
+  }
+
+  @Override
+  public CompletableFuture<Map<GroupId, Leader>> locate(List<GroupId> groups) {
+    long start = env.clock().nanos();
+    ownSightings(groups).sightings().forEach(this::learn);
+    var questions = new TreeMap<NodeId, List<GroupId>>();
+    for (GroupId group : groups) {
+      if (fresh(group, start) == null) {
+        hosts(group).forEach(n -> questions.computeIfAbsent(n, _ -> new ArrayList<>()).add(group));
+      }
+    }
+    var settled = new CompletableFuture<Void>();
+    var replies = new ArrayList<CompletableFuture<Void>>();
+    questions.forEach(
+        (node, asked) ->
+            replies.add(
+                env.rpc()
+                    .call(node, WHO_LEADS, new Question(asked), ASK_TIMEOUT)
+                    .thenAccept(
+                        answer -> {
+                          answer.sightings().forEach(this::learn);
+                          if (groups.stream().allMatch(group -> fresh(group, start) != null)) {
+                            settled.complete(null);
+                          }
+                        })));
+    CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .whenComplete((_, _) -> settled.complete(null));
+    return settled.thenApply(_ -> freshLeaders(groups, start));
+  }
+
+  private Map<GroupId, Leader> freshLeaders(List<GroupId> groups, long asOfNanos) {
+    var leaders = new LinkedHashMap<GroupId, Leader>();
+    for (GroupId group : groups) {
+      Leader leader = fresh(group, asOfNanos);
+      if (leader != null) {
+        leaders.put(group, leader);
+      }
+    }
+    return leaders;
+  }
+
+  private @Nullable Leader fresh(GroupId group, long asOfNanos) {
+    Known last = known.get(group);
+    return last != null && asOfNanos - last.atNanos() < FRESH_NANOS ? last.leader() : null;
+  }
+
+  private void learn(Sighting sighting) {
+    var seen = new Known(new Leader(sighting.leader(), sighting.term()), env.clock().nanos());
+    known.merge(
+        sighting.group(), seen, (old, _) -> old.leader().term() > sighting.term() ? old : seen);
+  }
+
+  private Answer ownSightings(List<GroupId> groups) {
+    return new Answer(groups.stream().flatMap(g -> Stream.ofNullable(ownSighting(g))).toList());
+  }
+
+  private @Nullable Sighting ownSighting(GroupId group) {
+    ReplicaStatus status = host.find(group).map(Replica::status).orElse(null);
+    NodeId leader = status == null ? null : status.leader();
+    return status == null || leader == null ? null : new Sighting(group, leader, status.term());
+  }
+
+  private List<NodeId> hosts(GroupId group) {
+    Placement placement = Placement.find(image.get(), group);
+    if (placement != null) {
+      return placement.hosts();
+    }
+    return group.equals(ControllerCalls.GROUP) ? settings.foundersWith(Role.CONTROLLER) : List.of();
+  }
+
+  private void forgetDeletedGroups() {
+    known.keySet().removeIf(group -> hosts(group).isEmpty());
+    lastToAnswer.keySet().removeIf(group -> hosts(group).isEmpty());
+  }
+
+  /** One request, on its way round a group's replicas. Only one try is open at a time. */
+  private final class Call<Q, R> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final GroupId group;
+    private final Method<Q, R> method;
+    private final Q request;
+    private final Duration perTry;
+    private final long deadlineNanos;
+    private int tries;
+    private int turn;
+    private boolean mayHaveHappened;
+    private @Nullable NodeId lastSilent;
+
+    Call(GroupId group, Method<Q, R> method, Q request, Duration perTry, long deadlineNanos) {
+      this.group = group;
+      this.method = method;
+      this.request = request;
+      this.perTry = perTry;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    void attempt(@Nullable NodeId hint) {
+      NodeId target = hint != null ? hint : nextHost();
+      if (target == null) {
+        retry(Refusal.unavailable("It is not placed on any node."));
+        return;
+      }
+      Duration left = Duration.ofNanos(Math.max(1, deadlineNanos - env.clock().nanos()));
+      env.rpc()
+          .call(target, method, request, left.compareTo(perTry) < 0 ? left : perTry)
+          .whenComplete(
+              (reply, error) -> {
+                if (error == null) {
+                  lastToAnswer.put(group, target);
+                  result.complete(reply);
+                  return;
+                }
+                Refusal refusal = Refusal.of(error);
+                if (refusal.kind() == Refusal.Kind.TIMED_OUT) {
+                  mayHaveHappened = true;
+                  lastSilent = target;
+                }
+                retry(refusal);
+              });
+    }
+
+    /** Takes the hosts in turn, passing once over one that has just kept silent. */
+    private @Nullable NodeId nextHost() {
+      List<NodeId> hosts = hosts(group);
+      if (hosts.isEmpty()) {
+        return null;
+      }
+      NodeId next = hosts.get(turn++ % hosts.size());
+      if (next.equals(lastSilent)) {
+        lastSilent = null;
+        return nextHost();
+      }
+      return next;
+    }
+
+    private void retry(Refusal refusal) {
+      if (!refusal.retriable()) {
+        result.completeExceptionally(refusal);
+      } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
+        String cause = refusal.kind() == Refusal.Kind.NOT_LEADER ? "" : refusal.getMessage() + " ";
+        String message =
+            "No leader of %s answered. %sSee `shredlog cluster status`."
+                .formatted(group.name(), cause);
+        result.completeExceptionally(
+            mayHaveHappened ? Refusal.timedOut(message) : Refusal.unavailable(message));
+      } else if (++tries == 1) {
+        attempt(refusal.leader());
+      } else {
+        loop.after(RETRY_PAUSE, () -> attempt(refusal.leader()));
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
+import io.shredlog.runtime.DiskId;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes for the groups of one kind: different zones first, then the fewest replicas. It
+ * counts its own choices, so one planner spreads many groups.
+ */
+public final class Planner {
+  private static final int REPLICAS = 3;
+
+  /** How many groups may be moving to one node, which paces the copying. */
+  private static final int MOVES_PER_NODE = 2;
+
+  private final GroupKind kind;
+  private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
+  private final List<NodeId> usable = new ArrayList<>();
+  private final Map<NodeId, Integer> replicas = new HashMap<>();
+  private final Map<NodeId, Integer> leaderships = new HashMap<>();
+  private final Map<NodeId, Integer> moves = new HashMap<>();
+
+  /** {@code silent} nodes get nothing new, unless a new group can't do without them. */
+  public Planner(Rows rows, GroupKind kind, Set<NodeId> silent) {
+    this.kind = kind;
+    rows.all(NodeInfo.TABLE).forEach(node -> nodes.put(node.id(), node));
+    nodes.values().stream()
+        .filter(node -> eligible(node) && !silent.contains(node.id()))
+        .forEach(node -> usable.add(node.id()));
+    rows.all(Placement.TABLE).stream().filter(p -> p.kind() == kind).forEach(p -> count(p, 1));
+  }
+
+  private boolean eligible(NodeInfo node) {
+    return node.has(kind.role()) && node.disk() != null && !node.draining();
+  }
+
+  /** Places a new group. */
+  public Placement place(@Nullable String streamId, int number) {
+    List<NodeId> all = nodes.values().stream().filter(this::eligible).map(NodeInfo::id).toList();
+    if (all.isEmpty()) {
+      throw Refusal.conflict("No node can take new replicas. See `shredlog cluster status`.");
+    }
+    var chosen = new ArrayList<NodeId>();
+    while (chosen.size() < Math.min(REPLICAS, all.size())) {
+      chosen.add(best(chosen, usable).or(() -> best(chosen, all)).orElseThrow());
+    }
+    Placement placement = founded(streamId, number, ledByIdlest(chosen));
+    count(placement, 1);
+    return placement;
+  }
+
+  /** A new group on exactly these nodes. */
+  public Placement founded(@Nullable String streamId, int number, List<NodeId> founders) {
+    List<DiskId> disks =
+        founders.stream().map(id -> Objects.requireNonNull(node(id).disk())).toList();
+    return new Placement(kind, streamId, number, founders, disks, founders, List.of());
+  }
+
+  /** A better placement for a group, if there is one and the move can start now. */
+  public Optional<Placement> improve(Placement placement, Set<NodeId> lost) {
+    count(placement, -1);
+    Optional<Placement> better =
+        evacuate(placement, lost)
+            .or(() -> placement.leaving().isEmpty() ? even(placement) : Optional.empty());
+    count(better.orElse(placement), 1);
+    return better;
+  }
+
+  private Optional<Placement> evacuate(Placement placement, Set<NodeId> lost) {
+    return placement.replicas().stream()
+        .filter(id -> lost.contains(id) || !nodes.containsKey(id) || node(id).draining())
+        .findFirst()
+        .flatMap(from -> replacement(placement, from).map(to -> swap(placement, from, to)));
+  }
+
+  private Optional<Placement> even(Placement placement) {
+    if (!usable.containsAll(placement.replicas())) {
+      return Optional.empty();
+    }
+    List<NodeId> busiestFirst =
+        placement.replicas().stream()
+            .sorted(Comparator.comparingInt(id -> -replicas.getOrDefault(id, 0)))
+            .toList();
+    for (NodeId from : busiestFirst) {
+      Comparator<NodeId> suitability = suitability(without(placement.replicas(), from));
+      Optional<NodeId> to =
+          replacement(placement, from).filter(other -> suitability.compare(other, from) < 0);
+      if (to.isPresent()) {
+        return Optional.of(swap(placement, from, to.get()));
+      }
+    }
+    List<NodeId> reordered = ledByIdlest(placement.replicas());
+    return reordered.equals(placement.replicas())
+        ? Optional.empty()
+        : Optional.of(placement.movedTo(reordered));
+  }
+
+  /** The best node to take over a replica. If that one is busy, the move waits for it. */
+  private Optional<NodeId> replacement(Placement placement, NodeId from) {
+    return best(without(placement.replicas(), from), without(usable, from))
+        .filter(to -> moves.getOrDefault(to, 0) < MOVES_PER_NODE);
+  }
+
+  private Placement swap(Placement placement, NodeId from, NodeId to) {
+    var next = new ArrayList<>(without(placement.replicas(), from));
+    next.add(to);
+    return placement.movedTo(ledByIdlest(next));
+  }
+
+  private Optional<NodeId> best(List<NodeId> beside, List<NodeId> candidates) {
+    return candidates.stream().filter(id -> !beside.contains(id)).min(suitability(beside));
+  }
+
+  private Comparator<NodeId> suitability(List<NodeId> beside) {
+    List<String> zones = beside.stream().map(this::zone).toList();
+    return Comparator.<NodeId>comparingInt(id -> Collections.frequency(zones, zone(id)))
+        .thenComparingInt(id -> replicas.getOrDefault(id, 0));
+  }
+
+  /** Puts first the usable node that leads least. A tie keeps the order. */
+  private List<NodeId> ledByIdlest(List<NodeId> members) {
+    NodeId leader =
+        Collections.min(
+            members,
+            Comparator.<NodeId, Boolean>comparing(id -> !usable.contains(id))
+                .thenComparingInt(id -> leaderships.getOrDefault(id, 0)));
+    var ordered = new ArrayList<>(without(members, leader));
+    ordered.addFirst(leader);
+    return List.copyOf(ordered);
+  }
+
+  private void count(Placement placement, int change) {
+    leaderships.merge(placement.replicas().getFirst(), change, Integer::sum);
+    for (NodeId id : placement.replicas()) {
+      replicas.merge(id, change, Integer::sum);
+      if (!placement.leaving().isEmpty()) {
+        moves.merge(id, change, Integer::sum);
+      }
+    }
+  }
+
+  private String zone(NodeId id) {
+    return nodes.containsKey(id) ? node(id).zone() : "";
+  }
+
+  private NodeInfo node(NodeId id) {
+    return Objects.requireNonNull(nodes.get(id));
+  }
+
+  private static List<NodeId> without(List<NodeId> list, NodeId id) {
+    return list.stream().filter(other -> !other.equals(id)).toList();
+  }
+}

@@ -1,0 +1,193 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Hosting;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens and deletes a node's replicas, one pass at a time, until they match the placements. */
+public final class ReplicaKeeper implements Hosting {
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private final Env env;
+  private final Loop loop;
+  private final GroupHost host;
+  private final Metadata metadata;
+  private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
+  private final Map<GroupId, Steward> open = new TreeMap<>(Comparator.comparing(GroupId::name));
+  private long placementsSeen;
+  private boolean opening;
+  private boolean openAgain;
+  private boolean cleaning;
+  private boolean cleanAgain = true;
+
+  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata) {
+    this.env = env;
+    this.loop = env.threads().sharedLoop();
+    this.host = host;
+    this.metadata = metadata;
+    metadata.watch(loop, this::imageChanged);
+    loop.every(RETRY, this::tick);
+  }
+
+  @Override
+  public void register(GroupKind kind, Factory factory) {
+    loop.execute(
+        () -> {
+          factories.put(kind, factory);
+          openAgain = true;
+          proceed();
+        });
+  }
+
+  private void imageChanged(Image image) {
+    if (image.versionOf(Placement.TABLE) != placementsSeen) {
+      placementsSeen = image.versionOf(Placement.TABLE);
+      openAgain = true;
+      cleanAgain = true;
+      proceed();
+    }
+  }
+
+  private void tick() {
+    open.values().forEach(Steward::tick);
+    proceed();
+  }
+
+  private void proceed() {
+    if (opening || cleaning) {
+      return;
+    }
+    if (openAgain) {
+      openAgain = false;
+      opening = true;
+      loop.when(
+          openMissing(),
+          _ -> {
+            opening = false;
+            proceed();
+          },
+          error -> {
+            opening = false;
+            openAgain = true;
+            haltUnlessPassing("A replica can't be opened", error);
+          });
+    } else if (cleanAgain) {
+      cleanAgain = false;
+      cleaning = true;
+      loop.when(
+          clean(),
+          _ -> {
+            cleaning = false;
+            proceed();
+          },
+          error -> {
+            cleaning = false;
+            cleanAgain = true;
+            haltUnlessPassing("A replica can't be deleted", error);
+          });
+    }
+  }
+
+  private void haltUnlessPassing(String reason, Throwable error) {
+    if (!(error instanceof Refusal || error instanceof DiskFullException)) {
+      throw env.halt().now(reason, error);
+    }
+  }
+
+  private CompletableFuture<?> openMissing() {
+    var opened = new ArrayList<CompletableFuture<Void>>();
+    for (Placement placement : placedHere(metadata.image())) {
+      Factory factory = factories.get(placement.kind());
+      if (factory != null && !open.containsKey(placement.group())) {
+        boolean founded = placement.foundedOn(env.self(), host.diskId());
+        opened.add(
+            env.threads()
+                .disk()
+                .submit(() -> factory.open(placement, founded))
+                .thenAcceptAsync(
+                    hosted -> open.put(placement.group(), new Steward(env, loop, metadata, hosted)),
+                    loop));
+      }
+    }
+    return Futures.all(opened);
+  }
+
+  /** Deletes only on the controller's latest word: an image from before a restart may be old. */
+  private CompletableFuture<?> clean() {
+    return env.threads()
+        .disk()
+        .submit(host::stored)
+        .thenCompose(
+            stored ->
+                strays(metadata.image(), stored).isEmpty() && gone(metadata.image()).isEmpty()
+                    ? Futures.done()
+                    : metadata
+                        .latest()
+                        .thenComposeAsync(image -> deleteStrays(image, stored), loop));
+  }
+
+  private CompletableFuture<Void> deleteStrays(Image image, List<GroupId> stored) {
+    var deleted = new ArrayList<CompletableFuture<Void>>();
+    for (GroupId stray : strays(image, stored)) {
+      Steward steward = open.remove(stray);
+      deleted.add(steward != null ? steward.hosted().delete() : deleteUnhosted(stray));
+    }
+    List<String> gone = gone(image);
+    return Futures.all(deleted)
+        .thenCompose(
+            _ ->
+                metadata.update(
+                    tx ->
+                        gone(tx).stream()
+                            .filter(gone::contains)
+                            .forEach(id -> tx.delete(PlaintextCopy.TABLE, id))));
+  }
+
+  private CompletableFuture<Void> deleteUnhosted(GroupId group) {
+    return host.find(group).map(replica -> replica.delete()).orElseGet(() -> host.delete(group));
+  }
+
+  private List<GroupId> strays(Rows rows, List<GroupId> stored) {
+    return stored.stream()
+        .filter(
+            group -> {
+              Placement placement = Placement.find(rows, group);
+              return placement == null || !placement.hosts().contains(env.self());
+            })
+        .toList();
+  }
+
+  /** The copies on this disk of streams that have no partition here any more. */
+  private List<String> gone(Rows rows) {
+    List<Placement> here = placedHere(rows);
+    return rows.all(PlaintextCopy.TABLE).stream()
+        .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && host.diskId().equals(copy.disk()))
+        .filter(copy -> here.stream().noneMatch(p -> Objects.equals(p.streamId(), copy.streamId())))
+        .map(PlaintextCopy::id)
+        .toList();
+  }
+
+  private List<Placement> placedHere(Rows rows) {
+    return rows.all(Placement.TABLE).stream().filter(p -> p.hosts().contains(env.self())).toList();
+  }
+}

@@ -1,0 +1,10 @@
+package io.shredlog.cluster.streams;
+
+import java.util.List;
+
+/** All that the controller needs to know of a policy's text. */
+@FunctionalInterface
+public interface PolicyReader {
+  /** The entity types that its events may have. Refuses a wrong policy, naming the line. */
+  List<String> entityTypes(String policy);
+}

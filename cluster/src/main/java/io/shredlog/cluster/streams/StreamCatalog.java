@@ -1,0 +1,179 @@
+package io.shredlog.cluster.streams;
+
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.health.HealthCalls.NodeHealth;
+import io.shredlog.cluster.health.HealthReporter;
+import io.shredlog.cluster.placement.Placements;
+import io.shredlog.cluster.placement.Planner;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+
+/** Creates, classifies and deletes streams. */
+public final class StreamCatalog implements Streams {
+  private static final int MOST_PARTITIONS = 10_000;
+  private static final Duration LEADER_WAIT = Duration.ofSeconds(10);
+
+  private final Env env;
+  private final Metadata metadata;
+  private final Leaders leaders;
+  private final HealthReporter health;
+
+  public StreamCatalog(Env env, Metadata metadata, Leaders leaders, HealthReporter health) {
+    this.env = env;
+    this.metadata = metadata;
+    this.leaders = leaders;
+    this.health = health;
+  }
+
+  @Override
+  public void check(NewStream stream) {
+    check(metadata.image(), stream);
+  }
+
+  private static void check(Rows rows, NewStream stream) {
+    Names.requireStream(stream.name());
+    if (stream.partitions() < 1 || stream.partitions() > MOST_PARTITIONS) {
+      throw Refusal.invalid("A stream has 1 to " + MOST_PARTITIONS + " partitions.");
+    }
+    if ((stream.contents() == Contents.SEALED) != (stream.policy() != null)) {
+      throw Refusal.invalid("A sealed stream needs a policy, and no other kind takes one.");
+    }
+    if (stream.retentionMillis() < 0 || stream.retentionBytes() < 0) {
+      throw Refusal.invalid("Retention can't be negative. Leave it out to keep everything.");
+    }
+    if (rows.get(StreamInfo.TABLE, stream.name()) != null) {
+      throw Refusal.conflict("Stream '" + stream.name() + "' exists already. Choose another name.");
+    }
+  }
+
+  @Override
+  public CompletableFuture<StreamInfo> create(NewStream wanted) {
+    var stream =
+        new StreamInfo(
+            wanted.name(),
+            env.entropy().hex(16),
+            wanted.partitions(),
+            wanted.contents(),
+            wanted.policy(),
+            wanted.policy(),
+            0,
+            0,
+            wanted.retentionMillis(),
+            wanted.retentionBytes());
+    return health
+        .overview()
+        .thenApply(
+            overview ->
+                overview.nodes().stream()
+                    .filter(node -> !node.up())
+                    .map(NodeHealth::node)
+                    .collect(Collectors.toSet()))
+        .thenCompose(silent -> metadata.update(tx -> add(tx, wanted, stream, silent)))
+        .thenCompose(_ -> metadata.awaitSpread())
+        .thenCompose(_ -> awaitLeaders(stream, env.clock().nanos() + LEADER_WAIT.toNanos()))
+        .thenApply(_ -> stream);
+  }
+
+  private static void add(Transaction tx, NewStream wanted, StreamInfo stream, Set<NodeId> silent) {
+    StreamInfo existing = tx.get(StreamInfo.TABLE, stream.name());
+    if (existing != null && existing.id().equals(stream.id())) {
+      return;
+    }
+    check(tx, wanted);
+    tx.put(StreamInfo.TABLE, stream.name(), stream);
+    var planner = new Planner(tx, GroupKind.PARTITION, silent);
+    for (int partition = 0; partition < stream.partitions(); partition++) {
+      Placement placement = planner.place(stream.id(), partition);
+      tx.put(Placement.TABLE, placement.group().name(), placement);
+    }
+    Placements.listCopies(tx, stream, hosts(tx, stream));
+  }
+
+  private CompletableFuture<Void> awaitLeaders(StreamInfo stream, long deadlineNanos) {
+    return leaders
+        .locate(stream.groups())
+        .thenCompose(
+            found ->
+                found.size() == stream.partitions() || env.clock().nanos() - deadlineNanos > 0
+                    ? Futures.done()
+                    : env.threads()
+                        .controlLoop()
+                        .sleep(Duration.ofMillis(25))
+                        .thenCompose(_ -> awaitLeaders(stream, deadlineNanos)));
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name) {
+    // The id first seen: a second run must neither fail nor take a new stream of the same name.
+    var doomed = new AtomicReference<String>();
+    return metadata
+        .update(
+            tx -> {
+              if (doomed.get() == null) {
+                doomed.set(StreamInfo.require(tx, name).id());
+              }
+              StreamInfo stream = tx.get(StreamInfo.TABLE, name);
+              if (stream != null && stream.id().equals(doomed.get())) {
+                tx.delete(StreamInfo.TABLE, name);
+                stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+                ConsumerInfo.of(tx, stream).forEach(c -> tx.delete(ConsumerInfo.TABLE, c.key()));
+              }
+            })
+        .thenCompose(_ -> metadata.awaitSpread());
+  }
+
+  /** Records the operator's word on whether a stream with no policy holds personal data. */
+  public CompletableFuture<StreamInfo> classify(String name, Contents contents) {
+    return metadata.transact(
+        tx -> {
+          StreamInfo before = StreamInfo.require(tx, name);
+          if (before.policy() != null) {
+            throw Refusal.conflict(
+                "Stream '"
+                    + name
+                    + "' has a policy, so it holds personal data. Leave it as it is.");
+          }
+          if (contents == Contents.SEALED) {
+            throw Refusal.invalid("Only a migration seals a stream. See `shredlog migrate run`.");
+          }
+          StreamInfo stream = before.classified(contents);
+          tx.put(StreamInfo.TABLE, name, stream);
+          if (contents == Contents.NO_PERSONAL_DATA) {
+            tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
+                .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+          }
+          Placements.listCopies(tx, stream, hosts(tx, stream));
+          return stream;
+        });
+  }
+
+  /** The nodes that host any partition of a stream. */
+  public static Set<NodeId> hosts(Rows rows, StreamInfo stream) {
+    var hosts = new TreeSet<NodeId>();
+    for (var group : stream.groups()) {
+      Placement placement = Placement.find(rows, group);
+      if (placement != null) {
+        hosts.addAll(placement.hosts());
+      }
+    }
+    return hosts;
+  }
+}

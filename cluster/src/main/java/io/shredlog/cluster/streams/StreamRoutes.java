@@ -1,0 +1,88 @@
+package io.shredlog.cluster.streams;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.runtime.Nothing;
+import org.jspecify.annotations.Nullable;
+
+/** The admin operations on streams. */
+public final class StreamRoutes {
+  /** A stream, as users see it. */
+  public record StreamView(
+      String name,
+      int partitions,
+      Contents contents,
+      boolean migrating,
+      long retentionMillis,
+      long retentionBytes,
+      @Nullable String policy) {
+
+    static StreamView of(StreamInfo stream) {
+      return new StreamView(
+          stream.name(),
+          stream.partitions(),
+          stream.contents(),
+          stream.migrating(),
+          stream.retentionMillis(),
+          stream.retentionBytes(),
+          stream.policy());
+    }
+  }
+
+  public record Named(String name) {}
+
+  public record Classification(String name, Contents contents) {}
+
+  public static final Route<NewStream, StreamView> CREATE =
+      Route.action(
+          "stream/create", "Make a stream.", Grant.ADMIN, NewStream.class, StreamView.class);
+  public static final Route<Nothing, StreamView[]> LIST =
+      Route.query(
+          "stream/list", "List the streams.", Grant.ADMIN, Nothing.class, StreamView[].class);
+  public static final Route<Classification, StreamView> CLASSIFY =
+      Route.action(
+          "stream/classify",
+          "Say whether a stream with no policy holds personal data.",
+          Grant.ADMIN,
+          Classification.class,
+          StreamView.class);
+  public static final Route<Named, Named> DELETE =
+      Route.action(
+          "stream/delete",
+          "Delete a stream and its events.",
+          Grant.ADMIN,
+          Named.class,
+          Named.class);
+
+  private StreamRoutes() {}
+
+  public static void serve(
+      AdminApi admin, Metadata metadata, StreamCatalog streams, PolicyReader policies) {
+    admin.serve(
+        CREATE,
+        (_, stream) -> {
+          if (stream.policy() != null) {
+            policies.entityTypes(stream.policy());
+          }
+          return streams.create(stream).thenApply(StreamView::of);
+        });
+    admin.serve(
+        LIST,
+        (_, _) ->
+            metadata
+                .latest()
+                .thenApply(
+                    image ->
+                        image.all(StreamInfo.TABLE).stream()
+                            .map(StreamView::of)
+                            .toArray(StreamView[]::new)));
+    admin.serve(
+        CLASSIFY, (_, q) -> streams.classify(q.name(), q.contents()).thenApply(StreamView::of));
+    admin.serve(DELETE, (_, named) -> streams.delete(named.name()).thenApply(_ -> named));
+  }
+}
