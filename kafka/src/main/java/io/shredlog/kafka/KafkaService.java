@@ -1,0 +1,83 @@
+package io.shredlog.kafka;
+
+import io.netty.handler.ssl.SslContext;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.kafka.events.FetchApi;
+import io.shredlog.kafka.events.ProduceApi;
+import io.shredlog.kafka.groups.Coordinator;
+import io.shredlog.kafka.groups.GroupAdminApi;
+import io.shredlog.kafka.groups.MembershipApi;
+import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.topics.MetadataApi;
+import io.shredlog.kafka.topics.TopicAdminApi;
+import io.shredlog.kafka.wire.Api;
+import io.shredlog.kafka.wire.KafkaServer;
+import io.shredlog.kafka.wire.Limits;
+import io.shredlog.log.Partitions;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A log node's Kafka listener and its share of the consumer groups. */
+public final class KafkaService implements AutoCloseable {
+  /**
+   * Where and how to listen.
+   *
+   * @param tls gives the present certificate. With it, clients must log in by SASL/SCRAM and need
+   *     grants; without it, the address must be on loopback.
+   */
+  public record Listener(InetSocketAddress address, @Nullable Supplier<SslContext> tls) {}
+
+  private final Coordinator coordinator;
+  private final KafkaServer server;
+
+  private KafkaService(Coordinator coordinator, KafkaServer server) {
+    this.coordinator = coordinator;
+    this.server = server;
+  }
+
+  /** Returns once listening. A port that is in use is a refusal. */
+  public static KafkaService start(NodeContext node, Partitions partitions, Listener listener) {
+    if (node.settings().secure() && listener.tls() == null) {
+      throw new IllegalArgumentException("a secure cluster's listener needs TLS");
+    }
+    var guard = new Guard(node.access());
+    var coordinator = new Coordinator(node);
+    List<Api<?>> shared = new ArrayList<>();
+    shared.addAll(new MetadataApi(node, guard).apis());
+    shared.addAll(new TopicAdminApi(node, guard).apis());
+    shared.addAll(new FetchApi(partitions, node.metadata(), guard).apis());
+    shared.addAll(new MembershipApi(node, coordinator, guard).apis());
+    shared.addAll(new OffsetsApi(node, coordinator, guard).apis());
+    shared.addAll(new GroupAdminApi(coordinator, guard).apis());
+    Supplier<List<Api<?>>> forOneConnection =
+        () -> {
+          List<Api<?>> apis = new ArrayList<>(shared);
+          apis.addAll(
+              new ProduceApi(partitions.appender(), node.metadata(), guard, node.env().entropy())
+                  .apis());
+          return apis;
+        };
+    KafkaServer.Security security =
+        listener.tls() == null
+            ? null
+            : new KafkaServer.Security(listener.tls(), (_, _) -> Optional.empty());
+    try {
+      return new KafkaService(
+          coordinator,
+          new KafkaServer(listener.address(), security, Limits.standard(), forOneConnection));
+    } catch (RuntimeException e) {
+      coordinator.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    coordinator.close();
+  }
+}

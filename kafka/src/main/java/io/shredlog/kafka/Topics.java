@@ -1,0 +1,34 @@
+package io.shredlog.kafka;
+
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import java.util.HexFormat;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Streams, as Kafka names them. */
+public final class Topics {
+  private Topics() {}
+
+  /** The topic id, which is the stream's id and so survives every migration. */
+  public static Uuid idOf(StreamInfo stream) {
+    return new Uuid(
+        HexFormat.fromHexDigitsToLong(stream.id(), 0, 16),
+        HexFormat.fromHexDigitsToLong(stream.id(), 16, 32));
+  }
+
+  /** The stream with that topic id, if any. */
+  public static @Nullable StreamInfo withId(Rows rows, Uuid id) {
+    HexFormat hex = HexFormat.of();
+    return StreamInfo.withId(
+        rows,
+        hex.toHexDigits(id.getMostSignificantBits())
+            + hex.toHexDigits(id.getLeastSignificantBits()));
+  }
+
+  /** Whether the stream exists and has that partition. */
+  public static boolean hasPartition(Rows rows, String name, int partition) {
+    StreamInfo stream = rows.get(StreamInfo.TABLE, name);
+    return stream != null && partition >= 0 && partition < stream.partitions();
+  }
+}

@@ -1,0 +1,35 @@
+package io.shredlog.kafka.groups;
+
+import io.shredlog.kafka.Guard;
+import io.shredlog.kafka.wire.Request;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The checks that stand before every call of the coordinator about one group. */
+record GroupGate(Coordinator coordinator, Guard guard) {
+
+  /** Makes the call if the sender may use the group and this node answers for it. */
+  <T> CompletableFuture<T> pass(
+      Request<?> request,
+      String group,
+      Supplier<CompletableFuture<? extends T>> call,
+      Function<Errors, T> refuse) {
+    if (!guard.mayUseGroup(request, group)) {
+      return CompletableFuture.completedFuture(refuse.apply(Errors.GROUP_AUTHORIZATION_FAILED));
+    }
+    if (!coordinator.answersFor(group)) {
+      return CompletableFuture.completedFuture(refuse.apply(Errors.NOT_COORDINATOR));
+    }
+    return call.get()
+        .handle((reply, error) -> error == null ? reply : refuse.apply(Errors.forException(error)));
+  }
+
+  /** The same, for a request that is about one group alone. */
+  CompletableFuture<ApiMessage> pass(
+      Request<?> request, String group, Supplier<CompletableFuture<? extends ApiMessage>> call) {
+    return pass(request, group, call, request::refuse);
+  }
+}

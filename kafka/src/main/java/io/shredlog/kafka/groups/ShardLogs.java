@@ -1,0 +1,123 @@
+package io.shredlog.kafka.groups;
+
+import io.shredlog.kafka.groups.GroupRecords.Row;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.VerificationGuard;
+
+/** Shows the shards that this node leads to Kafka's coordinator, as the logs that it expects. */
+final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
+  private final LogConfig config = new LogConfig(Map.of("max.message.bytes", 8 << 20));
+  private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
+
+  // The coordinator hears of an election some time after it. Until it has loaded the new tenure,
+  // its writes come from its old memory, and so must go to the old tenure, which refuses them.
+  private final Map<Integer, Tenure> elected = new ConcurrentHashMap<>();
+  private final Map<Integer, Tenure> loaded = new ConcurrentHashMap<>();
+
+  void elect(int shard, Tenure tenure) {
+    elected.put(shard, tenure);
+  }
+
+  void resign(int shard) {
+    elected.remove(shard);
+    loaded.remove(shard);
+  }
+
+  boolean leads(int shard) {
+    Tenure tenure = elected.get(shard);
+    return tenure != null && tenure.current();
+  }
+
+  /**
+   * Replays on the calling thread. The coordinator takes any finished load for its latest one, so
+   * none may still be running when the next begins.
+   */
+  @Override
+  public CompletableFuture<LoadSummary> load(
+      TopicPartition shard, CoordinatorPlayback<CoordinatorRecord> playback) {
+    try {
+      Tenure tenure = require(elected, shard);
+      long offset = 0;
+      for (Row row : tenure.load()) {
+        playback.replay(
+            offset++,
+            RecordBatch.NO_PRODUCER_ID,
+            RecordBatch.NO_PRODUCER_EPOCH,
+            serde.deserialize(ByteBuffer.wrap(row.key()), Utils.wrapNullable(row.value())));
+      }
+      playback.updateLastWrittenOffset(offset);
+      playback.updateLastCommittedOffset(offset);
+      loaded.put(shard.partition(), tenure);
+      return CompletableFuture.completedFuture(new LoadSummary(0, 0, 0, offset, 0));
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public long append(
+      TopicPartition shard, VerificationGuard guard, MemoryRecords records, short txnVersion) {
+    List<Row> rows = new ArrayList<>();
+    for (Record record : records.records()) {
+      rows.add(new Row(Utils.toArray(record.key()), Utils.toNullableArray(record.value())));
+    }
+    return require(loaded, shard).append(rows);
+  }
+
+  @Override
+  public void registerListener(TopicPartition shard, Listener listener) {
+    Tenure tenure = loaded.get(shard.partition());
+    if (tenure != null) {
+      tenure.onCommit(offset -> listener.onHighWatermarkUpdated(shard, offset));
+    }
+  }
+
+  /** An ended tenure tells its listener nothing, so there is nothing to undo. */
+  @Override
+  public void deregisterListener(TopicPartition shard, Listener listener) {}
+
+  @Override
+  public LogConfig config(TopicPartition shard) {
+    return config;
+  }
+
+  @Override
+  public CompletableFuture<VerificationGuard> maybeStartTransactionVerification(
+      TopicPartition shard, String transactionalId, long producer, short epoch, int version) {
+    return CompletableFuture.failedFuture(Errors.UNSUPPORTED_VERSION.exception());
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteRecords(TopicPartition shard, long before) {
+    return CompletableFuture.failedFuture(Errors.UNSUPPORTED_VERSION.exception());
+  }
+
+  @Override
+  public void close() {}
+
+  private static Tenure require(Map<Integer, Tenure> tenures, TopicPartition shard) {
+    Tenure tenure = tenures.get(shard.partition());
+    if (tenure == null) {
+      throw new NotLeaderOrFollowerException("This node does not lead the shard.");
+    }
+    return tenure;
+  }
+}

@@ -1,0 +1,280 @@
+package io.shredlog.kafka.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.shredlog.runtime.Futures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket. Requests start, and replies leave, in the order in which they came.
+ *
+ * <p>Only Produce requests overlap. Any other waits until all earlier replies have left the
+ * process, so a client that doesn't read costs one reply's memory. All state is confined to the
+ * channel's thread.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final long WATCH_PERIOD_MILLIS = 1000;
+
+  /** A request, from when it is decoded until its reply is with the kernel. */
+  private static final class Turn {
+    final Conversation.Call call;
+    final int bytes;
+    @Nullable CompletableFuture<Reply> reply;
+
+    Turn(Conversation.Call call, int bytes) {
+      this.call = call;
+      this.bytes = bytes;
+    }
+
+    boolean overlaps() {
+      return call.header().apiKey() == ApiKeys.PRODUCE;
+    }
+  }
+
+  private final Channel channel;
+  private final Conversation conversation;
+  private final Limits limits;
+  private final RequestMemory memory;
+  private final FrameReader frames;
+  private final long connectedAtNanos = System.nanoTime();
+
+  // Invariant: only the last turn may be unstarted.
+  private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+  private long turnBytes;
+
+  // Whether the reply that is leaving may still be sent; null if none is leaving.
+  private @Nullable BooleanSupplier leaving;
+  private long leavingSinceNanos;
+  private long quietSinceNanos = connectedAtNanos;
+  private @Nullable Future<?> watch;
+  private boolean advancing;
+  private boolean closed;
+
+  Connection(Channel channel, Conversation conversation, Limits limits, RequestMemory memory) {
+    this.channel = channel;
+    this.conversation = conversation;
+    this.limits = limits;
+    this.memory = memory;
+    this.frames = new FrameReader(memory, this::advanceLater);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    watch =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::enforceDeadlines, WATCH_PERIOD_MILLIS, WATCH_PERIOD_MILLIS, MILLISECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    if (closed) {
+      ((ByteBuf) bytes).release();
+      return;
+    }
+    if (!frames.awaitingClient()) {
+      quietSinceNanos = System.nanoTime();
+    }
+    frames.add((ByteBuf) bytes);
+    advance();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof IOException) {
+      close();
+    } else {
+      refuse(error.getClass().getSimpleName());
+    }
+  }
+
+  private void advanceLater() {
+    if (!channel.eventLoop().isShuttingDown()) {
+      channel.eventLoop().execute(this::advance);
+    }
+  }
+
+  /** Does everything that can be done now. */
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      boolean moved = true;
+      while (moved && !closed) {
+        moved = answerFirst() || startLast() || readNext();
+      }
+      channel.config().setAutoRead(frames.hungry());
+    } catch (BadRequestException e) {
+      refuse(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      // A message may quote the request, so only the class and the place are logged.
+      Throwable cause = Futures.cause(e);
+      StackTraceElement[] trace = cause.getStackTrace();
+      refuse(cause.getClass().getName() + (trace.length == 0 ? "" : " at " + trace[0]));
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private boolean readNext() {
+    Turn last = turns.peekLast();
+    boolean mayRead =
+        last == null
+            ? leaving == null
+            : last.overlaps()
+                && last.reply != null
+                && turns.size() < Limits.PIPELINED_REQUESTS
+                && turnBytes < Limits.PIPELINED_BYTES;
+    ByteBuffer frame = mayRead ? frames.next(conversation.loggedIn()) : null;
+    if (frame == null) {
+      return false;
+    }
+    quietSinceNanos = System.nanoTime();
+    try {
+      Optional<byte[]> token = conversation.answerBareToken(frame);
+      if (token.isPresent()) {
+        send(
+            channel.alloc().ioBuffer().writeInt(token.get().length).writeBytes(token.get()),
+            () -> true);
+      } else {
+        turns.add(new Turn(conversation.decode(frame), frame.capacity()));
+        turnBytes += frame.capacity();
+      }
+    } catch (RuntimeException e) {
+      memory.release(frame.capacity());
+      throw e;
+    }
+    return true;
+  }
+
+  private boolean startLast() {
+    Turn last = turns.peekLast();
+    if (last == null || last.reply != null) {
+      return false;
+    }
+    if (!last.overlaps() && (turns.size() > 1 || leaving != null)) {
+      return false;
+    }
+    last.reply = last.call.start().get();
+    if (!last.reply.isDone()) {
+      last.reply.whenComplete((_, _) -> advanceLater());
+    }
+    return true;
+  }
+
+  private boolean answerFirst() {
+    Turn turn = turns.peekFirst();
+    if (leaving != null || turn == null || turn.reply == null || !turn.reply.isDone()) {
+      return false;
+    }
+    switch (turn.reply.join()) {
+      case Reply.Plain(ApiMessage message) -> send(encode(turn, message), () -> true);
+      case Reply.Perishable reply -> send(encode(turn, reply.message().get()), reply.valid());
+      case Reply.Last(ApiMessage message) -> {
+        leaving = () -> true;
+        leavingSinceNanos = System.nanoTime();
+        channel.writeAndFlush(encode(turn, message)).addListener(_ -> close());
+      }
+      case Reply.Silence _ -> {}
+      case Reply.HangUp _ -> close();
+    }
+    if (turns.remove(turn)) {
+      turnBytes -= turn.bytes;
+      memory.release(turn.bytes);
+    }
+    quietSinceNanos = System.nanoTime();
+    return true;
+  }
+
+  private ByteBuf encode(Turn turn, ApiMessage message) {
+    return Messages.encode(channel.alloc(), turn.call.header(), message);
+  }
+
+  private void send(ByteBuf frame, BooleanSupplier valid) {
+    leaving = valid;
+    leavingSinceNanos = System.nanoTime();
+    channel
+        .writeAndFlush(frame)
+        .addListener(
+            sent -> {
+              leaving = null;
+              if (sent.isSuccess()) {
+                advance();
+              } else {
+                close();
+              }
+            });
+  }
+
+  private void enforceDeadlines() {
+    if (!conversation.loggedIn() && passed(connectedAtNanos, limits.login())) {
+      refuse("it did not log in in time");
+    } else if (leaving != null) {
+      if (passed(leavingSinceNanos, limits.transfer())) {
+        refuse("it stopped reading");
+      } else if (passed(leavingSinceNanos, Duration.ofMillis(WATCH_PERIOD_MILLIS))
+          && !leaving.getAsBoolean()) {
+        refuse("an erasure or a lapsed lease overtook a reply that it was slow to read");
+      }
+    } else if (!turns.isEmpty() || !frames.hungry()) {
+      quietSinceNanos = System.nanoTime();
+    } else if (passed(
+        quietSinceNanos, frames.awaitingClient() ? limits.transfer() : limits.idle())) {
+      close();
+    }
+  }
+
+  private static boolean passed(long sinceNanos, Duration limit) {
+    return System.nanoTime() - sinceNanos > limit.toNanos();
+  }
+
+  private void refuse(String reason) {
+    if (!closed) {
+      LOG.info("Closed the Kafka connection from {}: {}", channel.remoteAddress(), reason);
+      close();
+    }
+  }
+
+  private void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (watch != null) {
+      watch.cancel(false);
+    }
+    frames.close();
+    for (Turn turn : turns) {
+      // A request's bytes stay in use until its handler has finished, whoever is listening.
+      CompletableFuture<?> finished = turn.reply == null ? Futures.done() : turn.reply;
+      finished.whenComplete((_, _) -> memory.release(turn.bytes));
+    }
+    turns.clear();
+    channel.close();
+  }
+}

@@ -1,0 +1,119 @@
+package io.shredlog.kafka.wire;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.shredlog.runtime.Refusal;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for Kafka clients, and hands their requests to the APIs. */
+public final class KafkaServer implements AutoCloseable {
+  /**
+   * TLS and passwords come together or not at all.
+   *
+   * @param tls asked for each new connection, so that a renewed certificate takes effect
+   */
+  public record Security(Supplier<SslContext> tls, Passwords passwords) {}
+
+  private final Supplier<List<Api<?>>> apis;
+  private final @Nullable Security security;
+  private final Limits limits;
+  private final RequestMemory memory;
+  private final AtomicInteger connections = new AtomicInteger();
+  private final EventLoopGroup threads;
+  private final Channel listener;
+
+  /**
+   * Returns once listening. Without security, only a loopback address is accepted.
+   *
+   * @param apis asked for each new connection
+   */
+  public KafkaServer(
+      InetSocketAddress address,
+      @Nullable Security security,
+      Limits limits,
+      Supplier<List<Api<?>>> apis) {
+    if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+      throw Refusal.invalid(
+          "Kafka clients can be served beyond loopback only with TLS. Run `shredlog cluster init`.");
+    }
+    this.apis = apis;
+    this.security = security;
+    this.limits = limits;
+    this.memory = new RequestMemory(limits.requestMemoryBytes());
+    this.threads =
+        new MultiThreadIoEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+            new DefaultThreadFactory("kafka", true),
+            NioIoHandler.newFactory());
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    this.listener = bound.channel();
+    if (!bound.isSuccess()) {
+      close();
+      throw Refusal.conflict(
+          "Can't listen on %s:%d (%s). Stop what uses the port, or choose another."
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
+    }
+  }
+
+  /** Where the server listens. */
+  public InetSocketAddress address() {
+    return (InetSocketAddress) listener.localAddress();
+  }
+
+  private void accept(SocketChannel channel) {
+    channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+    if (connections.incrementAndGet() > limits.connections()) {
+      channel.close();
+      return;
+    }
+    if (security != null) {
+      SslHandler tls = security.tls().get().newHandler(channel.alloc());
+      tls.setHandshakeTimeoutMillis(limits.login().toMillis());
+      // Closing must drop an unsent reply at once, not wait for a slow client to take it.
+      tls.setCloseNotifyFlushTimeoutMillis(1);
+      channel.pipeline().addLast(tls);
+    }
+    var conversation =
+        new Conversation(
+            apis.get(),
+            channel.remoteAddress().getAddress(),
+            security == null ? null : security.passwords());
+    channel.pipeline().addLast(new Connection(channel, conversation, limits, memory));
+  }
+
+  /** Closes the listener and every connection. */
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,43 @@
+package io.shredlog.kafka.wire;
+
+import java.time.Duration;
+
+/**
+ * What clients may cost a node.
+ *
+ * @param requestMemoryBytes for large requests that are being read or answered, over all clients
+ * @param login from connecting to a proven password
+ * @param transfer for one request to arrive, or one reply to leave, once it has begun to
+ * @param idle for a connection with nothing to do
+ */
+public record Limits(
+    int connections, long requestMemoryBytes, Duration login, Duration transfer, Duration idle) {
+
+  /** The largest Produce request. */
+  public static final int PRODUCE_BYTES = 64 << 20;
+
+  /** The largest request of any other kind. */
+  static final int OTHER_BYTES = 4 << 20;
+
+  /** The largest request before login, and the largest that needn't wait for request memory. */
+  static final int SMALL_BYTES = 16 << 10;
+
+  /** How many numbers and lengths one request may hold, which bounds the objects it decodes to. */
+  static final int FIELDS = 500_000;
+
+  /** A connection stops reading while this many of its requests are unanswered. */
+  static final int PIPELINED_REQUESTS = 64;
+
+  /** A connection stops reading while its unanswered requests hold this many bytes. */
+  static final int PIPELINED_BYTES = 8 << 20;
+
+  /** The limits for this JVM's heap. */
+  public static Limits standard() {
+    return new Limits(
+        10_000,
+        Math.clamp(Runtime.getRuntime().maxMemory() / 8, 2L * PRODUCE_BYTES, 1L << 30),
+        Duration.ofSeconds(20),
+        Duration.ofSeconds(30),
+        Duration.ofMinutes(10));
+  }
+}

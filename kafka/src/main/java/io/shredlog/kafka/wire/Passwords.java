@@ -1,0 +1,12 @@
+package io.shredlog.kafka.wire;
+
+import java.util.Optional;
+import org.apache.kafka.common.security.scram.ScramCredential;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+
+/** What a user's password is checked against. */
+@FunctionalInterface
+public interface Passwords {
+  /** Answers from memory, on a connection's thread. */
+  Optional<ScramCredential> find(String user, ScramMechanism mechanism);
+}

@@ -1,0 +1,18 @@
+package io.shredlog.kafka.wire;
+
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other end of a connection.
+ *
+ * @param login who proved their password; null only on an open loopback cluster
+ */
+public record Peer(InetAddress address, @Nullable Login login) {
+  /**
+   * A proven identity.
+   *
+   * @param salt that of the password which was proved, so that a new password ends the login
+   */
+  public record Login(String user, byte[] salt) {}
+}
