@@ -1,5 +1,6 @@
 package io.shredlog.consensus;
 
+import io.shredlog.consensus.host.Host;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
@@ -15,9 +16,8 @@ public interface GroupHost {
    * @param witnesses the nodes that remember how new this disk is: the controllers, or for a keeper
    *     the keepers. The list may include this node. Every host can be a witness.
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    throw new UnsupportedOperationException("the host is not written yet");
+    return new Host(env, logs, witnesses);
   }
 
   DiskId diskId();

@@ -33,8 +33,8 @@ public interface Replica<R> {
   /**
    * Proposes only if this replica leads in that term, for a command decided on its state. No
    * command is skipped: if one fails, so does every later one of that term, and {@link
-   * StateMachine#becameFollower} follows. So a leader whose disk stays full, or that is given
-   * hundreds of megabytes more than it can commit, steps down.
+   * StateMachine#becameFollower} follows. So a leader whose disk is full, or that is given hundreds
+   * of megabytes more than it can commit, steps down.
    */
   CompletableFuture<R> propose(long term, byte[] command);
 

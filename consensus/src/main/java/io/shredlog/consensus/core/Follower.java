@@ -1,0 +1,121 @@
+package io.shredlog.consensus.core;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.Standing;
+import io.shredlog.consensus.core.Message.Accepted;
+import io.shredlog.consensus.core.Message.Append;
+import io.shredlog.consensus.core.Message.Heartbeat;
+import io.shredlog.consensus.core.Message.HeartbeatReply;
+import io.shredlog.consensus.core.Message.Readmission;
+import io.shredlog.consensus.core.Message.Rejected;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.NodeId;
+import java.util.List;
+
+/** Copies one leader's log, for one term. */
+final class Follower implements Role {
+  private final Context context;
+  private final RaftLog log;
+  private final Promises promises;
+  private final NodeId leader;
+
+  // The log is known to be this leader's up to here. Nothing later is acknowledged or committed.
+  private long agreedIndex;
+  private long acknowledgedIndex;
+  private long leaderCommitIndex;
+  private Readmission readmission = Readmission.NONE;
+
+  Follower(Context context, NodeId leader) {
+    this.context = context;
+    this.log = context.log();
+    this.promises = context.promises();
+    this.leader = leader;
+  }
+
+  NodeId leader() {
+    return leader;
+  }
+
+  void on(Append append) {
+    if (!log.holds(append.previousIndex(), append.previousTerm())) {
+      reject(append);
+      return;
+    }
+    try {
+      write(append.entries());
+    } catch (DiskFullException _) {
+      return; // The leader asks again.
+    }
+    long lastSent = append.previousIndex() + append.entries().size();
+    agreedIndex = Math.max(agreedIndex, lastSent);
+    commit(append.commitIndex());
+    if (append.entries().isEmpty() || lastSent <= log.syncedIndex()) {
+      acknowledge();
+    }
+  }
+
+  void on(Heartbeat beat) {
+    commit(beat.commitIndex());
+    if (beat.readmission().life() == promises.life()) {
+      readmission = beat.readmission();
+      readmitIfCaughtUp();
+    }
+    promises.send(
+        leader,
+        new HeartbeatReply(
+            promises.term(), beat.round(), beat.sentNanos(), promises.sender(), beat.canWait()));
+  }
+
+  void commit(long index) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, index);
+    log.commit(Math.min(leaderCommitIndex, agreedIndex));
+  }
+
+  void synced() {
+    if (syncedIndex() > acknowledgedIndex) {
+      acknowledge();
+    }
+  }
+
+  private void write(List<Entry> entries) {
+    int known = 0;
+    while (known < entries.size()
+        && log.holds(entries.get(known).index(), entries.get(known).term())) {
+      known++;
+    }
+    if (known < entries.size()) {
+      if (entries.get(known).index() <= log.lastIndex()) {
+        log.truncateFrom(entries.get(known).index());
+      }
+      log.append(entries.subList(known, entries.size()));
+    }
+  }
+
+  private void reject(Append append) {
+    if (append.oldest()) {
+      context.effects().fetchSnapshot(leader);
+    }
+    long hint = log.lastAtMost(append.previousIndex(), append.previousTerm());
+    promises.send(
+        leader,
+        new Rejected(
+            promises.term(), append.previousIndex(), hint, log.term(hint), promises.sender()));
+  }
+
+  private void acknowledge() {
+    readmitIfCaughtUp();
+    acknowledgedIndex = syncedIndex();
+    promises.send(
+        leader, new Accepted(promises.term(), agreedIndex, acknowledgedIndex, promises.sender()));
+  }
+
+  private void readmitIfCaughtUp() {
+    if (promises.standing() != Standing.SOUND && syncedIndex() >= readmission.index()) {
+      promises.readmit(leader);
+    }
+  }
+
+  private long syncedIndex() {
+    return Math.min(agreedIndex, log.syncedIndex());
+  }
+}

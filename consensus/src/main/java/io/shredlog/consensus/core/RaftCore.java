@@ -1,0 +1,330 @@
+package io.shredlog.consensus.core;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.Membership;
+import io.shredlog.consensus.Standing;
+import io.shredlog.consensus.core.Message.Accepted;
+import io.shredlog.consensus.core.Message.Append;
+import io.shredlog.consensus.core.Message.Committed;
+import io.shredlog.consensus.core.Message.Deposed;
+import io.shredlog.consensus.core.Message.Heartbeat;
+import io.shredlog.consensus.core.Message.HeartbeatReply;
+import io.shredlog.consensus.core.Message.Purpose;
+import io.shredlog.consensus.core.Message.Rejected;
+import io.shredlog.consensus.core.Message.Sender;
+import io.shredlog.consensus.core.Message.TakeOver;
+import io.shredlog.consensus.core.Message.VoteReply;
+import io.shredlog.consensus.core.Message.VoteRequest;
+import io.shredlog.runtime.Clock;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.NodeId;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Raft replica as a state machine: messages and ticks go in, and {@link Effects} come out. This
+ * class moves between terms and roles; the roles do the work.
+ *
+ * <pre>
+ * no role --timeout--> poll --won--> election --won--> leader
+ * any role --later term, or given up--> no role --a leader is heard--> follower
+ * </pre>
+ */
+public final class RaftCore {
+  /** A term's bits above these count the times that an operator has recovered the group. */
+  private static final int RECOVERY_SHIFT = 40;
+
+  private final Context context;
+  private final RaftLog log;
+  private final Promises promises;
+  private final RandomGenerator random;
+  private @Nullable Role role;
+
+  // Leaders' leases rest on this. It outlives changes of term, and a restart assumes the worst.
+  private long loyalUntilNanos;
+  private long campaignAtNanos;
+  private long tickNanos;
+  private long graceUntilNanos;
+
+  public RaftCore(
+      NodeId self,
+      Clock clock,
+      RandomGenerator random,
+      RaftLog log,
+      VoteRecord record,
+      Effects effects) {
+    this.log = log;
+    this.random = random;
+    // Entries can reach the disk before the term that they came in.
+    VoteRecord current = record.term() < log.lastTerm() ? record.inTerm(log.lastTerm()) : record;
+    promises = new Promises(effects, current, random.nextLong() | 1);
+    context = new Context(self, clock, log, promises, effects);
+    log.onSynced(this::synced);
+    tickNanos = clock.nanos();
+    graceUntilNanos = tickNanos;
+    List<NodeId> voters = log.membership().voters();
+    loyalUntilNanos = current.term() == 0 ? tickNanos : tickNanos + Timing.LOYALTY_NANOS;
+    postponeCampaign();
+    if (voters.indexOf(self) == 0 && (current.term() == 0 || voters.size() == 1)) {
+      campaignAtNanos = tickNanos;
+    }
+  }
+
+  public long term() {
+    return promises.term();
+  }
+
+  public Standing standing() {
+    return promises.standing();
+  }
+
+  public @Nullable Leader asLeader() {
+    return role instanceof Leader leader ? leader : null;
+  }
+
+  public @Nullable NodeId knownLeader() {
+    return switch (role) {
+      case Leader _ -> context.self();
+      case Follower follower -> follower.leader();
+      case Ballot _ -> null;
+      case null -> null;
+    };
+  }
+
+  /** The witnesses have said which era the disk is in. */
+  public void witnessed(long diskEra) {
+    promises.witnessed(diskEra);
+    if (role instanceof Ballot) {
+      resign();
+      campaignAtNanos = context.now();
+    }
+  }
+
+  /** Entries up to the index are applied, so memory need hold them only for peers. */
+  public void applied(long index) {
+    log.release(role instanceof Leader leader ? Math.min(index, leader.sentIndex()) : index);
+  }
+
+  public void tick() {
+    long now = context.now();
+    // After a pause of our own, silence proves nothing until the waiting messages have been read.
+    if (now - tickNanos > Timing.PAUSE_NANOS && now - graceUntilNanos > Timing.LOYALTY_NANOS) {
+      graceUntilNanos = now + Timing.PAUSE_NANOS;
+    }
+    tickNanos = now;
+    boolean trustSilence = now >= graceUntilNanos;
+    if (role instanceof Leader leader) {
+      leader.tick();
+      if (trustSilence && leader.hasLostQuorum()) {
+        resign();
+      }
+    } else if (role instanceof Ballot ballot && !ballot.isOpen()) {
+      postponeCampaign();
+    } else if (trustSilence && now >= campaignAtNanos) {
+      campaign(Purpose.POLL);
+    } else if (role instanceof Ballot ballot) {
+      ballot.ask();
+    }
+  }
+
+  public void receive(NodeId from, Message message) {
+    if (message.term() >> RECOVERY_SHIFT > term() >> RECOVERY_SHIFT && log.lastIndex() > 0) {
+      context.effects().superseded();
+      return;
+    }
+    if (message instanceof VoteRequest request) {
+      answer(from, request);
+      return;
+    }
+    if (message.term() > term()) {
+      enter(message.term());
+    }
+    if (message.term() == term() || message instanceof VoteReply) {
+      dispatch(from, message);
+    } else if (message instanceof Heartbeat) {
+      promises.send(from, new Deposed(term()));
+    }
+  }
+
+  /** Gives up leading or campaigning. */
+  public void resign() {
+    if (role instanceof Leader leader) {
+      leader.stop();
+      context.effects().leadershipEnded();
+      postponeCampaign();
+    }
+    role = null;
+  }
+
+  /** Steps down for the successor of a transfer, if it is ready. Gives whether it did. */
+  public boolean finishTransfer() {
+    NodeId successor = role instanceof Leader leader ? leader.readySuccessor() : null;
+    if (successor == null) {
+      return false;
+    }
+    // The successor may be elected at any time from now on, so the lease must end first.
+    resign();
+    promises.send(successor, new TakeOver(term()));
+    return true;
+  }
+
+  /** Leads as the only voter, in a term that voids every other replica's state. */
+  public void recoverAlone() {
+    NodeId self = context.self();
+    var alone = new Membership(List.of(self), log.membership().without(self).all());
+    enter(((term() >> RECOVERY_SHIFT) + 1) << RECOVERY_SHIFT);
+    promises.readmit(self);
+    long term = term();
+    postponeCampaign();
+    promises.whenSaved(
+        () -> {
+          if (term() == term) {
+            lead(Entry.Kind.MEMBERSHIP, MembershipChange.PAYLOAD.encode(alone), Map.of());
+          }
+        });
+  }
+
+  private void dispatch(NodeId from, Message message) {
+    switch (message) {
+      case Append append -> follow(from).on(append);
+      case Heartbeat beat -> follow(from).on(beat);
+      case Committed committed -> follow(from).commit(committed.commitIndex());
+      case TakeOver _ -> campaign(Purpose.HANDOVER);
+      case VoteReply reply when role instanceof Ballot ballot -> {
+        ballot.on(from, reply);
+        count(ballot);
+      }
+      case Accepted accepted when role instanceof Leader leader -> leader.on(from, accepted);
+      case Rejected rejected when role instanceof Leader leader -> leader.on(from, rejected);
+      case HeartbeatReply reply when role instanceof Leader leader -> leader.on(from, reply);
+      case VoteRequest _, VoteReply _, Accepted _, Rejected _, HeartbeatReply _, Deposed _ -> {}
+    }
+  }
+
+  private Follower follow(NodeId leader) {
+    loyalUntilNanos = context.now() + Timing.LOYALTY_NANOS;
+    postponeCampaign();
+    if (role instanceof Follower follower && follower.leader().equals(leader)) {
+      return follower;
+    }
+    if (knownLeader() != null) {
+      throw new IllegalStateException("term " + term() + " has two leaders");
+    }
+    var follower = new Follower(context, leader);
+    role = follower;
+    return follower;
+  }
+
+  private void answer(NodeId candidate, VoteRequest request) {
+    boolean poll = request.purpose() == Purpose.POLL;
+    boolean loyal = role instanceof Leader || context.now() < loyalUntilNanos;
+    if (loyal && request.purpose() != Purpose.HANDOVER) {
+      return;
+    }
+    if (!poll && request.term() > term()) {
+      enter(request.term());
+    }
+    int lead =
+        request.lastTerm() == log.lastTerm()
+            ? Long.compare(request.lastIndex(), log.lastIndex())
+            : Long.compare(request.lastTerm(), log.lastTerm());
+    boolean granted =
+        request.term() >= term() && lead >= 0 && (poll || promises.mayVoteFor(candidate));
+    Sender voter = promises.voter(request.lastIndex());
+    if (granted && !poll) {
+      if (voter.standing() == Standing.BEHIND) {
+        promises.fallBehind();
+      }
+      promises.voteFor(candidate);
+      resign();
+      postponeCampaign();
+    } else if (granted
+        && voter.standing() == Standing.SOUND
+        && (lead > 0 || candidate.compareTo(context.self()) < 0)) {
+      yieldBriefly();
+    }
+    promises.send(candidate, new VoteReply(term(), request.ballot(), granted, voter));
+  }
+
+  /** Lets a better rival go first, so that two who time out together don't split the vote. */
+  private void yieldBriefly() {
+    long soon = context.now() + Timing.RESEND_NANOS;
+    if (role instanceof Ballot ballot && ballot.isPoll()) {
+      resign();
+      campaignAtNanos = soon;
+    } else if (!(role instanceof Ballot)) {
+      campaignAtNanos = Math.max(campaignAtNanos, soon);
+    }
+  }
+
+  private void campaign(Purpose purpose) {
+    resign();
+    postponeCampaign();
+    boolean eligible =
+        standing() != Standing.BEHIND && log.membership().voters().contains(context.self());
+    if (!eligible) {
+      return;
+    }
+    if (purpose != Purpose.POLL) {
+      promises.enter(term() + 1);
+      promises.voteFor(context.self());
+    }
+    var ballot = new Ballot(context, purpose, random.nextLong());
+    role = ballot;
+    promises.whenSaved(
+        () -> {
+          if (ballot.equals(role)) {
+            postponeCampaign();
+            ballot.open();
+            count(ballot);
+          }
+        });
+  }
+
+  private void count(Ballot ballot) {
+    // A ballot ends by the clock, even in a frozen process: readmission waits for no longer.
+    if (!ballot.won() || context.now() >= campaignAtNanos) {
+      return;
+    }
+    if (ballot.isPoll()) {
+      campaign(Purpose.ELECTION);
+      return;
+    }
+    if (standing() != Standing.SOUND && ballot.unanimousVoters().isEmpty()) {
+      return;
+    }
+    lead(Entry.Kind.TERM_START, new byte[0], ballot.unanimousVoters());
+  }
+
+  private void lead(Entry.Kind firstKind, byte[] firstPayload, Map<NodeId, Sender> unanimous) {
+    try {
+      role = new Leader(context, firstKind, firstPayload, unanimous);
+    } catch (DiskFullException _) {
+      resign();
+      return;
+    }
+    if (standing() != Standing.SOUND) {
+      promises.readmit(context.self());
+    }
+  }
+
+  private void enter(long term) {
+    resign();
+    promises.enter(term);
+  }
+
+  private void postponeCampaign() {
+    campaignAtNanos =
+        context.now() + Timing.LOYALTY_NANOS + random.nextLong(Timing.ELECTION_SPREAD_NANOS);
+  }
+
+  private void synced() {
+    if (role instanceof Leader leader) {
+      leader.advanceCommit();
+    } else if (role instanceof Follower follower) {
+      follower.synced();
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.shredlog.consensus.host;
+
+import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.GroupSpec;
+import io.shredlog.consensus.LogStore;
+import io.shredlog.consensus.Membership;
+import io.shredlog.consensus.Standing;
+import io.shredlog.consensus.core.MembershipChange;
+import io.shredlog.consensus.core.SnapshotPoint;
+import io.shredlog.consensus.core.VoteRecord;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.StoredFormat;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's files other than its log, and what to make of them after a crash. Calls block. */
+record GroupFiles(Disk disk, GroupId id) {
+  /** The folder that holds every group's folder. */
+  static final String GROUPS = "groups";
+
+  /** Holds an empty file for each deleted replica, which must not return as a founder. */
+  private static final String LEFT = "groups-left";
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupFiles.class);
+  private static final StoredFormat<VoteRecord> VOTE =
+      new StoredFormat<>("SLVT", 1, Codec.cbor(VoteRecord.class));
+  private static final StoredFormat<Changes> MEMBERS =
+      new StoredFormat<>("SLMB", 1, Codec.cbor(Changes.class));
+
+  record Changes(List<MembershipChange> changes) {}
+
+  /** What a replica starts from. The snapshot's index is 0 if there is none. */
+  record Found(VoteRecord vote, List<MembershipChange> changes, SnapshotPoint snapshot) {}
+
+  SnapshotFile snapshot() {
+    return new SnapshotFile(disk, path("snapshot"));
+  }
+
+  SnapshotFile nextSnapshot() {
+    return new SnapshotFile(disk, path("snapshot.next"));
+  }
+
+  void save(VoteRecord vote) {
+    VOTE.write(disk, path("vote"), vote);
+  }
+
+  void save(List<MembershipChange> changes) {
+    MEMBERS.write(disk, path("members"), new Changes(changes));
+  }
+
+  /** Has the next {@link #load} discard the log and the snapshot. */
+  void markVoid() {
+    disk.replace(path("void"), new byte[0]);
+  }
+
+  void delete() {
+    disk.replace(LEFT + "/" + id.name(), new byte[0]);
+    if (disk.exists(id.folder())) {
+      // Half of a folder must not pass for a replica.
+      markVoid();
+      disk.delete(id.logFolder());
+      disk.delete(id.folder());
+      disk.syncFolder(GROUPS);
+    }
+  }
+
+  /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
+  Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
+    var none = new SnapshotPoint(0, new Membership(spec.founders(), List.of()), 0, 0);
+    VoteRecord vote = loadVote(spec, log, diskEra);
+    disk.delete(nextSnapshot().path());
+    if (!disk.exists(path("void"))) {
+      try {
+        var changes = MEMBERS.read(disk, path("members")).map(Changes::changes).orElse(List.of());
+        SnapshotPoint snapshot = loadSnapshot(log, none);
+        if (log.endsInDamage()) {
+          requirePeers(spec, new DamagedException(id.logFolder()));
+          vote = giveUp(vote);
+          log.truncateFrom(log.lastIndex() + 1);
+        }
+        return new Found(vote, changes, snapshot);
+      } catch (DamagedException damage) {
+        requirePeers(spec, damage);
+        LOG.warn("{} Group {} will be copied afresh from its leader.", damage.getMessage(), id);
+        markVoid();
+      }
+    }
+    vote = giveUp(vote);
+    log.reset(0, 0);
+    disk.delete(snapshot().path());
+    disk.delete(path("members"));
+    disk.syncFolder(id.folder());
+    disk.delete(path("void"));
+    disk.syncFolder(id.folder());
+    return new Found(vote, List.of(), none);
+  }
+
+  private VoteRecord loadVote(GroupSpec<?> spec, LogStore log, long diskEra) {
+    try {
+      var stored = VOTE.read(disk, path("vote"));
+      if (stored.isPresent()) {
+        return stored.get();
+      }
+    } catch (DamagedException damage) {
+      LOG.warn("{} This replica will not vote until it has caught up.", damage.getMessage());
+      return giveUp(VoteRecord.blank(Standing.BEHIND, diskEra));
+    }
+    boolean wasHere = log.lastIndex() > 0 || disk.exists(LEFT + "/" + id.name());
+    Standing standing =
+        switch (spec.origin()) {
+          // A disk that was once rolled back may have forgotten a whole group.
+          case FOUNDER -> diskEra == 0 ? Standing.SOUND : Standing.UNPROVEN;
+          case BOOTSTRAP -> Standing.UNPROVEN;
+          case JOINER -> Standing.BEHIND;
+        };
+    // Saved now, so that entries with no record beside them always mean that it was lost.
+    VoteRecord first = VoteRecord.blank(wasHere ? Standing.BEHIND : standing, diskEra);
+    save(first);
+    return first;
+  }
+
+  private SnapshotPoint loadSnapshot(LogStore log, SnapshotPoint none) {
+    try {
+      SnapshotPoint point = disk.exists(snapshot().path()) ? snapshot().verify().point() : none;
+      if (point.index() < log.firstIndex() - 1) {
+        throw new DamagedException(snapshot().path());
+      }
+      return point;
+    } catch (DamagedException damage) {
+      if (log.firstIndex() > 1 || log.lastIndex() == 0) {
+        throw damage;
+      }
+      LOG.warn("{} The whole log will be applied again.", damage.getMessage());
+      return none;
+    }
+  }
+
+  /** A group's only copy is never dropped: its operator must look at it. */
+  private static void requirePeers(GroupSpec<?> spec, DamagedException damage) {
+    if (spec.founders().size() == 1) {
+      throw new IllegalStateException(
+          damage.getMessage() + " It has no other replica. Restore it from a backup.", damage);
+    }
+  }
+
+  private VoteRecord giveUp(VoteRecord vote) {
+    VoteRecord behind = vote.withStanding(Standing.BEHIND, vote.diskEra());
+    save(behind);
+    return behind;
+  }
+
+  private String path(String name) {
+    return id.folder() + "/" + name;
+  }
+}

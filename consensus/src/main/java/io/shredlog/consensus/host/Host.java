@@ -1,0 +1,124 @@
+package io.shredlog.consensus.host;
+
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.GroupSpec;
+import io.shredlog.consensus.LogStore;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.core.Timing;
+import io.shredlog.runtime.DiskId;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Timer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** The one implementation of {@link GroupHost}: it routes messages and ticks to replicas. */
+public final class Host implements GroupHost {
+  private final Env env;
+  private final LogStore.Factory logs;
+  private final Transport transport;
+  private final DiskCounter counter;
+  private final Map<String, HostedReplica<?>> replicas = new ConcurrentSkipListMap<>();
+  private final Timer ticks;
+
+  /** See {@link GroupHost#start}. */
+  public Host(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
+    this.env = env;
+    this.logs = logs;
+    transport = new Transport(env);
+    counter = new DiskCounter(env, witnesses);
+    env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
+    env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
+    env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
+    transport.listen(
+        (from, addressed) -> {
+          HostedReplica<?> replica = replicas.get(addressed.group());
+          if (replica != null) {
+            replica.receive(from, addressed.message());
+          }
+        });
+    counter.start();
+    ticks =
+        env.threads()
+            .controlLoop()
+            .every(Timing.TICK, () -> replicas.values().forEach(HostedReplica::tick));
+  }
+
+  @Override
+  public DiskId diskId() {
+    return counter.id();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> diskWasRolledBack() {
+    return counter.wasRolledBack();
+  }
+
+  @Override
+  public <R> Replica<R> open(GroupSpec<R> spec) {
+    String name = spec.id().name();
+    requireNotOpen(spec.id());
+    LogStore store = spec.log() == null ? logs.open(env, spec.id().logFolder()) : spec.log();
+    var replica = new HostedReplica<>(env, transport, spec, store, counter.presumedEra());
+    replica.start(counter.era());
+    replicas.put(name, replica);
+    replica.whenClosed().whenComplete((_, _) -> replicas.remove(name, replica));
+    return replica;
+  }
+
+  @Override
+  public Optional<Replica<?>> find(GroupId id) {
+    return Optional.ofNullable(replicas.get(id.name()));
+  }
+
+  @Override
+  public List<Replica<?>> replicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  @Override
+  public List<GroupId> stored() {
+    return env.disk().list(GroupFiles.GROUPS).stream().map(GroupId::new).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(GroupId id) {
+    requireNotOpen(id);
+    return env.threads().disk().run(new GroupFiles(env.disk(), id)::delete);
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    var closing =
+        replicas.values().stream()
+            .map(
+                replica -> replica.handOver().handle((_, _) -> replica).thenCompose(Replica::close))
+            .toList();
+    return Futures.all(closing)
+        .thenCompose(
+            _ -> {
+              ticks.cancel();
+              return counter.close();
+            });
+  }
+
+  private void requireNotOpen(GroupId id) {
+    if (replicas.containsKey(id.name())) {
+      throw new IllegalStateException("group " + id + " is open");
+    }
+  }
+
+  private HostedReplica<?> hosted(GroupId id) {
+    HostedReplica<?> replica = replicas.get(id.name());
+    if (replica == null) {
+      throw Refusal.unavailable("Group " + id + " is not open on this node.");
+    }
+    return replica;
+  }
+}

@@ -1,0 +1,443 @@
+package io.shredlog.consensus.host;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.GroupSpec;
+import io.shredlog.consensus.LogStore;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.ReplicaStatus;
+import io.shredlog.consensus.StateMachine;
+import io.shredlog.consensus.core.Effects;
+import io.shredlog.consensus.core.Leader;
+import io.shredlog.consensus.core.MembershipChange;
+import io.shredlog.consensus.core.Message;
+import io.shredlog.consensus.core.RaftCore;
+import io.shredlog.consensus.core.RaftLog;
+import io.shredlog.consensus.core.VoteRecord;
+import io.shredlog.consensus.host.Leadership.Proposal;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a core to its loop, disk, network and state machine. */
+final class HostedReplica<R> implements Replica<R> {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+  private static final long ANY_TERM = -1;
+  private static final Duration DISK_RETRY = Duration.ofMillis(500);
+
+  private final Env env;
+  private final Transport transport;
+  private final GroupFiles files;
+  private final LogStore store;
+  private final Loop loop;
+  private final StateMachine<R> machine;
+  private final Chores chores;
+  private final RaftLog log;
+  private final RaftCore core;
+  private final Applier<R> applier;
+  private final Snapshots snapshots;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final AtomicBoolean tickQueued = new AtomicBoolean();
+  private boolean appendQueued;
+  private volatile ReplicaStatus status;
+  private volatile long leaseEndNanos = Long.MIN_VALUE;
+
+  /** Reads the replica's files. Nothing runs until {@link #start}. */
+  HostedReplica(Env env, Transport transport, GroupSpec<R> spec, LogStore store, long diskEra) {
+    this.env = env;
+    this.transport = transport;
+    this.store = store;
+    files = new GroupFiles(env.disk(), spec.id());
+    machine = spec.machine();
+    loop = spec.loop() == null ? env.threads().sharedLoop() : spec.loop();
+    chores = new Chores(loop, this::settle);
+    var effects = new World();
+    GroupFiles.Found found = files.load(spec, store, diskEra);
+    log = new RaftLog(store, effects, found.snapshot(), found.changes());
+    core = new RaftCore(env.self(), env.clock(), env.entropy(), log, found.vote(), effects);
+    applier = new Applier<>(machine, core, log, effects, chores, this::publish);
+    snapshots = new Snapshots(env, files, store, log, machine, applier, chores);
+    publish();
+  }
+
+  void start(CompletableFuture<Long> diskEra) {
+    chores.post(
+        () -> {
+          machine.attach(this);
+          snapshots.restore();
+        });
+    diskEra.thenAccept(era -> chores.post(() -> core.witnessed(era)));
+    tick();
+  }
+
+  void tick() {
+    if (!tickQueued.getAndSet(true)) {
+      chores.post(
+          () -> {
+            tickQueued.set(false);
+            core.tick();
+            publish();
+          });
+    }
+  }
+
+  void receive(NodeId from, Message message) {
+    chores.post(() -> core.receive(from, message));
+  }
+
+  CompletableFuture<Void> whenClosed() {
+    return closed;
+  }
+
+  CompletableFuture<Void> handOver() {
+    return asLeader(Leadership::transferToAnyone);
+  }
+
+  CompletableFuture<PeerCalls.Piece> serve(PeerCalls.PieceRequest request) {
+    return onLoop(() -> snapshots.serve(request));
+  }
+
+  CompletableFuture<PeerCalls.Entries> serve(PeerCalls.EntriesRequest request) {
+    return onLoop(
+        () -> {
+          long to = Math.min(request.to(), log.commitIndex());
+          if (request.from() < log.firstIndex() || request.from() > to) {
+            throw Refusal.unavailable("This replica does not have those entries.");
+          }
+          var read = new CompletableFuture<PeerCalls.Entries>();
+          chores.call(
+              env.threads().disk(),
+              () -> new PeerCalls.Entries(store.read(request.from(), to, PeerCalls.PIECE_BYTES)),
+              read::complete,
+              _ ->
+                  read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
+          return read;
+        });
+  }
+
+  @Override
+  public GroupId id() {
+    return files.id();
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return status;
+  }
+
+  @Override
+  public boolean hasLeaderLease() {
+    return env.clock().nanos() < leaseEndNanos;
+  }
+
+  @Override
+  public CompletableFuture<R> propose(byte[] command) {
+    return propose(ANY_TERM, command);
+  }
+
+  @Override
+  public CompletableFuture<R> propose(long term, byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("a command of " + command.length + " bytes is too large");
+    }
+    var proposal = new Proposal<R>(command, new CompletableFuture<>());
+    loop.execute(() -> hold(term, proposal));
+    return proposal.result();
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmLeadership() {
+    return asLeader(Leadership::confirm);
+  }
+
+  @Override
+  public CompletableFuture<Void> addLearner(NodeId node) {
+    return asLeader(leadership -> leadership.change(members -> members.withLearner(node)));
+  }
+
+  @Override
+  public CompletableFuture<Void> promote(NodeId node) {
+    return asLeader(leadership -> leadership.change(members -> members.withVoter(node)));
+  }
+
+  @Override
+  public CompletableFuture<Void> remove(NodeId node) {
+    if (node.equals(env.self())) {
+      return handOver().thenCompose(_ -> CompletableFuture.failedFuture(Refusal.notLeader(null)));
+    }
+    return asLeader(leadership -> leadership.change(members -> members.without(node)));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(NodeId to) {
+    return asLeader(
+        leadership -> to.equals(env.self()) ? Futures.done() : leadership.transferTo(to));
+  }
+
+  @Override
+  public CompletableFuture<Void> snapshotNow() {
+    return onLoop(snapshots::request);
+  }
+
+  @Override
+  public CompletableFuture<List<Entry>> readFromPeer(long from, long to) {
+    var request = new PeerCalls.EntriesRequest(id(), from, to);
+    return readFromAny(status.membership().without(env.self()).all(), request);
+  }
+
+  @Override
+  public CompletableFuture<Void> recoverAlone() {
+    return onLoop(
+        () -> {
+          if (core.knownLeader() != null) {
+            throw Refusal.conflict("Group " + id() + " has a leader, so it needs no recovery.");
+          }
+          if (log.lastIndex() == 0 || log.lastIndex() < log.snapshot().index()) {
+            throw Refusal.conflict(
+                "This replica of " + id() + " has no usable log. Choose another.");
+          }
+          core.recoverAlone();
+          return Futures.done();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    loop.execute(
+        () -> {
+          if (!chores.isClosed()) {
+            core.resign();
+            applier.stopLeading();
+            snapshots.close(closedRefusal());
+            publish();
+            var released = chores.close().thenCompose(_ -> env.threads().disk().run(store::close));
+            loop.when(released, closed::complete, closed::completeExceptionally);
+          }
+        });
+    return closed.copy();
+  }
+
+  @Override
+  public CompletableFuture<Void> delete() {
+    return close()
+        .thenCompose(_ -> env.threads().disk().run(files::delete))
+        .thenRunAsync(() -> {}, loop);
+  }
+
+  private CompletableFuture<List<Entry>> readFromAny(
+      List<NodeId> peers, PeerCalls.EntriesRequest request) {
+    if (peers.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable("No other replica of " + id() + " has the entries to hand."));
+    }
+    return env.rpc()
+        .call(peers.getFirst(), PeerCalls.ENTRIES, request, PeerCalls.TIMEOUT)
+        .handleAsync(
+            (reply, error) ->
+                error == null && !reply.entries().isEmpty()
+                    ? CompletableFuture.completedFuture(reply.entries())
+                    : readFromAny(peers.subList(1, peers.size()), request),
+            loop)
+        .thenCompose(entries -> entries);
+  }
+
+  /** Proposals wait for the end of the loop's queue, so that those made together share a write. */
+  private void hold(long term, Proposal<R> proposal) {
+    Leadership<R> leadership = applier.leadership();
+    if (leadership == null || (term != ANY_TERM && term != leadership.leader().term())) {
+      proposal.result().completeExceptionally(notLeader());
+      return;
+    }
+    leadership.hold(proposal);
+    if (!appendQueued) {
+      appendQueued = true;
+      chores.post(() -> appendQueued = false);
+    }
+  }
+
+  /** Follows every step, and passes on whatever the step changed. */
+  private void settle() {
+    applier.advance();
+    Leadership<R> leadership = applier.leadership();
+    if (leadership != null) {
+      lead(leadership);
+    }
+    snapshots.takeIfDue();
+    if (!log.membership().equals(status.membership()) || core.standing() != status.standing()) {
+      publish();
+    }
+  }
+
+  private void lead(Leadership<R> leadership) {
+    leaseEndNanos = leadership.leader().leaseEndNanos();
+    try {
+      leadership.appendHeld();
+    } catch (DiskFullException _) {
+      LOG.warn("This node stops leading {}, because its disk is full.", id());
+      core.resign();
+    }
+    leadership.settle(applier.appliedIndex());
+    if (leadership.isOverloaded()) {
+      core.resign();
+    } else if (applier.appliedIndex() == log.lastIndex() && core.finishTransfer()) {
+      leadership.handedOver();
+    }
+    if (core.asLeader() == null) {
+      applier.advance();
+    }
+  }
+
+  private void publish() {
+    Leader leader = core.asLeader();
+    boolean leading = leader != null && applier.leadership() != null;
+    if (leader != null && leading) {
+      leaseEndNanos = leader.leaseEndNanos();
+    }
+    status =
+        new ReplicaStatus(
+            leading,
+            core.term(),
+            core.knownLeader(),
+            core.standing(),
+            log.membership(),
+            log.firstIndex(),
+            log.lastIndex(),
+            log.commitIndex(),
+            applier.appliedIndex(),
+            leader == null ? List.of() : leader.peers());
+  }
+
+  private <T> CompletableFuture<T> asLeader(Function<Leadership<R>, CompletableFuture<T>> action) {
+    return onLoop(
+        () -> {
+          Leadership<R> leadership = applier.leadership();
+          if (leadership == null) {
+            throw notLeader();
+          }
+          return action.apply(leadership);
+        });
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
+    var result = new CompletableFuture<T>();
+    Runnable step =
+        () -> {
+          try {
+            Futures.forward(action.get(), result);
+          } catch (Refusal refusal) {
+            result.completeExceptionally(refusal);
+          } catch (DiskFullException _) {
+            result.completeExceptionally(
+                Refusal.unavailable("The node's disk is full. Free some space."));
+          }
+        };
+    loop.execute(
+        () -> {
+          if (chores.isClosed()) {
+            result.completeExceptionally(closedRefusal());
+          } else {
+            chores.run(step);
+          }
+        });
+    return result;
+  }
+
+  private Refusal notLeader() {
+    return Refusal.notLeader(core.knownLeader());
+  }
+
+  private Refusal closedRefusal() {
+    return Refusal.unavailable("This replica of " + id() + " is closed. Try again.");
+  }
+
+  /** Carries out the core's effects. */
+  private final class World implements Effects {
+    @Override
+    public void send(NodeId to, Message message) {
+      transport.send(to, id(), message);
+    }
+
+    @Override
+    public void save(VoteRecord record, Runnable saved) {
+      chores.perform(
+          env.threads().disk(),
+          () -> files.save(record),
+          saved,
+          error -> {
+            if (!(error instanceof DiskFullException)) {
+              throw env.halt().now("The vote of group " + id() + " can't be saved.", error);
+            }
+            chores.after(DISK_RETRY, () -> save(record, saved));
+          });
+    }
+
+    @Override
+    public void saveNow(List<MembershipChange> changes) {
+      files.save(changes);
+    }
+
+    @Override
+    public void sync(Runnable synced) {
+      chores.perform(
+          env.threads().disk(),
+          store::sync,
+          synced,
+          error -> {
+            throw env.halt().now("The log of group " + id() + " can't be synced.", error);
+          });
+    }
+
+    @Override
+    public void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
+      chores.call(
+          env.threads().disk(),
+          () -> store.read(from, to, maxBytes),
+          loaded,
+          error -> {
+            LOG.warn(
+                "Group {} can't read entry {}, and will try again: {}",
+                id(),
+                from,
+                error.toString());
+            chores.after(DISK_RETRY, () -> loaded.accept(List.of()));
+          });
+    }
+
+    @Override
+    public void fetchSnapshot(NodeId from) {
+      snapshots.fetch(from);
+    }
+
+    @Override
+    public void leadershipEnded() {
+      leaseEndNanos = Long.MIN_VALUE;
+    }
+
+    @Override
+    public void superseded() {
+      files.markVoid();
+      String reason =
+          "Group "
+              + id()
+              + " was recovered from another replica. Start this node again to copy it.";
+      throw env.halt().now(reason, new IllegalStateException(reason));
+    }
+  }
+}
