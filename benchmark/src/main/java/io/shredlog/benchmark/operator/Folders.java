@@ -1,0 +1,63 @@
+package io.shredlog.benchmark.operator;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Folder operations that tolerate files which a running server deletes meanwhile. */
+public final class Folders {
+  private Folders() {}
+
+  public static Path temporary(String prefix) {
+    try {
+      return Files.createTempDirectory(prefix);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static Path write(Path file, String text) {
+    try {
+      return Files.writeString(file, text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every file below the folder. */
+  public static List<Path> files(Path folder) {
+    var files = new ArrayList<Path>();
+    for (File child : children(folder)) {
+      if (child.isDirectory()) {
+        files.addAll(files(child.toPath()));
+      } else {
+        files.add(child.toPath());
+      }
+    }
+    return files;
+  }
+
+  public static long bytes(Path folder) {
+    return files(folder).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  public static void delete(Path path) {
+    if (!Files.isSymbolicLink(path)) {
+      children(path).forEach(child -> delete(child.toPath()));
+    }
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<File> children(Path folder) {
+    File[] children = folder.toFile().listFiles();
+    return children == null ? List.of() : List.of(children);
+  }
+}

@@ -1,0 +1,136 @@
+package io.shredlog.benchmark.operator;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of real processes on free loopback ports, in a temporary folder. Closing it, or the end
+ * of this JVM, kills the processes and deletes the folder.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int PORTS = 100;
+
+  private final Path scratch = Folders.temporary("shredlog-");
+  private final Path folder = scratch.resolve("cluster");
+  private final int port = freePorts();
+  private final Shredlog shredlog;
+  private final Shredlog starter;
+  private final List<String> options;
+  private final Thread cleanUpAtExit = new Thread(this::cleanUp);
+  private volatile boolean keepFiles = Boolean.getBoolean("shredlog.keep");
+
+  private LocalCluster(Path launcher, List<String> wrapper, List<String> options) {
+    this.shredlog = new Shredlog(launcher, folder.resolve("profile.yaml"));
+    this.starter = shredlog.behind(wrapper);
+    this.options = options;
+  }
+
+  /**
+   * Starts a cluster and returns when it is ready.
+   *
+   * @param wrapper a command that the servers run behind, such as {@code taskset}; may be empty
+   * @param options further options for {@code local start}
+   */
+  public static LocalCluster start(Path launcher, List<String> wrapper, String... options) {
+    var cluster = new LocalCluster(launcher, wrapper, List.of(options));
+    Runtime.getRuntime().addShutdownHook(cluster.cleanUpAtExit);
+    try {
+      cluster.restart();
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** The first of 100 free ports, below the range that the system gives to outgoing sockets. */
+  public static int freePorts() {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int first = 10_000 + PORTS * ThreadLocalRandom.current().nextInt(100);
+      if (IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree)) {
+        return first;
+      }
+    }
+    throw new RunFailed("No 100 ports in a row are free between 10000 and 20000.");
+  }
+
+  private static boolean isFree(int port) {
+    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+
+  /** Starts every process that is down, and returns when the cluster is ready. */
+  public void restart() {
+    var words = new ArrayList<Object>(List.of("local", "start", folder, "--port", port));
+    words.addAll(options);
+    starter.run(words.toArray());
+  }
+
+  /** The command, with this cluster's profile. */
+  public Shredlog shredlog() {
+    return shredlog;
+  }
+
+  public Profile profile() {
+    return Profile.read(folder.resolve("profile.yaml"));
+  }
+
+  public String bootstrap() {
+    return profile().bootstrap();
+  }
+
+  /** The folder that was given to {@code local start}. */
+  public Path folder() {
+    return folder;
+  }
+
+  /** A folder for the caller's files, beside the cluster's and deleted with it. */
+  public Path scratch() {
+    return scratch;
+  }
+
+  public List<Server> servers() {
+    return Server.in(folder);
+  }
+
+  public List<Server> nodes() {
+    return servers().stream().filter(server -> !server.isKeeper()).toList();
+  }
+
+  public List<Server> keepers() {
+    return servers().stream().filter(Server::isKeeper).toList();
+  }
+
+  /** Leaves the data and the servers' logs in place on closing. */
+  public void keepFiles() {
+    keepFiles = true;
+  }
+
+  @Override
+  public void close() {
+    cleanUp();
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleanUpAtExit);
+    } catch (IllegalStateException alreadyExiting) {
+      // The hook is running, and cleaning up twice is harmless.
+    }
+  }
+
+  private synchronized void cleanUp() {
+    Server.killTogether(servers());
+    if (keepFiles) {
+      System.err.println("The cluster's data and logs are kept in " + folder);
+    } else {
+      Folders.delete(scratch);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.shredlog.benchmark.operator;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** What a profile file tells a client about a cluster. */
+public record Profile(Path file, String bootstrap, List<String> adminUrls, String token) {
+  public static Profile read(Path file) {
+    if (!Files.isReadable(file)) {
+      throw new RunFailed("Can't read the profile " + file + ". `local start` writes one.");
+    }
+    JsonNode yaml = YAMLMapper.shared().readTree(file);
+    return new Profile(
+        file,
+        String.join(",", strings(yaml.path("bootstrap"))),
+        strings(yaml.path("admin")),
+        yaml.path("token").asString());
+  }
+
+  private static List<String> strings(JsonNode oneOrMany) {
+    return oneOrMany.isArray()
+        ? oneOrMany.valueStream().map(JsonNode::asString).toList()
+        : List.of(oneOrMany.asString());
+  }
+
+  @Override
+  public String toString() {
+    return file.toString();
+  }
+}

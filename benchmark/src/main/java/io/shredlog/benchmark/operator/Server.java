@@ -1,0 +1,80 @@
+package io.shredlog.benchmark.operator;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One server process of a local cluster, known by its folder. */
+public record Server(Path folder) {
+  /** The servers whose folders {@code local start} made in this one. */
+  public static List<Server> in(Path clusterFolder) {
+    String[] names = clusterFolder.toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .filter(name -> name.matches("(node|keeper)-\\d+"))
+        .sorted()
+        .map(name -> new Server(clusterFolder.resolve(name)))
+        .toList();
+  }
+
+  public String name() {
+    return folder.getFileName().toString();
+  }
+
+  public boolean isKeeper() {
+    return name().startsWith("keeper");
+  }
+
+  /** The running process. A pid that has since gone to another program doesn't count. */
+  public Optional<ProcessHandle> process() {
+    try {
+      long pid = Long.parseLong(Files.readString(folder.resolve("pid")).strip());
+      return ProcessHandle.of(pid).filter(this::isThisServer);
+    } catch (IOException | NumberFormatException notRunning) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isThisServer(ProcessHandle process) {
+    // The JDK gives up on a command line as long as a class path can be, so ask Linux first.
+    String commandLine;
+    try {
+      commandLine = Files.readString(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+    } catch (IOException notLinux) {
+      commandLine = process.info().commandLine().orElse("");
+    }
+    return commandLine.contains(folder.toString());
+  }
+
+  /** Ends the process with no chance to tidy up, and waits until it is gone. */
+  public void kill() {
+    killTogether(List.of(this));
+  }
+
+  /** Kills all of them before waiting for any. */
+  public static void killTogether(List<Server> servers) {
+    var processes = servers.stream().flatMap(server -> server.process().stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    Time.within(
+        Duration.ofSeconds(30),
+        () -> servers.stream().allMatch(server -> server.process().isEmpty()));
+    // A process loses its command line before it closes its sockets and file locks.
+    Time.within(Duration.ofSeconds(2), () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+  }
+
+  /** Stops the process where it stands. Its sockets stay open and answer nothing. */
+  public void freeze() {
+    signal("STOP");
+  }
+
+  public void thaw() {
+    signal("CONT");
+  }
+
+  private void signal(String signal) {
+    process().ifPresent(p -> Shredlog.execute("sh", "-c", "kill -" + signal + " " + p.pid()));
+  }
+}

@@ -1,0 +1,148 @@
+package io.shredlog.benchmark.traffic;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generated event, and which of its bytes are whose. Reused from event to event by one thread.
+ * The people that it names are numbered from 0 in order of appearance; that number is their seat.
+ */
+public final class Event {
+  /** The header that every event has, in the clear. */
+  public static final String SOURCE_HEADER = "source";
+
+  /** The header that an event with a personal key has too. Both belong to seat 0. */
+  public static final String DEVICE_HEADER = "device";
+
+  private static final int MAX_SPANS = 16;
+
+  final Dice dice = new Dice();
+  long number;
+  long timestamp;
+  EntityType type = EntityType.ORDER;
+  byte[] key = {};
+  byte[] source = {};
+  byte @Nullable [] device;
+
+  private byte[] buffer = new byte[2048];
+  private int length;
+  private final int[] people = new int[MAX_SPANS];
+  private int seats;
+  private final int[] spanStart = new int[MAX_SPANS];
+  private final int[] spanEnd = new int[MAX_SPANS];
+  private final int[] spanSeat = new int[MAX_SPANS];
+  private int spans;
+
+  public long number() {
+    return number;
+  }
+
+  public long timestamp() {
+    return timestamp;
+  }
+
+  public EntityType type() {
+    return type;
+  }
+
+  public byte[] key() {
+    return key;
+  }
+
+  public byte[] source() {
+    return source;
+  }
+
+  /** The personal header's value, or null if the event's key and headers are all clear. */
+  public byte @Nullable [] device() {
+    return device;
+  }
+
+  public byte[] copyOfValue() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /**
+   * Whether {@code other} holds, at {@code at}, this value's bytes from {@code start} to {@code
+   * end}.
+   */
+  public boolean valueMatches(int start, int end, byte[] other, int at) {
+    int otherEnd = at + end - start;
+    return otherEnd <= other.length && Arrays.equals(buffer, start, end, other, at, otherEnd);
+  }
+
+  public int seats() {
+    return seats;
+  }
+
+  public int person(int seat) {
+    return people[seat];
+  }
+
+  /** How many personal JSON values the value holds. */
+  public int spans() {
+    return spans;
+  }
+
+  public int spanStart(int span) {
+    return spanStart[span];
+  }
+
+  public int spanEnd(int span) {
+    return spanEnd[span];
+  }
+
+  public int spanSeat(int span) {
+    return spanSeat[span];
+  }
+
+  void clear() {
+    length = 0;
+    seats = 0;
+    spans = 0;
+  }
+
+  void beginPersonal(int person) {
+    int seat = 0;
+    while (seat < seats && people[seat] != person) {
+      seat++;
+    }
+    people[seat] = person;
+    seats = Math.max(seats, seat + 1);
+    spanSeat[spans] = seat;
+    spanStart[spans] = length;
+  }
+
+  void endPersonal() {
+    spanEnd[spans++] = length;
+  }
+
+  Event ascii(String text) {
+    reserve(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      buffer[length + i] = (byte) text.charAt(i);
+    }
+    length += text.length();
+    return this;
+  }
+
+  Event decimal(long value) {
+    return ascii(Long.toString(value));
+  }
+
+  void bytes(byte[] from, int start, int count) {
+    reserve(count);
+    System.arraycopy(from, start, buffer, length, count);
+    length += count;
+  }
+
+  private void reserve(int count) {
+    if (length + count > buffer.length) {
+      buffer = Arrays.copyOf(buffer, 2 * (length + count));
+    }
+  }
+}
