@@ -14,7 +14,8 @@ public final class Folders {
 
   public static Path temporary(String prefix) {
     try {
-      return Files.createTempDirectory(prefix);
+      return Files.createTempDirectory(
+          Path.of(System.getProperty("java.io.tmpdir")).toRealPath(), prefix);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

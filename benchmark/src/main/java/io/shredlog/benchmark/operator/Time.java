@@ -3,6 +3,7 @@ package io.shredlog.benchmark.operator;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** One monotonic clock for everything that a run records, so that any two moments compare. */
 public final class Time {
@@ -32,6 +33,20 @@ public final class Time {
       LockSupport.parkNanos(left);
       if (Thread.currentThread().isInterrupted()) {
         throw new RunFailed("The run was interrupted.");
+      }
+    }
+  }
+
+  /** Whether the condition came true before the measure of progress stood still for too long. */
+  public static boolean whileProgressing(
+      Duration patience, LongSupplier progress, BooleanSupplier condition) {
+    while (true) {
+      long before = progress.getAsLong();
+      if (within(patience, condition)) {
+        return true;
+      }
+      if (progress.getAsLong() == before) {
+        return false;
       }
     }
   }

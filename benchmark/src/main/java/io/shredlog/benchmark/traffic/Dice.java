@@ -15,9 +15,9 @@ final class Dice {
     return scale(mix(state), bound);
   }
 
-  /** A number below the bound, where each tenfold range is as likely as the next. */
+  /** A number below the bound, where small ones are far more likely than large. */
   int skewedBelow(int bound) {
-    return below(1 + (bound - 1 >> below(32 - Integer.numberOfLeadingZeros(bound))));
+    return below(1 + ((bound - 1) >> below(32 - Integer.numberOfLeadingZeros(bound))));
   }
 
   static long hash(long seed, long index) {
@@ -25,12 +25,12 @@ final class Dice {
   }
 
   static int scale(long hash, int bound) {
-    return (int) ((hash >>> 32) * bound >>> 32);
+    return (int) (((hash >>> 32) * bound) >>> 32);
   }
 
   private static long mix(long value) {
-    long z = (value ^ value >>> 30) * 0xbf58476d1ce4e5b9L;
-    z = (z ^ z >>> 27) * 0x94d049bb133111ebL;
-    return z ^ z >>> 31;
+    long z = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    z = (z ^ (z >>> 27)) * 0x94d049bb133111ebL;
+    return z ^ (z >>> 31);
   }
 }

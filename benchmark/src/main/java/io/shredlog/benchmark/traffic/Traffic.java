@@ -9,7 +9,7 @@ import java.util.Objects;
 /**
  * Quayside's events. Each is a pure function of the seed and its number, so a reader can tell what
  * any offset must hold without asking the writer. Every personal value, other than a bare id,
- * carries the {@link #marker()} and its owner's number.
+ * carries the {@link #marker()} and its owner's number, twice.
  */
 public final class Traffic {
   private static final long FIRST_TIMESTAMP = 1_767_225_600_000L;
@@ -30,7 +30,7 @@ public final class Traffic {
     this.population = new Population(people);
     this.layout = new Layout(partitions);
     this.prose = new Prose(seed);
-    this.marker = "Zq" + Long.toString(1L << 36 | Dice.hash(seed, -1) >>> 28, 36) + "-";
+    this.marker = "Zq" + Long.toString((1L << 36) | (Dice.hash(seed, -1) >>> 28), 36) + "-";
   }
 
   /** The policy that says whose each field is. */
@@ -152,8 +152,8 @@ public final class Traffic {
 
   private void profile(Event event) {
     int user = customer(event);
-    event.key = (marker + user + "@example.com").getBytes(UTF_8);
-    event.device = (marker + user + "/phone").getBytes(UTF_8);
+    event.key = (marker + user + "." + user + ".@example.com").getBytes(UTF_8);
+    event.device = (marker + user + "." + user + ".phone").getBytes(UTF_8);
     id(event.ascii(",\"user_id\":"), user);
     trait(event.ascii(",\"name\":"), user, 3);
     remark(event.ascii(",\"bio\":"), user, longTailedCells(event, 16));
@@ -228,7 +228,7 @@ public final class Traffic {
 
   private void marked(Event event, int person, long place, int cells) {
     prose.cut(place, cells, event.ascii("\""));
-    event.ascii(marker).decimal(person).ascii("\"");
+    event.ascii(marker).decimal(person).ascii(".").decimal(person).ascii(".\"");
   }
 
   private void text(Event event, int cells) {

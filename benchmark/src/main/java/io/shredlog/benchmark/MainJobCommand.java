@@ -1,0 +1,97 @@
+package io.shredlog.benchmark;
+
+import io.shredlog.benchmark.job.MainJob;
+import io.shredlog.benchmark.job.Report;
+import io.shredlog.benchmark.job.Workload;
+import io.shredlog.benchmark.operator.Cores;
+import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.RunFailed;
+import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Site;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "main-job",
+    description =
+        "Times the migration of a live plaintext stream until no plaintext is left. Exits non-zero"
+            + " if a gate is missed.")
+final class MainJobCommand implements Callable<Integer> {
+  private static final int FEWEST_EVENTS = 10_000;
+
+  enum Size {
+    SMALL,
+    MACHINE;
+
+    Workload workload() {
+      return this == SMALL ? Workload.SMALL : Workload.MACHINE;
+    }
+
+    int serverCores() {
+      return this == SMALL ? 2 : 16;
+    }
+  }
+
+  @Mixin private final RunOptions options = new RunOptions();
+
+  @Option(
+      names = "--size",
+      description =
+          "small (the default): 1M events, everything on 2 cores. machine: 20M events, servers on"
+              + " 16 cores and clients on the rest.")
+  private Size size = Size.SMALL;
+
+  @Option(names = "--events", description = "Another length of history. People keep in step.")
+  private @Nullable Long events;
+
+  @Option(names = "--server-cores", description = "Another number of cores for the servers.")
+  private @Nullable Integer serverCores;
+
+  @Option(
+      names = "--profile",
+      description =
+          "Uses this cluster instead of starting one. The run ERASES PEOPLE with ids such as 17 and"
+              + " courier:17 from all its streams, so use only a cluster made for the purpose.")
+  private @Nullable Path profile;
+
+  @Option(names = "--yes", description = "Confirms that the cluster of --profile is disposable.")
+  private boolean yes;
+
+  @Override
+  public Integer call() {
+    if (events != null && events < FEWEST_EVENTS) {
+      throw new RunFailed("--events must be " + FEWEST_EVENTS + " or more.");
+    }
+    Workload workload = events == null ? size.workload() : size.workload().withHistory(events);
+    return options.conclude(profile == null ? onOwnCluster(workload) : onGiven(profile, workload));
+  }
+
+  private Report onOwnCluster(Workload workload) {
+    Cores all = Cores.available();
+    Cores servers = all.first(serverCores == null ? size.serverCores() : Math.max(1, serverCores));
+    (size == Size.SMALL ? servers : all.without(servers)).pinThisProcess();
+    try (var cluster = options.startCluster(workload.diskBytesNeeded(), servers.wrapper())) {
+      return new MainJob(Site.of(cluster), workload, servers.count(), options::say)
+          .run(options.seed);
+    }
+  }
+
+  private Report onGiven(Path profile, Workload workload) {
+    if (!yes) {
+      throw new RunFailed(
+          "This erases people with numeric ids from every stream of that cluster, for good. If it holds nothing of value, add --yes.");
+    }
+    Path scratch = Folders.temporary("shredlog-");
+    try {
+      Site site = Site.of(Shredlog.ownLauncher(), profile, scratch);
+      int cores = serverCores == null ? Cores.available().count() : serverCores;
+      return new MainJob(site, workload, cores, options::say).run(options.seed);
+    } finally {
+      Folders.delete(scratch);
+    }
+  }
+}

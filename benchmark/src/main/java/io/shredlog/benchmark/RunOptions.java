@@ -1,0 +1,52 @@
+package io.shredlog.benchmark;
+
+import io.shredlog.benchmark.job.Report;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.RunFailed;
+import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Time;
+import java.io.File;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** What every run has in common: a seed, a cluster of its own, progress and a verdict. */
+final class RunOptions {
+  @Option(names = "--seed", description = "Repeats an earlier run's traffic. Default: a new seed.")
+  long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(names = "--json", description = "Prints only the result, as one line of JSON.")
+  boolean json;
+
+  @Option(names = "--keep", description = "Keeps the cluster's data and logs.")
+  boolean keep;
+
+  /** Tells the user what is happening. */
+  void say(String line) {
+    PrintStream out = json ? System.err : System.out;
+    out.printf("%6.1f s  %s%n", Time.now() / 1e9, line);
+  }
+
+  LocalCluster startCluster(long diskBytesNeeded, List<String> wrapper) {
+    var folder = new File(System.getProperty("java.io.tmpdir"));
+    if (folder.getUsableSpace() < diskBytesNeeded) {
+      throw new RunFailed(
+          "This run needs %.1f GB in %s, which has %.1f GB free. Free some, or set TMPDIR."
+              .formatted(diskBytesNeeded / 1e9, folder, folder.getUsableSpace() / 1e9));
+    }
+    say("Starting three log nodes and four keepers (seed " + seed + ")");
+    System.setProperty("shredlog.keep", Boolean.toString(keep));
+    return LocalCluster.start(Shredlog.ownLauncher(), wrapper);
+  }
+
+  /** Prints the report, its JSON last, and returns the exit code. */
+  int conclude(Report report) {
+    if (!json) {
+      System.out.println();
+      System.out.println(report.table());
+    }
+    System.out.println(report.json());
+    return report.gates().missed().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,126 @@
+package io.shredlog.benchmark.check;
+
+import io.shredlog.benchmark.traffic.Event;
+import io.shredlog.benchmark.traffic.Layout;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Checks everything that one consumer receives from one partition.
+ *
+ * <p>A stock client fetches ahead, so records that a poll returns may have been read earlier. But
+ * it can't ask for a partition's next records before the poll that returned the last ones began, as
+ * long as each poll takes all that was fetched. That moment is when a read counts as beginning.
+ */
+public final class ReadCheck {
+  private final Truth truth;
+  private final Layout layout;
+  private final Audience audience;
+  private final int partition;
+  private final Event sent = new Event();
+  private final Comparison comparison = new Comparison();
+  private volatile long nextOffset;
+  private long readBegan;
+
+  /** Starts checking a consumer that, at {@code now}, hasn't yet asked for {@code firstOffset}. */
+  public ReadCheck(Truth truth, Audience audience, int partition, long firstOffset, long now) {
+    this.truth = truth;
+    this.layout = truth.traffic().layout();
+    this.audience = audience;
+    this.partition = partition;
+    this.nextOffset = firstOffset;
+    this.readBegan = now;
+  }
+
+  /** Checks what a poll that began at {@code pollBegan} returned for this partition. */
+  public void received(List<ConsumerRecord<byte[], byte[]>> records, long pollBegan) {
+    long next = nextOffset;
+    for (var record : records) {
+      long expected = firstWanted(next, record.offset());
+      if (record.offset() < next) {
+        broken(Rule.ONCE_AND_IN_ORDER, record.offset(), "came after offset " + (next - 1));
+      } else if (expected < record.offset()) {
+        broken(Rule.ONCE_AND_IN_ORDER, expected, "was skipped, for " + record.offset());
+      }
+      next = record.offset() + 1;
+      checkContent(record);
+    }
+    nextOffset = next;
+    readBegan = pollBegan;
+  }
+
+  /** Whether every wanted event below this offset has arrived. Any thread may ask. */
+  public boolean reached(long endOffset) {
+    return firstWanted(nextOffset, endOffset) >= endOffset;
+  }
+
+  /** Checks, once the consumer has stopped, that it got all that was written and no more. */
+  public void finish(long endOffset) {
+    if (!reached(endOffset)) {
+      broken(Rule.ONCE_AND_IN_ORDER, firstWanted(nextOffset, endOffset), "never arrived");
+    } else if (nextOffset > endOffset) {
+      broken(Rule.ONCE_AND_IN_ORDER, nextOffset - 1, "is past the last acknowledged event");
+    }
+  }
+
+  private long firstWanted(long from, long limit) {
+    long offset = from;
+    while (offset < limit
+        && !audience.types().contains(truth.traffic().typeOf(layout.number(partition, offset)))) {
+      offset++;
+    }
+    return offset;
+  }
+
+  private void checkContent(ConsumerRecord<byte[], byte[]> record) {
+    long offset = record.offset();
+    truth.traffic().generate(layout.number(partition, offset), sent);
+    if (!audience.types().contains(sent.type())) {
+      broken(Rule.ONCE_AND_IN_ORDER, offset, "is of a type that the consumer didn't ask for");
+    }
+    String difference = comparison.compare(sent, record);
+    if (difference != null) {
+      broken(Rule.EXACT_BYTES, offset, "(" + sent.type().label() + "): " + difference);
+    } else if (!isSealedAsDeclared()) {
+      checkOpened(offset);
+    }
+  }
+
+  private boolean isSealedAsDeclared() {
+    return audience.sealed() && audience.cutover().requested() && !comparison.showsAnyone();
+  }
+
+  private void checkOpened(long offset) {
+    if (audience.sealed() && audience.cutover().confirmedBefore(readBegan)) {
+      broken(Rule.SEALED_READERS_SEE_NOTHING, offset, "shows a personal value");
+    }
+    if (comparison.hasEnvelopes() || comparison.markedErased() != comparison.masksAnyone()) {
+      broken(Rule.EXACT_BYTES, offset, "has the wrong shredlog-* headers");
+    }
+    // An event that was sent after the key was destroyed can't have been read before.
+    long earliestRead = Math.max(readBegan, truth.timetable().due(sent.number()));
+    for (int seat = 0; seat < sent.seats(); seat++) {
+      int person = sent.person(seat);
+      if (comparison.masks(seat) && !truth.erasures().requested(person)) {
+        broken(Rule.EXACT_BYTES, offset, "hides " + id(person) + ", whom nobody erased");
+      } else if (comparison.masks(seat) && comparison.shows(seat)) {
+        broken(Rule.ERASED_UNREADABLE, offset, "hides only part of " + id(person));
+      } else if (comparison.shows(seat)
+          && truth.erasures().keyDestroyedBefore(person, earliestRead)) {
+        broken(Rule.ERASED_UNREADABLE, offset, "shows " + id(person));
+      }
+    }
+  }
+
+  private String id(int person) {
+    return "person " + truth.traffic().population().id(person);
+  }
+
+  private void broken(Rule rule, long offset, String what) {
+    truth
+        .violations()
+        .add(
+            rule,
+            "%s, partition %d: offset %d %s".formatted(audience.name(), partition, offset, what));
+  }
+}

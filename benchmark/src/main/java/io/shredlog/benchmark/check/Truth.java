@@ -1,0 +1,16 @@
+package io.shredlog.benchmark.check;
+
+import io.shredlog.benchmark.traffic.Traffic;
+
+/** Everything that a run knows without asking the cluster, and where it reports a difference. */
+public record Truth(
+    Traffic traffic, Timetable timetable, Erasures erasures, Violations violations) {
+
+  public static Truth of(Traffic traffic, int liveEventsPerSecond, Violations violations) {
+    return new Truth(
+        traffic,
+        new Timetable(traffic.historyEvents(), liveEventsPerSecond),
+        new Erasures(traffic.population().size()),
+        violations);
+  }
+}

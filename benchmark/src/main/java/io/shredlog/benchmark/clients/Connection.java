@@ -1,0 +1,41 @@
+package io.shredlog.benchmark.clients;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Makes stock Kafka clients for one stream. */
+public record Connection(String bootstrap, String stream) {
+  /** An idempotent producer that never gives up on a record, so that none is left out. */
+  public KafkaProducer<byte[], byte[]> producer(Map<String, Object> overrides) {
+    var config = common();
+    config.put("acks", "all");
+    config.put("enable.idempotence", true);
+    config.put("compression.type", "zstd");
+    config.put("compression.zstd.level", 1);
+    config.put("delivery.timeout.ms", Integer.MAX_VALUE);
+    config.put("max.block.ms", Integer.MAX_VALUE);
+    config.put("request.timeout.ms", 10_000);
+    config.putAll(overrides);
+    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** A consumer whose every poll takes all that was fetched, and which never resets its offset. */
+  public KafkaConsumer<byte[], byte[]> consumer(String name, Map<String, Object> overrides) {
+    var config = common();
+    config.put("client.id", name);
+    config.put("auto.offset.reset", "none");
+    config.put("max.poll.records", Integer.MAX_VALUE);
+    config.put("request.timeout.ms", 10_000);
+    config.put("receive.buffer.bytes", -1);
+    config.putAll(overrides);
+    return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  private Map<String, Object> common() {
+    return new HashMap<>(Map.of("bootstrap.servers", bootstrap, "enable.metrics.push", false));
+  }
+}

@@ -1,0 +1,178 @@
+package io.shredlog.benchmark.clients;
+
+import io.shredlog.benchmark.check.Rule;
+import io.shredlog.benchmark.check.Truth;
+import io.shredlog.benchmark.operator.Background;
+import io.shredlog.benchmark.operator.Time;
+import io.shredlog.benchmark.traffic.Event;
+import io.shredlog.benchmark.traffic.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stock producers that send a range of events, each no earlier than it is due. One producer writes
+ * each partition, in order, so every acknowledgement must name the offset that the layout predicts.
+ */
+public final class Writers implements AutoCloseable {
+  private static final Map<String, Object> BULK = Map.of("linger.ms", 50, "batch.size", 1 << 17);
+  private static final Map<String, Object> LIVE = Map.of("linger.ms", 2, "batch.size", 1 << 15);
+
+  private final Connection connection;
+  private final Truth truth;
+  private final Layout layout;
+  private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+  private final List<Background> senders = new ArrayList<>();
+  private final AtomicLongArray sentEnds;
+  private final AtomicLongArray acknowledgedEnds;
+  private final LongAccumulator latestAcknowledgedDue = new LongAccumulator(Math::max, 0);
+  private final Latencies latencies = new Latencies();
+  private volatile long endNumber;
+  private volatile boolean closed;
+
+  private Writers(Connection connection, Truth truth, long firstNumber, long endNumber) {
+    this.connection = connection;
+    this.truth = truth;
+    this.layout = truth.traffic().layout();
+    this.sentEnds = new AtomicLongArray(layout.endsBefore(firstNumber));
+    this.acknowledgedEnds = new AtomicLongArray(layout.endsBefore(firstNumber));
+    this.endNumber = endNumber;
+  }
+
+  /** Starts sending all of history, as fast as the cluster takes it. */
+  public static Writers history(Connection connection, Truth truth, int producers) {
+    var writers = new Writers(connection, truth, 0, truth.traffic().historyEvents());
+    writers.connect(producers, BULK);
+    return writers.startFrom(0);
+  }
+
+  /** Starts the timetable and the live load, which goes on until {@link #stopSending}. */
+  public static Writers live(Connection connection, Truth truth, int producers) {
+    long first = truth.traffic().historyEvents();
+    var writers = new Writers(connection, truth, first, Long.MAX_VALUE);
+    writers.connect(producers, LIVE);
+    truth.timetable().start();
+    return writers.startFrom(first);
+  }
+
+  private void connect(int count, Map<String, Object> config) {
+    for (int i = 0; i < count; i++) {
+      producers.add(connection.producer(config));
+    }
+  }
+
+  private Writers startFrom(long firstNumber) {
+    IntStream.range(0, producers.size())
+        .forEach(lane -> senders.add(Background.start("writer", () -> send(lane, firstNumber))));
+    return this;
+  }
+
+  private void send(int lane, long firstNumber) {
+    var producer = producers.get(lane);
+    var event = new Event();
+    for (long number = firstNumber; number < endNumber; number++) {
+      int partition = layout.partition(number);
+      if (partition % producers.size() == lane) {
+        long due = truth.timetable().due(number);
+        long offset = layout.offset(number);
+        var record =
+            record(connection.stream(), partition, truth.traffic().generate(number, event));
+        Time.sleepUntil(due);
+        sentEnds.set(partition, offset + 1);
+        producer.send(record, (answer, error) -> answered(partition, offset, due, answer, error));
+      }
+    }
+  }
+
+  /** The event as a producer sends it. */
+  public static ProducerRecord<byte[], byte[]> record(String stream, int partition, Event event) {
+    var record =
+        new ProducerRecord<>(
+            stream, partition, event.timestamp(), event.key(), event.copyOfValue());
+    record.headers().add(Event.SOURCE_HEADER, event.source());
+    if (event.device() != null) {
+      record.headers().add(Event.DEVICE_HEADER, event.device());
+    }
+    return record;
+  }
+
+  private void answered(
+      int partition, long offset, long due, RecordMetadata answer, @Nullable Exception error) {
+    if (error == null && answer.offset() == offset) {
+      acknowledgedEnds.set(partition, offset + 1);
+      latestAcknowledgedDue.accumulate(due);
+      latencies.record(due, 1);
+    } else if (!closed) {
+      truth
+          .violations()
+          .add(
+              Rule.ONCE_AND_IN_ORDER,
+              "partition %d: the append that belongs at offset %d was answered with %s"
+                  .formatted(partition, offset, error == null ? answer.offset() : error));
+    }
+  }
+
+  public Latencies latencies() {
+    return latencies;
+  }
+
+  /** Each partition's offset after its last acknowledged event. */
+  public long[] acknowledgedEnds() {
+    return IntStream.range(0, layout.partitions()).mapToLong(acknowledgedEnds::get).toArray();
+  }
+
+  /** When the newest acknowledged event was due. */
+  public long latestAcknowledgedDue() {
+    return latestAcknowledgedDue.get();
+  }
+
+  /** When the oldest event that has yet to be acknowledged, or even sent, was due. */
+  public long oldestUnacknowledgedDue() {
+    return IntStream.range(0, layout.partitions())
+        .mapToLong(p -> truth.timetable().due(layout.number(p, acknowledgedEnds.get(p))))
+        .min()
+        .orElseThrow();
+  }
+
+  /** How many records the clients had to send again, after a refusal or a time-out. */
+  public long retries() {
+    return producers.stream()
+        .flatMap(producer -> producer.metrics().values().stream())
+        .filter(metric -> metric.metricName().group().equals("producer-metrics"))
+        .filter(metric -> metric.metricName().name().equals("record-retry-total"))
+        .mapToLong(metric -> ((Number) metric.metricValue()).longValue())
+        .sum();
+  }
+
+  public void stopSending() {
+    endNumber = 0;
+  }
+
+  /** Waits until all is sent and acknowledged. False if that stalls for as long as the patience. */
+  public boolean drain(Duration patience) {
+    return Time.whileProgressing(
+        patience, () -> Arrays.stream(acknowledgedEnds()).sum(), this::drained);
+  }
+
+  private boolean drained() {
+    return senders.stream().allMatch(Background::finished)
+        && IntStream.range(0, layout.partitions())
+            .allMatch(partition -> acknowledgedEnds.get(partition) == sentEnds.get(partition));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    senders.forEach(Background::close);
+    producers.forEach(producer -> producer.close(Duration.ZERO));
+  }
+}

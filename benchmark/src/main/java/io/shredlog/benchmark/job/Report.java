@@ -1,0 +1,41 @@
+package io.shredlog.benchmark.job;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A run's figures and gates. */
+public final class Report {
+  private final Map<String, Object> figures = new LinkedHashMap<>();
+  private final Gates gates;
+
+  public Report(Gates gates) {
+    this.gates = gates;
+  }
+
+  public Report with(String name, Object value) {
+    figures.put(name, value instanceof Double real ? Math.round(real * 100) / 100.0 : value);
+    return this;
+  }
+
+  public Gates gates() {
+    return gates;
+  }
+
+  /** One line. */
+  public String json() {
+    var all = new LinkedHashMap<>(figures);
+    all.put("gates", gates.byName());
+    return JsonMapper.shared().writeValueAsString(all);
+  }
+
+  public String table() {
+    var text = new StringBuilder();
+    figures.forEach((name, value) -> text.append("  %-32s %s%n".formatted(name, value)));
+    gates
+        .byName()
+        .forEach(
+            (name, met) -> text.append("  %-32s %s%n".formatted(name, met ? "passed" : "FAILED")));
+    return text.toString();
+  }
+}

@@ -1,0 +1,59 @@
+package io.shredlog.benchmark.job;
+
+/**
+ * How much of everything a run has.
+ *
+ * @param storm how many people are erased at once when the backfill is half done
+ * @param backfillRate a limit in events a second, or 0 for none
+ */
+public record Workload(
+    long historyEvents,
+    int people,
+    int partitions,
+    int liveRate,
+    int producers,
+    int consumers,
+    int storm,
+    long backfillRate) {
+
+  public static final Workload DEMO = new Workload(100_000, 15_000, 4, 500, 1, 8, 2_000, 20_000);
+  public static final Workload SMALL = new Workload(1_000_000, 150_000, 6, 5_000, 1, 30, 10_000, 0);
+  public static final Workload MACHINE =
+      new Workload(20_000_000, 3_000_000, 48, 150_000, 4, 300, 200_000, 0);
+
+  /** Stored bytes for each event: three replicas of both streams, and room for live events. */
+  private static final long DISK_BYTES_PER_EVENT = 2_200;
+
+  /** The same traffic with a different length of history. People and the storm keep in step. */
+  public Workload withHistory(long events) {
+    double scale = (double) events / historyEvents;
+    int scaledPeople = (int) Math.clamp(people * scale, 1_000, 500_000_000);
+    int scaledStorm = Math.min(storm, scaledPeople / 10);
+    return new Workload(
+        events,
+        scaledPeople,
+        partitions,
+        liveRate,
+        producers,
+        consumers,
+        scaledStorm,
+        backfillRate);
+  }
+
+  /** The same traffic with a backfill that takes at least this long. */
+  public Workload withBackfillOf(int seconds) {
+    return new Workload(
+        historyEvents,
+        people,
+        partitions,
+        liveRate,
+        producers,
+        consumers,
+        storm,
+        Math.max(1, historyEvents / seconds));
+  }
+
+  public long diskBytesNeeded() {
+    return historyEvents * DISK_BYTES_PER_EVENT;
+  }
+}

@@ -1,0 +1,133 @@
+package io.shredlog.benchmark.operator;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** What an operator does to one stream. Frequent and timed calls use HTTP, to spare a JVM each. */
+public final class Admin {
+  private static final Duration STALL = Duration.ofMinutes(3);
+  private static final Duration STATUS_PERIOD = Duration.ofMillis(100);
+  private static final List<String> STATES = List.of("accepted", "key-destroyed", "erased");
+
+  private final Site site;
+  private final Http http;
+  private final Shredlog shredlog;
+  private final String stream;
+  private final AtomicInteger files = new AtomicInteger();
+
+  public Admin(Site site, String stream) {
+    this.site = site;
+    this.http = new Http(site.profile());
+    this.shredlog = site.shredlog();
+    this.stream = stream;
+  }
+
+  public void createPlaintextStream(int partitions) {
+    shredlog.run("stream", "create", stream, "--partitions", partitions, "--plaintext");
+  }
+
+  public void createSealedStream(int partitions, String policy) {
+    shredlog.run("stream", "create", stream, "--partitions", partitions, "--policy", file(policy));
+  }
+
+  /** Declares a consumer. No types means all of them. */
+  public void declare(String consumer, boolean sealed, List<String> types) {
+    var words = new ArrayList<>(List.of("consumer", "set", consumer, "--stream", stream));
+    words.addAll(List.of("--reads", sealed ? "sealed" : "open"));
+    if (!types.isEmpty()) {
+      words.addAll(List.of("--types", String.join(",", types)));
+    }
+    shredlog.run(words.toArray());
+  }
+
+  public void readers(String policy) {
+    shredlog.run("migrate", "readers", stream, "--policy", file(policy), "--yes");
+  }
+
+  public void writers() {
+    shredlog.run("migrate", "writers", stream, "--yes");
+  }
+
+  /** Starts the backfill. A rate of 0 means no limit. */
+  public void startBackfill(long eventsPerSecond) {
+    http.post(
+        "migrate/backfill",
+        eventsPerSecond == 0
+            ? Map.of("stream", stream)
+            : Map.of("stream", stream, "max_rate", eventsPerSecond));
+  }
+
+  public JsonNode status() {
+    return http.post("migrate/status", Map.of("stream", stream));
+  }
+
+  /** Waits for a status. Fails if the migration shows no change for too long. */
+  public JsonNode awaitStatus(Predicate<JsonNode> condition) {
+    JsonNode status = status();
+    long changedAt = Time.now();
+    while (!condition.test(status)) {
+      if (Time.secondsSince(changedAt) > STALL.toSeconds()) {
+        throw new RunFailed("The migration has stalled at " + status);
+      }
+      Time.sleep(STATUS_PERIOD);
+      JsonNode next = status();
+      changedAt = next.equals(status) ? changedAt : Time.now();
+      status = next;
+    }
+    return status;
+  }
+
+  /** Whether a status says that this step is finished. */
+  public static Predicate<JsonNode> done(String step) {
+    return status ->
+        status.required("step").asString().equals(step)
+            && status.required("state").asString().equals("done");
+  }
+
+  public void cutOver(String consumer) {
+    http.post("migrate/cutover", Map.of("stream", stream, "consumer", consumer));
+  }
+
+  /** Returns when every disk has confirmed that the old stream is deleted. */
+  public void retire() {
+    http.post("migrate/retire", Map.of("stream", stream));
+    awaitStatus(done("retire"));
+  }
+
+  /** Erases these people, and returns once they have reached the state. */
+  public void erase(List<String> ids, String state) {
+    JsonNode answer = http.post("erase", Map.of("ids", ids, "until", state));
+    long position = answer.required("position").asLong();
+    long started = Time.now();
+    while (!reached(answer, state)) {
+      if (Time.secondsSince(started) > STALL.toSeconds()) {
+        throw new RunFailed("An erasure didn't become " + state + ": " + answer);
+      }
+      answer = http.post("erasure/wait", Map.of("position", position, "until", state));
+    }
+  }
+
+  /** Whether an answer about an erasure has this state or a later one. */
+  public static boolean reached(JsonNode answer, String state) {
+    return STATES.indexOf(answer.required("state").asString()) >= STATES.indexOf(state);
+  }
+
+  /** Each one's {@code state} and {@code has_key}, in order. */
+  public List<JsonNode> erasures(List<String> ids) {
+    return http.post("erasure/show", Map.of("ids", ids)).required("people").valueStream().toList();
+  }
+
+  public JsonNode alarms() {
+    return shredlog.json("alarms");
+  }
+
+  private Path file(String text) {
+    return Folders.write(site.scratch().resolve(stream + "-" + files.incrementAndGet()), text);
+  }
+}

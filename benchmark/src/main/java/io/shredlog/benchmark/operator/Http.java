@@ -1,0 +1,72 @@
+package io.shredlog.benchmark.operator;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The cluster's HTTP API. A call that gets no answer, or a server error, goes to the next node. */
+public final class Http {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration ONE_ATTEMPT = Duration.ofSeconds(25);
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+
+  private final Profile profile;
+  private final AtomicInteger preferred = new AtomicInteger();
+
+  public Http(Profile profile) {
+    this.profile = profile;
+  }
+
+  /** Calls a route, such as {@code migrate/status}, that is safe to call twice. */
+  public JsonNode post(String route, Map<String, ?> body) {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(body);
+    long deadline = Time.now() + PATIENCE.toNanos();
+    while (true) {
+      int node = preferred.get();
+      String failure;
+      try {
+        HttpResponse<String> response = send(profile.adminUrls().get(node), route, json);
+        if (response.statusCode() < 300) {
+          return JsonMapper.shared().readTree(response.body());
+        }
+        failure = route + " answered " + response.statusCode() + ": " + response.body();
+        if (response.statusCode() < 500) {
+          throw new RunFailed(failure);
+        }
+      } catch (IOException e) {
+        failure = route + " got no answer: " + e;
+      }
+      if (Time.now() > deadline) {
+        throw new RunFailed(failure);
+      }
+      preferred.compareAndSet(node, (node + 1) % profile.adminUrls().size());
+      Time.sleep(Duration.ofMillis(200));
+    }
+  }
+
+  private HttpResponse<String> send(String url, String route, byte[] json) throws IOException {
+    var request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/" + route))
+            .timeout(ONE_ATTEMPT)
+            .header("Authorization", "Bearer " + profile.token())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(json));
+    try {
+      return CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RunFailed("The run was interrupted.");
+    }
+  }
+}
