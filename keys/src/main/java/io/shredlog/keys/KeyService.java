@@ -6,6 +6,7 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keys.client.Resolver;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.shard.HostedShards;
+import io.shredlog.keys.shard.TableCopier;
 
 /** Starts a node's part of the key registry: its lease, its caches and its shard replicas. */
 public final class KeyService {
@@ -13,15 +14,14 @@ public final class KeyService {
 
   /** Returns at once. Look-ups are refused until the keepers have granted a lease. */
   public static Keys start(NodeContext node) {
-    return start(node, Ledger.connect(node));
-  }
-
-  static Resolver start(NodeContext node, Ledger ledger) {
-    var view = new LedgerView(ledger, node.env().threads().controlLoop());
+    var view =
+        new LedgerView(Ledger.connect(node), node.metadata(), node.env().threads().controlLoop());
     var hosted = new HostedShards(node, view);
-    var resolver = new Resolver(node, view, hosted);
+    var tables = new TableCopier(node, view);
+    var resolver = new Resolver(node, view, hosted, tables);
     if (node.self().has(Role.KEY_SHARD)) {
       hosted.start();
+      tables.serve(hosted);
     }
     view.start();
     return resolver;

@@ -48,6 +48,9 @@ public interface Keys {
   /** Whether the node holds a lease now. */
   boolean leased();
 
+  /** Whether this cluster is a drill, or is being restored, and so must take no appends. */
+  boolean readOnly();
+
   /**
    * Gives every id in the batch its outcome. The future is already complete if the cache knew
    * everyone. Check the ticket after using the keys, just before the result leaves the node.
@@ -63,6 +66,9 @@ public interface Keys {
 
   /** The same question as {@link #confirm}, for an operator who is waiting. */
   KeyInspector inspector();
+
+  /** The shards' wrapped keys, for backups. */
+  KeyTables tables();
 
   /**
    * How many tombstones this node has applied. Positions count from 1, one for each erased person.

@@ -4,6 +4,7 @@ import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keys.KeyTables;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
 import io.shredlog.keys.client.ShardClient.Part;
@@ -32,13 +33,15 @@ public final class Resolver implements Keys {
   private final Threads threads;
   private final LedgerView view;
   private final HostedShards hosted;
+  private final KeyTables tables;
   private final ShardClient shards;
   private final LeasedCache liveCache;
   private final LeasedCache bulkCache;
   private final CompletableFuture<PersonHasher> hasher;
 
   /** The live cache may take a sixteenth of the node's memory, and the bulk cache an eighth. */
-  public Resolver(NodeContext node, LedgerView view, HostedShards hosted) {
+  public Resolver(NodeContext node, LedgerView view, HostedShards hosted, KeyTables tables) {
+    this.tables = tables;
     this.threads = node.env().threads();
     this.view = view;
     this.hosted = hosted;
@@ -104,6 +107,16 @@ public final class Resolver implements Keys {
   @Override
   public boolean leased() {
     return view.leased();
+  }
+
+  @Override
+  public boolean readOnly() {
+    return view.readOnly();
+  }
+
+  @Override
+  public KeyTables tables() {
+    return tables;
   }
 
   @Override

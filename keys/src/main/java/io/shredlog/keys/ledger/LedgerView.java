@@ -2,10 +2,12 @@ package io.shredlog.keys.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.Restoring;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
@@ -24,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerView {
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+  private static final Duration TAKEOVER_POLL = Duration.ofMillis(500);
 
   private final Ledger ledger;
+  private final Metadata metadata;
   private final Loop loop;
   private final ErasedPeople erased = new ErasedPeople();
   private final List<LeaseHolder.Sink> keyHolders = new CopyOnWriteArrayList<>();
@@ -37,7 +41,8 @@ public final class LedgerView {
   // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
   private volatile long position;
 
-  public LedgerView(Ledger ledger, Loop loop) {
+  public LedgerView(Ledger ledger, Metadata metadata, Loop loop) {
+    this.metadata = metadata;
     this.ledger = ledger;
     this.loop = loop;
   }
@@ -59,6 +64,7 @@ public final class LedgerView {
         first -> {
           lease = ledger.lease(new Intake(), LeaseHolder.Start.FROM_START);
           met.complete(first);
+          watchForTakeover();
         },
         _ -> loop.after(RETRY_AFTER, this::start));
   }
@@ -88,6 +94,12 @@ public final class LedgerView {
   public boolean leased() {
     LeaseHolder held = lease;
     return held != null && held.valid();
+  }
+
+  /** Whether this cluster may neither make keys nor speak for its shards to the ledger. */
+  public boolean readOnly() {
+    Identity known = identity;
+    return (known != null && !known.owner()) || Restoring.find(metadata.image()) != null;
   }
 
   /** The registry's identity; or a refusal, until {@link #met}. */
@@ -121,6 +133,12 @@ public final class LedgerView {
     return Refusal.unavailable(
         "The key registry is out of reach: this node has no lease from the keepers."
             + " See `shredlog cluster status`, and try again.");
+  }
+
+  private void watchForTakeover() {
+    if (!identity().owner()) {
+      refreshIdentity().whenComplete((_, _) -> loop.after(TAKEOVER_POLL, this::watchForTakeover));
+    }
   }
 
   private Identity adopt(Identity heard) {

@@ -62,7 +62,7 @@ final class Inquiry {
   }
 
   private CompletableFuture<?> create(long[] ids) {
-    if (!view.identity().owner()) {
+    if (view.readOnly()) {
       throw Refusal.denied(
           "This cluster is a read-only drill, and makes no keys."
               + " Write to the cluster that owns the keepers.");

@@ -50,6 +50,10 @@ public final class ShardFormat {
     return command(LOAD, identity, firstRow, rows.length).put(rows).array();
   }
 
+  static boolean isLoad(byte[] command) {
+    return command[1] == LOAD;
+  }
+
   /**
    * Applies a command, and gives the slots that it erased; or nothing, having changed nothing, if
    * it came from another registry than the table's.

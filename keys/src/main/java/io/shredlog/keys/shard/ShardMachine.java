@@ -103,6 +103,9 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     if (slots.isPresent() && slots.get().length > 0) {
       keyring.puncture(slots.get());
     }
+    if (ShardFormat.isLoad(command.payload())) {
+      keyring.recheck();
+    }
     return slots;
   }
 
@@ -138,7 +141,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   }
 
   private synchronized void feedIfLeading() {
-    if (leading && feed == null && view.identity().owner()) {
+    if (leading && feed == null && !view.readOnly()) {
       feed = view.ledger().feed(number, this);
     }
   }

@@ -34,7 +34,7 @@ public final class ShardTable {
   private final RowTable rows = new RowTable(ROW_BYTES);
   private final ByteBuffer newRow = ByteBuffer.allocate(ROW_BYTES);
   // Invariant: above every slot in a row, so no slot is given out twice.
-  private long nextSlot;
+  private volatile long nextSlot;
   private volatile long erasedThrough;
   private volatile long registry;
 
@@ -68,6 +68,11 @@ public final class ShardTable {
   /** How many rows there are. */
   public int size() {
     return rows.size();
+  }
+
+  /** The lowest slot above all that have been given out. */
+  public long nextSlot() {
+    return nextSlot;
   }
 
   /** A copy of consecutive rows. */
@@ -141,7 +146,10 @@ public final class ShardTable {
   }
 
   private void add(byte[] row, int offset) {
-    nextSlot = Math.max(nextSlot, (long) LONGS.get(row, offset + SLOT_AT) + 1);
+    long slot = (long) LONGS.get(row, offset + SLOT_AT);
+    if (slot >= nextSlot) {
+      nextSlot = slot + 1;
+    }
     rows.append(row, offset);
   }
 }
