@@ -1,34 +1,69 @@
 package io.shredlog.kafka;
 
-import io.shredlog.cluster.Access;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.access.User;
+import io.shredlog.kafka.wire.Passwords;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Request;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.common.security.scram.ScramCredential;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
 
-/** What a request's sender may do. It is asked for every request, so a revocation needs no more. */
-public final class Guard {
-  private final Access access;
+/**
+ * Who a client is, and what it may do. Every request is checked against the present users, so a
+ * revoked grant, a removed user or a new password takes effect on connections that are open.
+ */
+public final class Guard implements Passwords {
+  private final Metadata metadata;
 
-  Guard(Access access) {
-    this.access = access;
+  Guard(Metadata metadata) {
+    this.metadata = metadata;
+  }
+
+  @Override
+  public Optional<ScramCredential> find(String name, ScramMechanism mechanism) {
+    return Optional.ofNullable(metadata.image().get(User.TABLE, name))
+        .map(User::verifiers)
+        .map(
+            all -> {
+              Secrets.Scram keys =
+                  mechanism == ScramMechanism.SCRAM_SHA_256 ? all.sha256() : all.sha512();
+              return new ScramCredential(
+                  all.salt(), keys.storedKey(), keys.serverKey(), all.iterations());
+            });
   }
 
   /** Whether the sender has a grant on a stream or, with none named, on the whole cluster. */
   public boolean allows(Request<?> request, Grant grant, @Nullable String stream) {
-    Peer.Login login = request.peer().login();
-    return login == null || access.allows(login.user(), grant, stream);
+    return sender(request, user -> user.has(grant, stream));
   }
 
   /** Whether the sender may learn that a stream exists, its shape and its offsets. */
   public boolean maySee(Request<?> request, String stream) {
-    return allows(request, Grant.READ, stream)
-        || allows(request, Grant.WRITE, stream)
-        || allows(request, Grant.ADMIN, null);
+    return sender(
+        request,
+        user ->
+            user.has(Grant.READ, stream)
+                || user.has(Grant.WRITE, stream)
+                || user.has(Grant.ADMIN, null));
   }
 
   /** Whether the sender may join a consumer group, look at it and move its offsets. */
   public boolean mayUseGroup(Request<?> request, String group) {
-    return group.equals(request.consumer()) || allows(request, Grant.ADMIN, null);
+    return sender(request, user -> user.mayUseGroup(group));
+  }
+
+  private boolean sender(Request<?> request, Predicate<User> test) {
+    Peer.Login login = request.peer().login();
+    if (login == null) {
+      return true;
+    }
+    User user = metadata.image().get(User.TABLE, login.user());
+    return user != null && Arrays.equals(user.verifiers().salt(), login.salt()) && test.test(user);
   }
 }

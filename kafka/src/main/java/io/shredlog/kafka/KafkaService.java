@@ -17,7 +17,6 @@ import io.shredlog.log.Partitions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class KafkaService implements AutoCloseable {
     if (node.settings().secure() && listener.tls() == null) {
       throw new IllegalArgumentException("a secure cluster's listener needs TLS");
     }
-    var guard = new Guard(node.access());
+    var guard = new Guard(node.metadata());
     var coordinator = new Coordinator(node);
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
@@ -62,9 +61,7 @@ public final class KafkaService implements AutoCloseable {
           return apis;
         };
     KafkaServer.Security security =
-        listener.tls() == null
-            ? null
-            : new KafkaServer.Security(listener.tls(), (_, _) -> Optional.empty());
+        listener.tls() == null ? null : new KafkaServer.Security(listener.tls(), guard);
     try {
       return new KafkaService(
           coordinator,

@@ -1,0 +1,42 @@
+package io.shredlog.cluster.access;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Table;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A principal. No grant implies another.
+ *
+ * @param groups the consumer groups that it may use besides the one with its own name, as patterns
+ *     like {@link Right#stream}
+ */
+public record User(
+    String name, Secrets.Verifiers verifiers, List<Right> rights, List<String> groups) {
+
+  /** By name. */
+  public static final Table<User> TABLE = new Table<>("users", User.class);
+
+  /** A user with every grant on everything, such as a cluster's first. */
+  public static User administrator(String name, Secrets.Verifiers verifiers) {
+    List<Right> rights =
+        Arrays.stream(Grant.values()).map(grant -> new Right(grant, Right.EVERYTHING)).toList();
+    return new User(name, verifiers, rights, List.of(Right.EVERYTHING));
+  }
+
+  /** Whether it has a grant on a stream or, with none named, on the whole cluster. */
+  public boolean has(Grant grant, @Nullable String stream) {
+    for (Right right : rights) {
+      if (right.covers(grant, stream)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it may join a consumer group, look at it and move its offsets. */
+  public boolean mayUseGroup(String group) {
+    return group.equals(name) || groups.stream().anyMatch(pattern -> Right.matches(pattern, group));
+  }
+}
