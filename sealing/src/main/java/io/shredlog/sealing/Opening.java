@@ -1,31 +1,148 @@
 package io.shredlog.sealing;
 
+import io.shredlog.records.BadBatchException;
+import io.shredlog.records.Bytes;
+import io.shredlog.records.Cursor;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Holes.Kind;
+import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.json.NameTable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Opens sealed events: {@link #collect}, look the keys up, then {@link #open}. It needs no policy.
+ * Every method throws {@link UnopenableException} on an event that is not in the stored form.
  * Reusable, and used by one thread at a time.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Opening {
+  private static final int FIRST_ENVELOPE = 0;
+  private static final int NONCE_START = 1;
+
+  private static final int FIRST_KEY = 0;
+  private static final int KEY_COUNT = 1;
+  private static final int LENGTH = 2;
+
+  /** Where the envelope's next plaintext lies in the editor's fills, or one of the two below. */
+  private static final int NEXT_FILL = 3;
+
+  private static final int ERASED = -1;
+  private static final int WITHHELD = -2;
+  private static final int MOST_TYPES_REMEMBERED = 256;
+
+  private final IntRows starts = new IntRows(2);
+  private final IntRows envelopes = new IntRows(4);
+  private final IntRows keyEntries = new IntRows(1);
+  private final List<String> types = new ArrayList<>();
+  private final BitSet quarantined = new BitSet();
+
+  private final Cursor cursor = new Cursor();
+  private final Holes holes = new Holes();
+  private final Editor editor = new Editor(holes);
+  private final EnvelopeCipher cipher = new EnvelopeCipher();
+  private final Map<String, String> typesSeen = new LinkedHashMap<>();
+  private NameTable<String> typeTable = new NameTable<>(typesSeen);
+  private EventBatch events = new EventBatch();
+  private KeyBatch keys = new KeyBatch();
+
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
-    throw unfinished();
+    this.events = sealed;
+    this.keys = keys;
+    starts.truncate(0);
+    envelopes.truncate(0);
+    keyEntries.truncate(0);
+    types.clear();
+    quarantined.clear();
+    for (int event = 0; event < sealed.count(); event++) {
+      types.add(typeOf(sealed, event));
+      starts.set(starts.add(), FIRST_ENVELOPE, envelopes.size());
+      try {
+        collectEnvelopes();
+      } catch (BadBatchException e) {
+        throw damaged(sealed, event);
+      }
+      starts.set(event, NONCE_START, cursor.position());
+      int headers = sealed.headerCount(event);
+      if (headers > 1 && sealed.headerIs(event, headers - 2, Marks.QUARANTINED)) {
+        quarantined.set(event);
+      }
+    }
+    starts.set(starts.add(), FIRST_ENVELOPE, envelopes.size());
+  }
+
+  private void collectEnvelopes() {
+    byte[] bytes = events.bytes();
+    for (int left = cursor.varint(0, cursor.remaining()); left > 0; left--) {
+      int envelope = envelopes.add();
+      envelopes.set(envelope, LENGTH, cursor.varint(1, cursor.remaining()));
+      int count = cursor.varint(1, cursor.remaining());
+      envelopes.set(envelope, KEY_COUNT, count);
+      envelopes.set(envelope, FIRST_KEY, keyEntries.size());
+      for (int i = 0; i < count; i++) {
+        int id = cursor.skip(KeyId.SIZE);
+        long hi = (long) EnvelopeCipher.LONG.get(bytes, id);
+        long lo = (long) EnvelopeCipher.LONG.get(bytes, id + Long.BYTES);
+        keyEntries.set(keyEntries.add(), 0, keys.add(hi, lo));
+      }
+    }
   }
 
   /** A collected event's entity type. */
   public String type(int event) {
-    throw unfinished();
+    return types.get(event);
   }
 
   /** A sealed event's entity type, with no need to collect. */
   public String typeOf(EventBatch sealed, int event) {
-    throw unfinished();
+    if (!isSealed(sealed, event)) {
+      throw new UnopenableException(sealed.offset(event), "it has no shredlog-sealed header");
+    }
+    int header = sealed.headerCount(event) - 1;
+    int start = sealed.headerValueStart(event, header);
+    byte[] bytes = sealed.bytes();
+    if (bytes[start] != EnvelopeCipher.VERSION) {
+      throw new UnopenableException(sealed.offset(event), "its format is newer than this build");
+    }
+    cursor.reset(bytes, start + 1, start + sealed.headerValueLength(event, header));
+    try {
+      int length = cursor.varint(1, cursor.remaining());
+      int name = cursor.skip(length);
+      String known = typeTable.get(bytes, name, length);
+      return known != null
+          ? known
+          : remember(new String(bytes, name, length, StandardCharsets.UTF_8));
+    } catch (BadBatchException e) {
+      throw damaged(sealed, event);
+    }
+  }
+
+  /**
+   * Whether an event that a log node served is in the stored form. Never ask this of what a
+   * producer sent, which may imitate it.
+   */
+  public static boolean isSealed(EventBatch served, int event) {
+    int last = served.headerCount(event) - 1;
+    return last >= 0
+        && served.headerIs(event, last, Marks.SEALED)
+        && served.headerValueLength(event, last) > 0;
+  }
+
+  private String remember(String type) {
+    if (typesSeen.size() < MOST_TYPES_REMEMBERED) {
+      typesSeen.put(type, type);
+      typeTable = new NameTable<>(typesSeen);
+    }
+    return type;
   }
 
   /** Whether any collected event has a part under the quarantine key. */
   public boolean hasQuarantined() {
-    throw unfinished();
+    return !quarantined.isEmpty();
   }
 
   /**
@@ -34,10 +151,137 @@ public final class Opening {
    * @throws UnopenableException if a key is unknown or an envelope does not authenticate
    */
   public int open(boolean mayReadQuarantine, EventBatch out) {
-    throw unfinished();
+    int lost = 0;
+    for (int event = 0; event < types.size(); event++) {
+      try {
+        openEvent(event, quarantined.get(event) && !mayReadQuarantine, out);
+      } catch (BadBatchException e) {
+        throw damaged(events, event);
+      }
+      lost += editor.erasedAny() ? 1 : 0;
+    }
+    return lost;
   }
 
-  private static RuntimeException unfinished() {
-    return new UnsupportedOperationException();
+  private void openEvent(int event, boolean withhold, EventBatch out) {
+    holes.clear();
+    editor.begin(events, event, Form.SEALED, 0);
+    int first = starts.get(event, FIRST_ENVELOPE);
+    int count = starts.get(event + 1, FIRST_ENVELOPE) - first;
+    if (count > 0) {
+      cursor.reset(
+          events.bytes(),
+          starts.get(event, NONCE_START),
+          events.bodyStart(event) + events.bodyLength(event));
+      System.arraycopy(
+          events.bytes(), cursor.skip(Gcm.NONCE_SIZE), cipher.nonce, 0, Gcm.NONCE_SIZE);
+      readHoles(event, first, count);
+      decrypt(event, first, count, withhold);
+      fillHoles();
+    } else if (starts.get(event, NONCE_START)
+        != events.bodyStart(event) + events.bodyLength(event)) {
+      throw damaged(events, event);
+    }
+    boolean withheld = withhold && !editor.erasedAny();
+    Bytes body = out.beginEvent();
+    editor.write(type(event), withheld ? 1 : 0, body);
+    if (withheld) {
+      Editor.putHeader(Marks.QUARANTINED, "true", body);
+    }
+    out.endEvent(events.offset(event), events.timestamp(event));
+  }
+
+  /** Each hole's owner is its envelope. */
+  private void readHoles(int event, int firstEnvelope, int count) {
+    int kinds = Kind.ALL.length;
+    int place = events.valueStart(event);
+    int valueEnd = place + events.valueLength(event);
+    for (int left = cursor.varint(1, cursor.remaining()); left > 0; left--) {
+      int tag = cursor.varint(0, count * kinds - 1);
+      Kind kind = Kind.ALL[tag % kinds];
+      int envelope = firstEnvelope + tag / kinds;
+      if (kind.isJson()) {
+        place += cursor.varint(0, valueEnd - place - "null".length());
+        holes.add(
+            kind,
+            place,
+            kind == Kind.JSON_VALUE ? "null".length() : quotedLength(place, valueEnd),
+            0,
+            envelope);
+      } else {
+        holes.add(kind, 0, 0, cursor.varint(0, events.headerCount(event) - 1), envelope);
+      }
+    }
+  }
+
+  private int quotedLength(int start, int end) {
+    int last = start + 1;
+    while (last < end - 1 && events.bytes()[last] != '"') {
+      last++;
+    }
+    return last + 1 - start;
+  }
+
+  private void decrypt(int event, int first, int count, boolean withhold) {
+    int bodyStart = events.bodyStart(event);
+    cipher.bind(events.bytes(), bodyStart, cursor.position() - bodyStart, count);
+    Bytes fills = editor.fills;
+    for (int envelope = first; envelope < first + count; envelope++) {
+      int length = envelopes.get(envelope, LENGTH);
+      int start = cursor.skip(length + Gcm.TAG_SIZE);
+      boolean erased = isErased(event, envelope);
+      if (erased || withhold) {
+        envelopes.set(envelope, NEXT_FILL, erased ? ERASED : WITHHELD);
+        cipher.next();
+        continue;
+      }
+      cipher.useKeys(
+          keys, keyEntries, envelopes.get(envelope, FIRST_KEY), envelopes.get(envelope, KEY_COUNT));
+      if (!cipher.decrypt(events.bytes(), start, length, fills.reserve(length), fills.size())) {
+        throw new UnopenableException(
+            events.offset(event), "it was altered, or the key is another cluster's");
+      }
+      envelopes.set(envelope, NEXT_FILL, fills.size());
+      fills.setSize(fills.size() + length);
+    }
+  }
+
+  private boolean isErased(int event, int envelope) {
+    int first = envelopes.get(envelope, FIRST_KEY);
+    boolean erased = false;
+    for (int row = first; row < first + envelopes.get(envelope, KEY_COUNT); row++) {
+      erased |=
+          switch (keys.outcome(keyEntries.get(row, 0))) {
+            case LIVE -> false;
+            case ERASED -> true;
+            case UNKNOWN ->
+                throw new UnopenableException(
+                    events.offset(event), "the registry does not know its key");
+            case PENDING, NOT_ERASED -> throw new IllegalStateException("A key was not looked up");
+          };
+    }
+    return erased;
+  }
+
+  private void fillHoles() {
+    for (int hole = 0; hole < holes.size(); hole++) {
+      int envelope = holes.owner(hole);
+      int next = envelopes.get(envelope, NEXT_FILL);
+      if (next >= 0) {
+        cursor.reset(editor.fills.array(), next, editor.fills.size());
+        int length = cursor.varint(0, cursor.remaining());
+        editor.fill(cursor.skip(length), length);
+        envelopes.set(envelope, NEXT_FILL, cursor.position());
+      } else {
+        editor.keep();
+        if (next == ERASED) {
+          editor.markErased();
+        }
+      }
+    }
+  }
+
+  private static UnopenableException damaged(EventBatch events, int event) {
+    return new UnopenableException(events.offset(event), "its envelopes are damaged");
   }
 }

@@ -1,62 +1,278 @@
 package io.shredlog.sealing;
 
+import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.KeyBatch.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whose each part of some plaintext events is. {@link #scan}, look the keys up, then seal, mask or
  * scrub, any number of times. Each of those appends one event for each event scanned, with its
  * offset and timestamp. Reusable, and used by one thread at a time.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Plan {
+  private static final int FIRST_HOLE = 0;
+  private static final int FIRST_PERSON = 1;
+  private static final int NO_ENTRY = -1;
+
+  // One row an event, and a last one that ends them.
+  private final IntRows starts = new IntRows(2);
+  private final List<String> types = new ArrayList<>();
+  private final List<Finding> findings = new ArrayList<>();
+  private final BitSet drifted = new BitSet();
+  private final BitSet refused = new BitSet();
+  private final BitSet underQuarantineKey = new BitSet();
+
+  // Everyone that each event names, with their entry in the keys if they own anything in it.
+  private final IntRows keyEntries = new IntRows(1);
+  private long[] people = new long[64];
+
+  private final Holes holes = new Holes();
+  private final Editor editor = new Editor(holes);
+  private final EnvelopeWriter envelopes = new EnvelopeWriter(holes);
+  private @Nullable Attribution attribution;
+  private EventBatch events = new EventBatch();
+  private KeyBatch keys = new KeyBatch();
+  private Form form = Form.PRODUCED;
+
   /** Reads the events, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
-    throw unfinished();
+    if (form == Form.SEALED) {
+      throw new IllegalArgumentException("Sealed events must be opened before they are planned");
+    }
+    if (attribution == null || !attribution.rules().equals(rules)) {
+      attribution = new Attribution(rules);
+    }
+    this.events = events;
+    this.form = form;
+    this.keys = keys;
+    starts.truncate(0);
+    keyEntries.truncate(0);
+    holes.clear();
+    types.clear();
+    findings.clear();
+    drifted.clear();
+    refused.clear();
+    underQuarantineKey.clear();
+    addStarts();
+    for (int event = 0; event < events.count(); event++) {
+      scanEvent(attribution, event);
+      addStarts();
+    }
+  }
+
+  private void addStarts() {
+    int row = starts.add();
+    starts.set(row, FIRST_HOLE, holes.size());
+    starts.set(row, FIRST_PERSON, keyEntries.size());
+  }
+
+  private void scanEvent(Attribution found, int event) {
+    found.attribute(events, event, form, holes);
+    String type = found.entity.name();
+    types.add(type);
+    if (found.drifted) {
+      drifted.set(event);
+    }
+    KeyBatch named = found.cast.people;
+    if (found.reason != null) {
+      boolean kept = found.rules().policy().quarantines();
+      findings.add(
+          new Finding(event, events.offset(event), type, found.reason, found.reasonPath, kept));
+      refused.set(event, !kept);
+      if (kept && named.size() == 0) {
+        named.add(found.rules().quarantineKey());
+        underQuarantineKey.set(event);
+      }
+    }
+    int first = keyEntries.size();
+    for (int person = 0; person < named.size(); person++) {
+      addPerson(named.hi(person), named.lo(person));
+    }
+    boolean needsAll = false;
+    for (int hole = firstHole(event); hole < holes.size(); hole++) {
+      if (holes.owner(hole) == Holes.EVERYONE && named.size() == 1) {
+        holes.setOwner(hole, 0);
+      }
+      if (holes.owner(hole) == Holes.EVERYONE) {
+        needsAll = true;
+      } else {
+        needKey(first + holes.owner(hole));
+      }
+    }
+    for (int row = first; needsAll && row < keyEntries.size(); row++) {
+      needKey(row);
+    }
+  }
+
+  private void addPerson(long hi, long lo) {
+    int row = keyEntries.add();
+    keyEntries.set(row, 0, NO_ENTRY);
+    if (2 * row == people.length) {
+      people = Arrays.copyOf(people, 2 * people.length);
+    }
+    people[2 * row] = hi;
+    people[2 * row + 1] = lo;
+  }
+
+  private void needKey(int row) {
+    if (keyEntries.get(row, 0) == NO_ENTRY) {
+      keyEntries.set(row, 0, keys.add(people[2 * row], people[2 * row + 1]));
+    }
   }
 
   /** The event's entity type. */
   public String type(int event) {
-    throw unfinished();
+    return types.get(event);
   }
 
   /** The events that cannot be wholly attributed, in order, quarantined ones included. */
   public List<Finding> findings() {
-    throw unfinished();
+    return Collections.unmodifiableList(findings);
   }
 
   /** Whether every finding is quarantined, as {@link #seal} needs. */
   public boolean sealable() {
-    throw unfinished();
+    return refused.isEmpty();
   }
 
   /** Whether the event had an undeclared field, which went to its one person. */
   public boolean drifted(int event) {
-    throw unfinished();
+    return drifted.get(event);
   }
 
   /** Whether the event names the person. */
   public boolean names(int event, KeyId person) {
-    throw unfinished();
+    for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
+      if (people[2 * row] == person.hi() && people[2 * row + 1] == person.lo()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** Everyone must be live or erased. Returns how many events lost an erased person's values. */
+  /**
+   * Gives the stored form. Everyone must be live or erased. Returns how many events lost an erased
+   * person's values.
+   */
   public int seal(RandomGenerator entropy, EventBatch out) {
-    throw unfinished();
+    if (!sealable()) {
+      throw new IllegalStateException("An event that the policy refuses cannot be sealed");
+    }
+    entropy.nextBytes(envelopes.cipher.nonce);
+    int lost = 0;
+    for (int event = 0; event < types.size(); event++) {
+      sealEvent(event, out);
+      lost += editor.erasedAny() ? 1 : 0;
+    }
+    return lost;
   }
 
-  /** Gives what an open reader may see. Needs no keys. Returns how many events lost values. */
+  private void sealEvent(int event, EventBatch out) {
+    boolean anyErased = anyErased(event, true);
+    editor.begin(events, event, form, firstHole(event));
+    envelopes.begin(firstPerson(event), firstPerson(event + 1) - firstPerson(event));
+    int shift = -events.valueStart(event);
+    for (int hole = firstHole(event); hole < firstHole(event + 1); hole++) {
+      int blankLength = editor.blank();
+      if (anyErased && isErased(event, hole)) {
+        editor.markErased();
+      } else {
+        envelopes.add(hole, holes.start(hole) + shift);
+      }
+      shift += holes.kind(hole).isJson() ? blankLength - holes.length(hole) : 0;
+    }
+    boolean quarantined = underQuarantineKey.get(event) && !anyErased;
+    Bytes body = out.beginEvent();
+    int bodyStart = body.size();
+    editor.write(type(event), quarantined ? 2 : 1, body);
+    if (quarantined) {
+      Editor.putHeader(Marks.QUARANTINED, "true", body);
+    }
+    envelopes.write(type(event), events.bytes(), keys, keyEntries, body, bodyStart);
+    out.endEvent(events.offset(event), events.timestamp(event));
+  }
+
+  /**
+   * Gives what an open reader may see. It needs each person's outcome, and no keys. Returns how
+   * many events lost values.
+   */
   public int mask(EventBatch out) {
-    throw unfinished();
+    return mask(out, true);
   }
 
   /** As {@link #mask}, but a finding that awaits an amendment keeps its values. For disks. */
   public int scrub(EventBatch out) {
-    throw unfinished();
+    return mask(out, false);
   }
 
-  private static RuntimeException unfinished() {
-    return new UnsupportedOperationException();
+  private int mask(EventBatch out, boolean refusedToo) {
+    int lost = 0;
+    for (int event = 0; event < types.size(); event++) {
+      boolean masks = anyErased(event, false) && (refusedToo || !refused.get(event));
+      if (!masks && !hasHeaderToRename(event)) {
+        out.add(events, event);
+        continue;
+      }
+      editor.begin(events, event, form, firstHole(event));
+      for (int hole = firstHole(event); hole < firstHole(event + 1); hole++) {
+        if (masks && isErased(event, hole)) {
+          editor.blank();
+          editor.markErased();
+        } else {
+          editor.keep();
+        }
+      }
+      editor.write(type(event), 0, out.beginEvent());
+      out.endEvent(events.offset(event), events.timestamp(event));
+      lost += editor.erasedAny() ? 1 : 0;
+    }
+    return lost;
+  }
+
+  private boolean hasHeaderToRename(int event) {
+    for (int header = 0; form == Form.PRODUCED && header < events.headerCount(event); header++) {
+      if (Marks.isReserved(events, event, header)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Also checks that the look-up has settled everyone who owns anything in the event. */
+  private boolean anyErased(int event, boolean needsKeys) {
+    boolean any = false;
+    for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
+      int entry = keyEntries.get(row, 0);
+      Outcome outcome = entry == NO_ENTRY ? Outcome.LIVE : keys.outcome(entry);
+      if (outcome == Outcome.ERASED) {
+        any = true;
+      } else if (outcome == Outcome.PENDING || (needsKeys && outcome != Outcome.LIVE)) {
+        throw new IllegalStateException(
+            "A person's key is " + outcome + " at offset " + events.offset(event));
+      }
+    }
+    return any;
+  }
+
+  /** For an event in which someone is erased, so that what is everyone's goes too. */
+  private boolean isErased(int event, int hole) {
+    int owner = holes.owner(hole);
+    return owner == Holes.EVERYONE
+        || keys.outcome(keyEntries.get(firstPerson(event) + owner, 0)) == Outcome.ERASED;
+  }
+
+  private int firstHole(int event) {
+    return starts.get(event, FIRST_HOLE);
+  }
+
+  private int firstPerson(int event) {
+    return starts.get(event, FIRST_PERSON);
   }
 }

@@ -1,44 +1,55 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.policy.CompiledPolicy;
+import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.PolicyParser;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A stream's policy: what stays clear, and whose everything else is. Immutable. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Policy {
   /** The type of a record whose value is null or empty. */
-  public static final String NO_VALUE = "no_value";
+  public static final String NO_VALUE = CompiledPolicy.NO_VALUE;
 
   /** The type of a record whose own type is unreadable or is not in the policy. */
-  public static final String UNKNOWN_TYPE = "unknown_type";
+  public static final String UNKNOWN_TYPE = CompiledPolicy.UNKNOWN_TYPE;
 
-  private Policy() {}
+  private final String text;
+  private final CompiledPolicy compiled;
 
-  /** Reads a policy's YAML, or throws an invalid Refusal that names the line. */
+  private Policy(String text) {
+    this.text = text;
+    this.compiled = PolicyParser.parse(text);
+  }
+
+  /** Reads a policy's YAML, or throws an invalid refusal that names the line. */
   public static Policy parse(String text) {
-    throw unfinished();
+    return new Policy(text);
   }
 
   /** The YAML that it was read from. */
   public String text() {
-    throw unfinished();
+    return text;
   }
 
   /** Every type that an event can have: the declared ones, then the two built in. */
   public List<String> types() {
-    throw unfinished();
+    return Stream.concat(
+            compiled.declared().stream().map(Entity::name), Stream.of(NO_VALUE, UNKNOWN_TYPE))
+        .toList();
   }
 
   /** Whether events that cannot be attributed are kept. */
   public boolean quarantines() {
-    throw unfinished();
+    return compiled.quarantines();
   }
 
   /** Whether ids are hashed in lower case. */
   public boolean ignoresCase() {
-    throw unfinished();
+    return compiled.ignoresCase();
   }
 
-  private static RuntimeException unfinished() {
-    return new UnsupportedOperationException();
+  CompiledPolicy compiled() {
+    return compiled;
   }
 }

@@ -1,0 +1,209 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Holes.Kind;
+import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.JsonText;
+import io.shredlog.sealing.json.Names;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.TreeSet;
+
+/**
+ * Rewrites one event with some of its holes replaced, and marks what was erased. Sealing, masking
+ * and opening all write through this class, which is why their results agree byte for byte.
+ *
+ * <p>Call {@link #begin}, then {@link #keep}, {@link #blank} or {@link #fill} once for each hole in
+ * order, and then {@link #write}.
+ */
+final class Editor {
+  private static final int KEEP = -2;
+  private static final int FILL_START = 0;
+  private static final int FILL_LENGTH = 1;
+  private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+
+  /** Where replacements lie. {@link #begin} empties it. */
+  final Bytes fills = new Bytes();
+
+  private final IntRows edits = new IntRows(2);
+  private final BitSet erased = new BitSet();
+  private final JsonTape tape = new JsonTape();
+  private final Holes holes;
+  private EventBatch events = new EventBatch();
+  private int event;
+  private int headers;
+  private int firstHole;
+
+  Editor(Holes holes) {
+    this.holes = holes;
+  }
+
+  void begin(EventBatch events, int event, Form form, int firstHole) {
+    this.events = events;
+    this.event = event;
+    this.headers = Marks.producerHeaders(events, event, form);
+    this.firstHole = firstHole;
+    edits.truncate(0);
+    erased.clear();
+    fills.clear();
+    fills.put(NULL);
+  }
+
+  /** Leaves the next hole as it is. */
+  void keep() {
+    fill(0, KEEP);
+  }
+
+  /** Replaces the next hole with its placeholder, and returns the placeholder's length. */
+  int blank() {
+    int hole = firstHole + edits.size();
+    return switch (holes.kind(hole)) {
+      case KEY, VALUE, HEADER_VALUE -> fill(0, -1);
+      case JSON_VALUE -> fill(0, NULL.length);
+      case JSON_NAME -> fill('"' + Names.placeholder(holes.position(hole)) + '"');
+      case HEADER_NAME -> fill(Names.placeholder(holes.position(hole)));
+    };
+  }
+
+  private int fill(String text) {
+    int start = fills.size();
+    fills.put(text.getBytes(StandardCharsets.UTF_8));
+    return fill(start, fills.size() - start);
+  }
+
+  /** Replaces the next hole with a span of {@link #fills}, and returns its length. */
+  int fill(int start, int length) {
+    int edit = edits.add();
+    edits.set(edit, FILL_START, start);
+    edits.set(edit, FILL_LENGTH, length);
+    return length;
+  }
+
+  /** Says that the hole just dealt with is an erased person's. */
+  void markErased() {
+    erased.set(edits.size() - 1);
+  }
+
+  boolean erasedAny() {
+    return !erased.isEmpty();
+  }
+
+  /** Writes the event's body. The caller then appends that many more headers of its own. */
+  void write(String type, int moreHeaders, Bytes out) {
+    int edit = 0;
+    edit +=
+        writeField(edit, is(edit, Kind.KEY), events.keyStart(event), events.keyLength(event), out);
+    if (edit < edits.size() && holes.kind(firstHole + edit).isJson()) {
+      edit = writeJson(edit, out);
+    } else {
+      edit +=
+          writeField(
+              edit, is(edit, Kind.VALUE), events.valueStart(event), events.valueLength(event), out);
+    }
+
+    int earlierPaths = Marks.find(events, event, headers, Marks.ERASED);
+    boolean marksErased = earlierPaths >= 0 || erasedAny();
+    boolean marksType =
+        marksErased && (Marks.find(events, event, headers, Marks.TYPE) >= 0 || erasedValue());
+    out.putVarint(headers + (marksType ? 1L : 0L) + (marksErased ? 1 : 0) + moreHeaders);
+    writeProducerHeaders(edit, out);
+    if (marksType) {
+      putHeader(Marks.TYPE, type, out);
+    }
+    if (marksErased) {
+      putHeader(Marks.ERASED, erasedPaths(earlierPaths), out);
+    }
+  }
+
+  static void putHeader(byte[] name, String text, Bytes out) {
+    byte[] value = text.getBytes(StandardCharsets.UTF_8);
+    out.putField(name, 0, name.length);
+    out.putField(value, 0, value.length);
+  }
+
+  private boolean is(int edit, Kind kind) {
+    return edit < edits.size() && holes.kind(firstHole + edit) == kind;
+  }
+
+  private boolean is(int edit, Kind kind, int header) {
+    return is(edit, kind) && holes.position(firstHole + edit) == header;
+  }
+
+  private boolean erasedValue() {
+    return erased.stream().anyMatch(edit -> is(edit, Kind.VALUE));
+  }
+
+  /** Returns how many edits it used. */
+  private int writeField(int edit, boolean isHole, int start, int length, Bytes out) {
+    if (isHole && edits.get(edit, FILL_LENGTH) != KEEP) {
+      out.putField(fills.array(), edits.get(edit, FILL_START), edits.get(edit, FILL_LENGTH));
+    } else {
+      out.putField(events.bytes(), start, length);
+    }
+    return isHole ? 1 : 0;
+  }
+
+  /** Returns the first edit after the value's. */
+  private int writeJson(int first, Bytes out) {
+    int length = events.valueLength(event);
+    int end = first;
+    for (; end < edits.size() && holes.kind(firstHole + end).isJson(); end++) {
+      int fillLength = edits.get(end, FILL_LENGTH);
+      length += fillLength == KEEP ? 0 : fillLength - holes.length(firstHole + end);
+    }
+    out.putVarint(length);
+    int copied = events.valueStart(event);
+    for (int edit = first; edit < end; edit++) {
+      if (edits.get(edit, FILL_LENGTH) != KEEP) {
+        int start = holes.start(firstHole + edit);
+        out.put(events.bytes(), copied, start - copied);
+        out.put(fills.array(), edits.get(edit, FILL_START), edits.get(edit, FILL_LENGTH));
+        copied = start + holes.length(firstHole + edit);
+      }
+    }
+    out.put(events.bytes(), copied, events.valueStart(event) + events.valueLength(event) - copied);
+    return end;
+  }
+
+  private void writeProducerHeaders(int first, Bytes out) {
+    int edit = first;
+    for (int header = 0; header < headers; header++) {
+      int start = events.headerNameStart(event, header);
+      int length = events.headerNameLength(event, header);
+      if (Marks.isReserved(events, event, header)) {
+        out.putVarint((long) Marks.COPIED.length + length);
+        out.put(Marks.COPIED);
+        out.put(events.bytes(), start, length);
+      } else {
+        edit += writeField(edit, is(edit, Kind.HEADER_NAME, header), start, length, out);
+      }
+      start = events.headerValueStart(event, header);
+      length = events.headerValueLength(event, header);
+      edit += writeField(edit, is(edit, Kind.HEADER_VALUE, header), start, length, out);
+    }
+  }
+
+  /** A path never shows a sealed name, erased or not: that person may be erased later. */
+  private String erasedPaths(int earlier) {
+    var paths = new TreeSet<String>();
+    if (earlier >= 0) {
+      int length = Math.max(0, events.headerValueLength(event, earlier));
+      if (tape.scan(events.bytes(), events.headerValueStart(event, earlier), length)
+          == JsonTape.Result.VALID) {
+        for (int item = 1; item < tape.count(); item++) {
+          paths.add(tape.text(item));
+        }
+      }
+    }
+    var namer = new HolePaths(holes, firstHole, firstHole + edits.size(), events, event, tape);
+    for (int edit = erased.nextSetBit(0); edit >= 0; edit = erased.nextSetBit(edit + 1)) {
+      paths.add(namer.pathOf(firstHole + edit));
+    }
+    var list = new StringBuilder("[");
+    for (String path : paths) {
+      JsonText.quote(path, list.append(list.length() > 1 ? "," : ""));
+    }
+    return list.append(']').toString();
+  }
+}

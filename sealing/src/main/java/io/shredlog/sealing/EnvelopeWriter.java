@@ -1,0 +1,159 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.sealing.cipher.Gcm;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Writes the {@code shredlog-sealed} header of one event at a time, as
+ * docs/formats/sealed-record.md lays it out. Call {@link #begin}, {@link #add} for each hole in
+ * order, then {@link #write}.
+ */
+final class EnvelopeWriter {
+  private static final int FIRST_KEY = 0;
+  private static final int KEY_COUNT = 1;
+  private static final int LENGTH = 2;
+  private static final int NEXT_BYTE = 3;
+  private static final int HOLE = 0;
+  private static final int ENVELOPE = 1;
+
+  final EnvelopeCipher cipher = new EnvelopeCipher();
+
+  private final Holes holes;
+  private final IntRows envelopes = new IntRows(4);
+  private final IntRows envelopeOfOwner = new IntRows(1);
+  private final IntRows contents = new IntRows(2);
+  private final Bytes directory = new Bytes();
+  private final Bytes places = new Bytes();
+  private final Map<String, byte[]> typeNames = new HashMap<>();
+  private int firstPerson;
+  private int people;
+  private int lastJsonPlace;
+
+  EnvelopeWriter(Holes holes) {
+    this.holes = holes;
+  }
+
+  /** The event's people are these rows of the key entries that {@link #write} is given. */
+  void begin(int firstPerson, int people) {
+    this.firstPerson = firstPerson;
+    this.people = people;
+    envelopes.truncate(0);
+    contents.truncate(0);
+    places.clear();
+    lastJsonPlace = 0;
+    envelopeOfOwner.truncate(0);
+    for (int owner = Holes.EVERYONE; owner < people; owner++) {
+      envelopeOfOwner.set(envelopeOfOwner.add(), 0, -1);
+    }
+  }
+
+  /**
+   * Puts a hole in its owner's envelope. A JSON hole's place counts from the stored value's start.
+   */
+  void add(int hole, int jsonPlace) {
+    int envelope = envelopeOf(holes.owner(hole));
+    int length = holes.length(hole);
+    envelopes.set(
+        envelope, LENGTH, envelopes.get(envelope, LENGTH) + Bytes.varintSize(length) + length);
+    int content = contents.add();
+    contents.set(content, HOLE, hole);
+    contents.set(content, ENVELOPE, envelope);
+
+    Holes.Kind kind = holes.kind(hole);
+    places.putVarint((long) envelope * Holes.Kind.ALL.length + kind.ordinal());
+    if (kind.isJson()) {
+      places.putVarint(jsonPlace - lastJsonPlace);
+      lastJsonPlace = jsonPlace;
+    } else {
+      places.putVarint(holes.position(hole));
+    }
+  }
+
+  private int envelopeOf(int owner) {
+    int row = owner - Holes.EVERYONE;
+    if (envelopeOfOwner.get(row, 0) < 0) {
+      int envelope = envelopes.add();
+      envelopes.set(envelope, FIRST_KEY, firstPerson + Math.max(owner, 0));
+      envelopes.set(envelope, KEY_COUNT, owner == Holes.EVERYONE ? people : 1);
+      envelopes.set(envelope, LENGTH, 0);
+      envelopeOfOwner.set(row, 0, envelope);
+    }
+    return envelopeOfOwner.get(row, 0);
+  }
+
+  /** Appends the header to a body that starts at {@code bodyStart} and is otherwise complete. */
+  void write(
+      String type, byte[] plaintext, KeyBatch keys, IntRows keyEntries, Bytes out, int bodyStart) {
+    int sealedBytes = writeDirectory(type, keys, keyEntries);
+    out.putField(Marks.SEALED, 0, Marks.SEALED.length);
+    out.putVarint((long) directory.size() + sealedBytes);
+    out.put(directory.array(), 0, directory.size());
+    if (envelopes.size() == 0) {
+      return;
+    }
+    int sealedStart = out.size();
+    // The slack lets the last length be written without the array being replaced.
+    byte[] record = out.reserve(sealedBytes + Long.BYTES * 2);
+    gather(plaintext, out);
+    out.setSize(sealedStart + sealedBytes);
+
+    cipher.bind(record, bodyStart, sealedStart - bodyStart, envelopes.size());
+    for (int envelope = 0; envelope < envelopes.size(); envelope++) {
+      int length = envelopes.get(envelope, LENGTH);
+      cipher.useKeys(
+          keys, keyEntries, envelopes.get(envelope, FIRST_KEY), envelopes.get(envelope, KEY_COUNT));
+      cipher.encrypt(record, envelopes.get(envelope, NEXT_BYTE) - length, length);
+    }
+  }
+
+  /** Returns the size of the ciphertexts and tags that follow it. */
+  private int writeDirectory(String type, KeyBatch keys, IntRows keyEntries) {
+    byte[] typeName =
+        typeNames.computeIfAbsent(type, name -> name.getBytes(StandardCharsets.UTF_8));
+    directory.clear();
+    directory.put(EnvelopeCipher.VERSION);
+    directory.putField(typeName, 0, typeName.length);
+    directory.putVarint(envelopes.size());
+    int sealedBytes = 0;
+    for (int envelope = 0; envelope < envelopes.size(); envelope++) {
+      int first = envelopes.get(envelope, FIRST_KEY);
+      int count = envelopes.get(envelope, KEY_COUNT);
+      directory.putVarint(envelopes.get(envelope, LENGTH));
+      directory.putVarint(count);
+      for (int row = first; row < first + count; row++) {
+        byte[] to = directory.reserve(KeyId.SIZE);
+        EnvelopeCipher.LONG.set(to, directory.size(), keys.hi(keyEntries.get(row, 0)));
+        EnvelopeCipher.LONG.set(to, directory.size() + Long.BYTES, keys.lo(keyEntries.get(row, 0)));
+        directory.setSize(directory.size() + KeyId.SIZE);
+      }
+      sealedBytes += envelopes.get(envelope, LENGTH) + Gcm.TAG_SIZE;
+    }
+    if (envelopes.size() > 0) {
+      directory.put(cipher.nonce);
+      directory.putVarint(contents.size());
+      directory.put(places.array(), 0, places.size());
+    }
+    return sealedBytes;
+  }
+
+  /**
+   * Copies each hole's bytes to its envelope's span of the room reserved at the end of the body.
+   */
+  private void gather(byte[] plaintext, Bytes out) {
+    int start = out.size();
+    for (int envelope = 0; envelope < envelopes.size(); envelope++) {
+      envelopes.set(envelope, NEXT_BYTE, start);
+      start += envelopes.get(envelope, LENGTH) + Gcm.TAG_SIZE;
+    }
+    for (int content = 0; content < contents.size(); content++) {
+      int hole = contents.get(content, HOLE);
+      int envelope = contents.get(content, ENVELOPE);
+      out.setSize(envelopes.get(envelope, NEXT_BYTE));
+      out.putField(plaintext, holes.start(hole), holes.length(hole));
+      envelopes.set(envelope, NEXT_BYTE, out.size());
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.shredlog.sealing;
+
+/**
+ * The personal spans of some events, in the order of each event's body. A hole's span is its
+ * original bytes in plaintext, and its placeholder in the stored form.
+ */
+final class Holes {
+  /** Where in a record a hole is. The order is that of the stored format. */
+  enum Kind {
+    KEY,
+    /** The whole value. */
+    VALUE,
+    JSON_VALUE,
+    /** With its quotes. */
+    JSON_NAME,
+    HEADER_NAME,
+    HEADER_VALUE;
+
+    static final Kind[] ALL = values();
+
+    boolean isJson() {
+      return this == JSON_VALUE || this == JSON_NAME;
+    }
+  }
+
+  /** The owner of what goes when any one of the event's people is erased. */
+  static final int EVERYONE = -1;
+
+  private static final int KIND = 0;
+  private static final int START = 1;
+  private static final int LENGTH = 2;
+  private static final int POSITION = 3;
+  private static final int OWNER = 4;
+
+  private final IntRows rows = new IntRows(5);
+
+  /** The position is a member's place in its object, or a header's in the record. */
+  void add(Kind kind, int start, int length, int position, int owner) {
+    int hole = rows.add();
+    rows.set(hole, KIND, kind.ordinal());
+    rows.set(hole, START, start);
+    rows.set(hole, LENGTH, length);
+    rows.set(hole, POSITION, position);
+    rows.set(hole, OWNER, owner);
+  }
+
+  void addCopy(Holes from, int hole, int owner) {
+    add(from.kind(hole), from.start(hole), from.length(hole), from.position(hole), owner);
+  }
+
+  Kind kind(int hole) {
+    return Kind.ALL[rows.get(hole, KIND)];
+  }
+
+  int start(int hole) {
+    return rows.get(hole, START);
+  }
+
+  int length(int hole) {
+    return rows.get(hole, LENGTH);
+  }
+
+  int position(int hole) {
+    return rows.get(hole, POSITION);
+  }
+
+  int owner(int hole) {
+    return rows.get(hole, OWNER);
+  }
+
+  void setOwner(int hole, int owner) {
+    rows.set(hole, OWNER, owner);
+  }
+
+  int size() {
+    return rows.size();
+  }
+
+  void clear() {
+    rows.truncate(0);
+  }
+}

@@ -1,0 +1,65 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.Names;
+import io.shredlog.sealing.policy.CompiledPolicy;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Finds our own headers on one event. They come last, and a producer's header is renamed if it
+ * starts like ours, so after {@link Form#PRODUCED} the two cannot be confused.
+ */
+final class Marks {
+  static final byte[] SEALED = reserved("sealed");
+  static final byte[] ERASED = reserved("erased");
+  static final byte[] QUARANTINED = reserved("quarantined");
+
+  /** Keeps the entity type of an event whose whole value is gone. */
+  static final byte[] TYPE = reserved("type");
+
+  static final byte[] COPIED = CompiledPolicy.COPIED_PREFIX.getBytes(StandardCharsets.UTF_8);
+
+  private static final byte[] RESERVED = reserved("");
+
+  private Marks() {}
+
+  private static byte[] reserved(String name) {
+    return (CompiledPolicy.RESERVED_PREFIX + name).getBytes(StandardCharsets.UTF_8);
+  }
+
+  static boolean isReserved(EventBatch events, int event, int header) {
+    return Names.startsWith(
+        events.bytes(),
+        events.headerNameStart(event, header),
+        events.headerNameLength(event, header),
+        RESERVED);
+  }
+
+  /** How many of the event's headers, from the first, are the producer's. */
+  static int producerHeaders(EventBatch events, int event, Form form) {
+    int count = events.headerCount(event);
+    while (form != Form.PRODUCED && count > 0 && isReserved(events, event, count - 1)) {
+      count--;
+    }
+    return count;
+  }
+
+  /** The position of one of our headers, or -1. */
+  static int find(EventBatch events, int event, int producerHeaders, byte[] name) {
+    for (int header = producerHeaders; header < events.headerCount(event); header++) {
+      if (events.headerIs(event, header, name)) {
+        return header;
+      }
+    }
+    return -1;
+  }
+
+  /** The name that readers see for a producer's header. */
+  static String servedName(EventBatch events, int event, int header) {
+    int start = events.headerNameStart(event, header);
+    var name =
+        new String(
+            events.bytes(), start, events.headerNameLength(event, header), StandardCharsets.UTF_8);
+    return isReserved(events, event, header) ? CompiledPolicy.COPIED_PREFIX + name : name;
+  }
+}

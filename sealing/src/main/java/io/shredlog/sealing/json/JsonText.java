@@ -1,0 +1,77 @@
+package io.shredlog.sealing.json;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/** Converts between JSON's strings and numbers, already known to be valid, and their text. */
+public final class JsonText {
+  private static final int MOST_EXPANDED_DIGITS = 1000;
+
+  private JsonText() {}
+
+  /** Decodes the bytes between a string's quotes. */
+  static String unescape(byte[] bytes, int start, int length) {
+    var raw = new String(bytes, start, length, StandardCharsets.UTF_8);
+    if (raw.indexOf('\\') < 0) {
+      return raw;
+    }
+    var text = new StringBuilder();
+    for (int at = 0; at < raw.length(); ) {
+      char next = raw.charAt(at++);
+      if (next != '\\') {
+        text.append(next);
+      } else if (raw.charAt(at) == 'u') {
+        text.append((char) HexFormat.fromHexDigits(raw, at + 1, at + 5));
+        at += 5;
+      } else {
+        text.append("\"\\/\b\f\n\r\t".charAt("\"\\/bfnrt".indexOf(raw.charAt(at++))));
+      }
+    }
+    return text.toString();
+  }
+
+  /** Appends the text as a JSON string. */
+  public static void quote(String text, StringBuilder to) {
+    to.append('"');
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next < ' ') {
+        to.append("\\u").append(HexFormat.of().toHexDigits(next));
+      } else {
+        to.append(next == '"' || next == '\\' ? "\\" : "").append(next);
+      }
+    }
+    to.append('"');
+  }
+
+  /** One spelling for each number: 17, 17.0 and 1.7e1 are all 17. */
+  static String plainNumber(String number) {
+    String plain = number;
+    if (number.indexOf('e') >= 0 || number.indexOf('E') >= 0) {
+      plain = expand(number);
+    } else if (number.indexOf('.') >= 0) {
+      int end = number.length();
+      while (number.charAt(end - 1) == '0') {
+        end--;
+      }
+      plain = number.substring(0, number.charAt(end - 1) == '.' ? end - 1 : end);
+    }
+    return plain.equals("-0") ? "0" : plain;
+  }
+
+  // A dozen bytes such as 1e999999999 would expand to a gigabyte, so huge exponents stay.
+  private static String expand(String number) {
+    if (number.length() > MOST_EXPANDED_DIGITS) {
+      return number;
+    }
+    try {
+      BigDecimal exact = new BigDecimal(number).stripTrailingZeros();
+      return Math.abs((long) exact.scale()) > MOST_EXPANDED_DIGITS
+          ? exact.toString()
+          : exact.toPlainString();
+    } catch (NumberFormatException | ArithmeticException exponentOutOfRange) {
+      return number;
+    }
+  }
+}

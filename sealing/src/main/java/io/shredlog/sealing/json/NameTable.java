@@ -1,0 +1,42 @@
+package io.shredlog.sealing.json;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A small fixed map, searched by a span of bytes so that a look-up makes no string. */
+public final class NameTable<V> {
+  private final int[] hashes;
+  private final byte[][] names;
+  private final List<V> values;
+
+  public NameTable(Map<String, V> entries) {
+    names =
+        entries.keySet().stream()
+            .map(name -> name.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    hashes = Arrays.stream(names).mapToInt(name -> Names.hash(name, 0, name.length)).toArray();
+    values = List.copyOf(entries.values());
+  }
+
+  public @Nullable V get(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    return get(bytes, 0, bytes.length);
+  }
+
+  public @Nullable V get(byte[] bytes, int start, int length) {
+    return get(Names.hash(bytes, start, length), bytes, start, length);
+  }
+
+  @Nullable V get(int hash, byte[] bytes, int start, int length) {
+    for (int i = 0; i < hashes.length; i++) {
+      if (hashes[i] == hash
+          && Arrays.equals(bytes, start, start + length, names[i], 0, names[i].length)) {
+        return values.get(i);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,182 @@
+package io.shredlog.sealing.policy;
+
+import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.policy.Claim.Use;
+import io.shredlog.sealing.policy.FieldPath.Area;
+import io.shredlog.sealing.policy.FieldPath.Step;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Resolves an entity's overlapping paths into a tree of {@link Place}s. */
+final class EntityCompiler {
+  /** An entry under {@code people}. Equal roles always name the same person. */
+  record Role(String idPrefix, List<FieldPath> ids) {
+    int wildcards() {
+      return ids.getFirst().wildcardDepths().length;
+    }
+  }
+
+  private static final int MOST_PLACES = 100_000;
+
+  private final List<Role> roles;
+  private int places;
+
+  private EntityCompiler(List<Role> roles) {
+    this.roles = roles;
+  }
+
+  static Entity compile(String name, List<Role> roles, List<Claim> claims) {
+    var compiler = new EntityCompiler(roles);
+    List<Claim> opaque = in(Area.VALUE, claims);
+    List<Claim> json = in(Area.JSON, claims);
+    return new Entity(
+        name,
+        compiler.place(in(Area.KEY, claims), 0, "key", Rule.UNDECLARED, false),
+        compiler.children(in(Area.HEADER, claims), 0, "header", Rule.UNDECLARED, false),
+        opaque.isEmpty()
+            ? compiler.place(json, 0, "$", Rule.UNDECLARED, false)
+            : compiler.place(opaque, 0, "value", Rule.UNDECLARED, false),
+        opaque.isEmpty(),
+        roles.stream().map(role -> role.idPrefix().getBytes(StandardCharsets.UTF_8)).toList());
+  }
+
+  /**
+   * Builds the place that all of these claims pass through or end at. In a covered place an
+   * enclosing value is sealed whole, so only ids are still looked for.
+   */
+  private Place place(
+      List<Claim> claims, int depth, String nearest, Rule inherited, boolean covered) {
+    if (++places > MOST_PLACES && !claims.isEmpty()) {
+      throw claims.getFirst().error("The entity's wildcards overlap in too many ways. Use fewer.");
+    }
+    String path = claims.isEmpty() ? nearest : prefix(claims, depth);
+    List<Claim> deeper = filter(claims, claim -> claim.path().steps().size() > depth);
+    List<Claim> ending = filter(claims, claim -> claim.path().steps().size() == depth);
+    List<Claim> onValue = filter(ending, claim -> !claim.path().ownName());
+
+    // A name that the policy spells out is not personal, and is no id.
+    boolean spelledOut =
+        depth > 0
+            && claims.stream().anyMatch(claim -> !claim.path().steps().get(depth - 1).isAny());
+    List<Claim> onName = filter(ending, claim -> claim.path().ownName() && !spelledOut);
+    Rule name;
+    if (!onName.isEmpty()) {
+      name = rule(onName, inherited);
+    } else {
+      name = claims.isEmpty() && inherited.isUndeclared() ? Rule.UNDECLARED : Rule.CLEAR;
+    }
+
+    Rule value = rule(onValue, inherited);
+    boolean whole = deeper.stream().allMatch(claim -> isOwnId(claim, value));
+    return new Place(
+        path,
+        covered ? Rule.CLEAR : value,
+        covered ? Rule.CLEAR : name,
+        idSources(onValue),
+        idSources(onName),
+        !whole,
+        deeper.isEmpty() ? null : children(deeper, depth, path, value, covered || whole));
+  }
+
+  private Place.Children children(
+      List<Claim> claims, int depth, String path, Rule inherited, boolean covered) {
+    var named = new LinkedHashMap<String, Place>();
+    for (Claim claim : claims) {
+      Step step = claim.path().steps().get(depth);
+      if (step.name() != null && !named.containsKey(step.name())) {
+        named.put(
+            step.name(), place(through(claims, depth, step), depth + 1, path, inherited, covered));
+      }
+    }
+    Place other = place(through(claims, depth, Step.ANY), depth + 1, path, inherited, covered);
+    return new Place.Children(new NameTable<>(named), other);
+  }
+
+  /** The most specific claim wins, and an id that is not clear belongs to the person it names. */
+  private Rule rule(List<Claim> claims, Rule inherited) {
+    Optional<Claim> best =
+        claims.stream().filter(claim -> claim.use() != Use.ID).min(EntityCompiler::bySpecificity);
+    Rule rule = best.map(this::ruleOf).orElse(inherited);
+    List<Claim> ids = filter(claims, claim -> claim.use() == Use.ID);
+    if (rule.isClear() || ids.isEmpty()) {
+      return rule;
+    }
+    for (Claim id : ids) {
+      if (!roles.get(id.role()).equals(roles.get(ids.getFirst().role()))) {
+        throw id.error(
+            id.path()
+                + " is an id for two people, and erasing one would hide the other. List it as clear.");
+      }
+    }
+    return ruleOf(ids.getFirst());
+  }
+
+  private Rule ruleOf(Claim claim) {
+    return switch (claim.use()) {
+      case CLEAR -> Rule.CLEAR;
+      case UNDECLARED -> Rule.UNDECLARED;
+      case OWNS, ID -> new Rule(claim.role(), bindingDepths(claim), claim.path().toString());
+    };
+  }
+
+  private int[] bindingDepths(Claim claim) {
+    return Arrays.copyOf(claim.path().wildcardDepths(), roles.get(claim.role()).wildcards());
+  }
+
+  private boolean isOwnId(Claim claim, Rule owner) {
+    return claim.use() == Use.ID
+        && claim.role() == owner.role()
+        && Arrays.equals(bindingDepths(claim), owner.bindingDepths());
+  }
+
+  private Place.IdSource[] idSources(List<Claim> claims) {
+    return claims.stream()
+        .filter(claim -> claim.use() == Use.ID)
+        .map(claim -> new Place.IdSource(claim.role(), claim.rank(), bindingDepths(claim)))
+        .toArray(Place.IdSource[]::new);
+  }
+
+  /** Of two paths to one place, the first to name a step that the other leaves to a wildcard. */
+  private static int bySpecificity(Claim one, Claim other) {
+    List<Step> steps = one.path().steps();
+    for (int i = 0; i < Math.min(steps.size(), other.path().steps().size()); i++) {
+      int order = Boolean.compare(steps.get(i).isAny(), other.path().steps().get(i).isAny());
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  private static String prefix(List<Claim> claims, int depth) {
+    return claims.stream()
+        .map(
+            claim ->
+                new FieldPath(claim.path().area(), claim.path().steps().subList(0, depth), false))
+        .min(
+            (one, other) ->
+                Integer.compare(one.wildcardDepths().length, other.wildcardDepths().length))
+        .orElseThrow()
+        .toString();
+  }
+
+  private static List<Claim> through(List<Claim> claims, int depth, Step step) {
+    return filter(
+        claims,
+        claim ->
+            claim.path().steps().get(depth).isAny()
+                || claim.path().steps().get(depth).equals(step));
+  }
+
+  private static List<Claim> in(Area area, List<Claim> claims) {
+    return filter(claims, claim -> claim.path().area() == area);
+  }
+
+  private static List<Claim> filter(List<Claim> claims, Predicate<Claim> wanted) {
+    return claims.stream().filter(wanted).toList();
+  }
+}

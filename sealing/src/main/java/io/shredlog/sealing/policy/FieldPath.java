@@ -1,0 +1,128 @@
+package io.shredlog.sealing.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place in an event, as a policy writes it.
+ *
+ * @param ownName whether it is the last member's name, and not its value
+ */
+public record FieldPath(Area area, List<Step> steps, boolean ownName) {
+  /** The parts of a record. */
+  public enum Area {
+    KEY,
+    HEADER,
+    /** The value, as JSON. */
+    JSON,
+    /** The value, as bytes that are not looked into. */
+    VALUE
+  }
+
+  /** A member or header of that name or, with no name, any member or element. */
+  public record Step(@Nullable String name) {
+    public static final Step ANY = new Step(null);
+
+    public boolean isAny() {
+      return name == null;
+    }
+  }
+
+  private static final String HEADER_PREFIX = "header:";
+  private static final Pattern STEP =
+      Pattern.compile(
+          "\\.\\*|\\[\\*]|\\.(?<bare>[^.\\[\\]*~'\"\\s]+)"
+              + "|\\[(?<quote>['\"])(?<quoted>(?:\\\\.|(?!\\k<quote>)[^\\\\])*+)\\k<quote>]",
+          Pattern.DOTALL);
+
+  /**
+   * Reads a path.
+   *
+   * @throws IllegalArgumentException with a sentence for the policy's author
+   */
+  public static FieldPath parse(String text) {
+    if (text.equals("key") || text.equals("value")) {
+      return new FieldPath(text.equals("key") ? Area.KEY : Area.VALUE, List.of(), false);
+    }
+    if (text.startsWith(HEADER_PREFIX) && text.length() > HEADER_PREFIX.length()) {
+      String name = text.substring(HEADER_PREFIX.length());
+      return new FieldPath(
+          Area.HEADER, List.of(name.equals("*") ? Step.ANY : new Step(name)), false);
+    }
+    if (!text.startsWith("$")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not a path. Write $.field, key, header:NAME or value.");
+    }
+    boolean ownName = text.endsWith("~");
+    List<Step> steps = parseSteps(text, text.length() - (ownName ? 1 : 0));
+    if (ownName && (steps.isEmpty() || !steps.getLast().isAny())) {
+      throw new IllegalArgumentException("In '" + text + "', ~ must follow a *, as in $.votes.*~.");
+    }
+    return new FieldPath(Area.JSON, steps, ownName);
+  }
+
+  private static List<Step> parseSteps(String text, int end) {
+    var steps = new ArrayList<Step>();
+    Matcher step = STEP.matcher(text);
+    for (int at = 1; at < end; at = step.end()) {
+      if (!step.region(at, end).lookingAt()) {
+        throw new IllegalArgumentException(
+            "The path '%s' is wrong from '%s'. A step is .name, ['odd name'], .* or [*]."
+                .formatted(text, text.substring(at)));
+      }
+      String quoted = step.group("quoted");
+      steps.add(
+          new Step(quoted == null ? step.group("bare") : quoted.replaceAll("(?s)\\\\(.)", "$1")));
+    }
+    return List.copyOf(steps);
+  }
+
+  /** Appends the step to the member of that name. */
+  public static void appendName(String name, StringBuilder path) {
+    boolean bare = !name.isEmpty();
+    for (int at = 0; at < name.length() && bare; at++) {
+      char next = name.charAt(at);
+      bare = Character.isLetterOrDigit(next) || next == '_' || next == '-';
+    }
+    if (bare) {
+      path.append('.').append(name);
+    } else {
+      path.append("['").append(name.replace("\\", "\\\\").replace("'", "\\'")).append("']");
+    }
+  }
+
+  /** How many steps down each wildcard of a JSON path is, the first step being 1. */
+  int[] wildcardDepths() {
+    return IntStream.rangeClosed(1, steps.size())
+        .filter(depth -> area == Area.JSON && steps.get(depth - 1).isAny())
+        .toArray();
+  }
+
+  boolean hasWildcard() {
+    return steps.contains(Step.ANY);
+  }
+
+  @Override
+  public String toString() {
+    return switch (area) {
+      case KEY -> "key";
+      case VALUE -> "value";
+      case HEADER -> HEADER_PREFIX + (hasWildcard() ? "*" : steps.getFirst().name());
+      case JSON -> {
+        var text = new StringBuilder("$");
+        for (Step step : steps) {
+          if (step.name() == null) {
+            text.append("[*]");
+          } else {
+            appendName(step.name(), text);
+          }
+        }
+        yield text.append(ownName ? "~" : "").toString();
+      }
+    };
+  }
+}

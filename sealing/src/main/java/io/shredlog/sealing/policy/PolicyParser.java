@@ -1,0 +1,227 @@
+package io.shredlog.sealing.policy;
+
+import static io.shredlog.sealing.policy.CompiledPolicy.NO_VALUE;
+import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
+
+import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.policy.Claim.Use;
+import io.shredlog.sealing.policy.EntityCompiler.Role;
+import io.shredlog.sealing.policy.FieldPath.Area;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a policy's YAML, and refuses one that is wrong or that contradicts itself. */
+public final class PolicyParser {
+  static final String FILE = "policy";
+
+  private static final int MOST_STEPS = 64;
+
+  private final Set<FieldPath> headersNamed = new LinkedHashSet<>();
+  private @Nullable FieldPath typePath;
+  private int typeLine;
+
+  private PolicyParser() {}
+
+  /** Throws an invalid refusal that names the line. */
+  public static CompiledPolicy parse(String text) {
+    return new PolicyParser().policy(Yaml.parse(FILE, text));
+  }
+
+  private CompiledPolicy policy(Yaml root) {
+    Map<String, Yaml> fields = root.fields("type", "entities", "not_ids", "ids", "unattributed");
+    Yaml type = fields.get("type");
+    if (type != null) {
+      readTypePath(type);
+    }
+    Yaml listed = required(root, fields, "entities");
+    var entities = new LinkedHashMap<String, Entity>();
+    listed.entries().forEach((name, entity) -> entities.put(name, entity(name, entity)));
+    Entity noValue = entities.remove(NO_VALUE);
+    List<Entity> declared = List.copyOf(entities.values());
+    if (declared.isEmpty()) {
+      throw listed.error("There are no entities. List each entity type under 'entities'.");
+    }
+    if (type == null && declared.size() > 1) {
+      throw root.error(
+          "With several entities, 'type' must say where the type is, as in type: $.type.");
+    }
+    boolean ignoresCase = is(fields.get("ids"), "ignore-case", "match-case");
+    return new CompiledPolicy(
+        typePath,
+        typeSteps(),
+        declared,
+        new NameTable<>(entities),
+        noValue == null ? commonTo(declared, NO_VALUE) : noValue,
+        commonTo(declared, UNKNOWN_TYPE),
+        notIds(fields.get("not_ids"), ignoresCase),
+        ignoresCase,
+        is(fields.get("unattributed"), "quarantine", "refuse"));
+  }
+
+  private void readTypePath(Yaml type) {
+    FieldPath path = path(type);
+    if (path.hasWildcard() || path.steps().isEmpty()) {
+      throw type.error("The type must be at one place: a path with no *, or header:NAME.");
+    }
+    typePath = path;
+    typeLine = type.line();
+  }
+
+  private List<NameTable<Boolean>> typeSteps() {
+    return typePath == null
+        ? List.of()
+        : typePath.steps().stream()
+            .map(step -> new NameTable<>(Map.of(Objects.requireNonNull(step.name()), true)))
+            .toList();
+  }
+
+  private Entity entity(String name, Yaml entity) {
+    if (name.isEmpty() || name.equals(UNKNOWN_TYPE)) {
+      throw entity.error("An entity cannot be called '" + name + "'.");
+    }
+    Map<String, Yaml> fields = entity.fields("clear", "people");
+    var claims = new ArrayList<Claim>();
+    var roles = new ArrayList<Role>();
+    items(fields.get("clear")).forEach(path -> claims.add(Claim.clear(path(path), path.line())));
+    items(fields.get("people")).forEach(person -> roles.add(role(person, roles.size(), claims)));
+    checkValueIsReadOneWay(claims);
+    if (typePath != null && typePath.area() == Area.JSON) {
+      // A known type is a name from this policy, and masked events must still show it.
+      claims.add(Claim.clear(typePath, typeLine));
+    }
+    checkOneRuleEach(claims);
+    claims.stream()
+        .map(Claim::path)
+        .filter(path -> path.area() == Area.HEADER)
+        .forEach(headersNamed::add);
+    return EntityCompiler.compile(name, roles, claims);
+  }
+
+  private static Role role(Yaml person, int number, List<Claim> claims) {
+    Map<String, Yaml> fields = person.fields("id", "kind", "owns");
+    Yaml kind = fields.get("kind");
+    if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
+      throw kind.error("A kind is a word in lower case, such as courier.");
+    }
+    List<Yaml> ids = required(person, fields, "id").items();
+    if (ids.isEmpty()) {
+      throw person.error("'id' is empty. Say where this person's id is.");
+    }
+    var role =
+        new Role(
+            kind == null ? "" : kind.text() + ":", ids.stream().map(PolicyParser::path).toList());
+    for (int rank = 0; rank < ids.size(); rank++) {
+      FieldPath id = role.ids().get(rank);
+      if (id.area() == Area.VALUE || (id.area() == Area.HEADER && id.hasWildcard())) {
+        throw ids.get(rank).error("An id is at a path, in the key, or in one named header.");
+      }
+      if (id.wildcardDepths().length != role.wildcards()) {
+        throw ids.get(rank).error("Each of a person's ids needs the same number of *.");
+      }
+      claims.add(new Claim(id, Use.ID, number, rank, ids.get(rank).line()));
+    }
+    for (Yaml owned : items(fields.get("owns"))) {
+      FieldPath path = path(owned);
+      if (path.wildcardDepths().length < role.wildcards()) {
+        throw owned.error(
+            "%s has fewer * than the id %s, so it could be any of several people's."
+                .formatted(path, role.ids().getFirst()));
+      }
+      claims.add(new Claim(path, Use.OWNS, number, 0, owned.line()));
+    }
+    return role;
+  }
+
+  private static void checkValueIsReadOneWay(List<Claim> claims) {
+    if (claims.stream().anyMatch(claim -> claim.path().area() == Area.VALUE)) {
+      for (Claim claim : claims) {
+        if (claim.path().area() == Area.JSON) {
+          throw claim.error(
+              "An entity that lists 'value' is not read as JSON, so it cannot use %s. Write $ for a JSON value."
+                  .formatted(claim.path()));
+        }
+      }
+    }
+  }
+
+  private static void checkOneRuleEach(List<Claim> claims) {
+    var first = new HashMap<FieldPath, Claim>();
+    for (Claim claim : claims) {
+      Claim earlier = claim.use() == Use.ID ? null : first.putIfAbsent(claim.path(), claim);
+      if (earlier != null && (earlier.use() != claim.use() || earlier.role() != claim.role())) {
+        throw claim.error(
+            "%s already has another rule, on line %d. A path is clear, or one person's."
+                .formatted(claim.path(), earlier.line()));
+      }
+    }
+  }
+
+  /** Rules for an event that could be any entity: clear only what they all leave clear. */
+  private Entity commonTo(List<Entity> entities, String name) {
+    var claims = new ArrayList<Claim>();
+    claims.add(new Claim(FieldPath.parse("value"), Use.UNDECLARED, 0, 0, 0));
+    if (entities.stream().allMatch(entity -> entity.key().value().isClear())) {
+      claims.add(Claim.clear(FieldPath.parse("key"), 0));
+    }
+    for (FieldPath header : headersNamed) {
+      String named = header.steps().getFirst().name();
+      boolean clear =
+          entities.stream()
+              .map(entity -> named == null ? entity.headers().other() : entity.header(named))
+              .allMatch(place -> place.value().isClear());
+      if (clear || named != null) {
+        claims.add(new Claim(header, clear ? Use.CLEAR : Use.UNDECLARED, 0, 0, 0));
+      }
+    }
+    return EntityCompiler.compile(name, List.of(), claims);
+  }
+
+  private static NameTable<Boolean> notIds(@Nullable Yaml listed, boolean ignoresCase) {
+    var texts = new LinkedHashMap<String, Boolean>();
+    items(listed)
+        .forEach(
+            id -> texts.put(ignoresCase ? id.text().toLowerCase(Locale.ROOT) : id.text(), true));
+    return new NameTable<>(texts);
+  }
+
+  private static FieldPath path(Yaml text) {
+    FieldPath path;
+    try {
+      path = FieldPath.parse(text.text());
+    } catch (IllegalArgumentException e) {
+      throw text.error(String.valueOf(e.getMessage()));
+    }
+    if (path.steps().size() > MOST_STEPS) {
+      throw text.error("A path may have " + MOST_STEPS + " steps at most.");
+    }
+    if (text.text().startsWith("header:" + CompiledPolicy.RESERVED_PREFIX)) {
+      throw text.error(
+          "A producer's shredlog-* header is renamed. Write header:copied-shredlog-NAME.");
+    }
+    return path;
+  }
+
+  private static boolean is(@Nullable Yaml setting, String on, String off) {
+    return setting != null && setting.oneOf(off, on).equals(on);
+  }
+
+  private static List<Yaml> items(@Nullable Yaml list) {
+    return list == null ? List.of() : list.items();
+  }
+
+  private static Yaml required(Yaml parent, Map<String, Yaml> fields, String key) {
+    Yaml value = fields.get(key);
+    if (value == null) {
+      throw parent.error("'" + key + "' is missing.");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,88 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/** A policy and an in-memory registry, for sealing single events in tests. */
+final class Workbench {
+  static final PersonHasher HASHER = new PersonHasher(new byte[32]);
+  static final KeyId QUARANTINE = HASHER.quarantine("orders", 0);
+
+  final Plan plan = new Plan();
+  final Set<KeyId> erased = new HashSet<>();
+  private final Opening opening = new Opening();
+  private final KeyBatch keys = new KeyBatch();
+  private final Random random = new Random(1);
+  private final StreamRules rules;
+
+  Workbench(String policy) {
+    rules = new StreamRules(Policy.parse(policy), HASHER, QUARANTINE);
+  }
+
+  static KeyId id(String person) {
+    return HASHER.hash(PersonId.parse(person));
+  }
+
+  Workbench erase(String... people) {
+    Arrays.stream(people).map(Workbench::id).forEach(erased::add);
+    return this;
+  }
+
+  Plan scan(Event event, Form form) {
+    plan.scan(rules, EventBatch.of(List.of(event)), form, keys.clear());
+    resolve(keys);
+    return plan;
+  }
+
+  Plan scan(Event event) {
+    return scan(event, Form.PRODUCED);
+  }
+
+  Event seal(Event event) {
+    return seal(event, Form.PRODUCED);
+  }
+
+  Event seal(Event event, Form form) {
+    var out = new EventBatch();
+    scan(event, form).seal(random, out);
+    return out.event(0);
+  }
+
+  Event mask(Event event, Form form) {
+    var out = new EventBatch();
+    scan(event, form).mask(out);
+    return out.event(0);
+  }
+
+  Event open(Event sealed) {
+    return open(sealed, true);
+  }
+
+  Event open(Event sealed, boolean mayReadQuarantine) {
+    var out = new EventBatch();
+    opening.collect(EventBatch.of(List.of(sealed)), keys.clear());
+    resolve(keys);
+    opening.open(mayReadQuarantine, out);
+    return out.event(0);
+  }
+
+  void resolve(KeyBatch batch) {
+    for (int entry = 0; entry < batch.size(); entry++) {
+      if (erased.contains(batch.id(entry))) {
+        batch.setErased(entry, 1);
+      } else {
+        var key =
+            ByteBuffer.allocate(KeyBatch.KEY_SIZE)
+                .putLong(~batch.hi(entry))
+                .putLong(~batch.lo(entry));
+        batch.setLive(entry, key.array(), 0);
+      }
+    }
+  }
+}
