@@ -8,6 +8,7 @@ import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
+import io.shredlog.benchmark.promises.Fault;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
             + " if a gate is missed.")
 final class MainJobCommand implements Callable<Integer> {
   private static final int FEWEST_EVENTS = 10_000;
+  private static final int COMPANION_BACKFILL_SECONDS = 120;
 
   enum Size {
     SMALL,
@@ -47,6 +49,12 @@ final class MainJobCommand implements Callable<Integer> {
 
   @Option(names = "--events", description = "Another length of history. People keep in step.")
   private @Nullable Long events;
+
+  @Option(
+      names = "--faults",
+      description =
+          "The companion run: a longer backfill, with faults. It checks the promises, not speed.")
+  private boolean faults;
 
   @Option(names = "--server-cores", description = "Another number of cores for the servers.")
   private @Nullable Integer serverCores;
@@ -74,6 +82,14 @@ final class MainJobCommand implements Callable<Integer> {
     Cores all = Cores.available();
     Cores servers = all.first(serverCores == null ? size.serverCores() : Math.max(1, serverCores));
     (size == Size.SMALL ? servers : all.without(servers)).pinThisProcess();
+    if (faults) {
+      return options.checkPromises(
+          workload.withBackfillOf(COMPANION_BACKFILL_SECONDS),
+          servers.wrapper(),
+          Fault.companion(),
+          1,
+          0);
+    }
     try (var cluster = options.startCluster(workload.diskBytesNeeded(), servers.wrapper())) {
       return new MainJob(Site.of(cluster), workload, servers.count(), options::say)
           .run(options.seed);
@@ -81,6 +97,9 @@ final class MainJobCommand implements Callable<Integer> {
   }
 
   private Report onGiven(Path profile, Workload workload) {
+    if (faults) {
+      throw new RunFailed("--faults needs a cluster of its own. Leave out --profile.");
+    }
     if (!yes) {
       throw new RunFailed(
           "This erases people with numeric ids from every stream of that cluster, for good. If it holds nothing of value, add --yes.");

@@ -1,14 +1,22 @@
 package io.shredlog.benchmark;
 
+import io.shredlog.benchmark.check.Transcript;
+import io.shredlog.benchmark.job.Quayside;
 import io.shredlog.benchmark.job.Report;
+import io.shredlog.benchmark.job.Workload;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.benchmark.promises.Fault;
+import io.shredlog.benchmark.promises.PromiseCheck;
 import java.io.File;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What every run has in common: a seed, a cluster of its own, progress and a verdict. */
@@ -21,6 +29,25 @@ final class RunOptions {
 
   @Option(names = "--keep", description = "Keeps the cluster's data and logs.")
   boolean keep;
+
+  @Option(
+      names = "--record",
+      description = "In a run with faults, writes what clients sent and got back to this file.")
+  @Nullable Path record;
+
+  /** Runs a migration with faults on a cluster of its own. */
+  Report checkPromises(
+      Workload workload,
+      List<String> wrapper,
+      List<Fault> faults,
+      int roundsDuring,
+      int roundsAfter) {
+    try (var transcript = record == null ? Transcript.NONE : Transcript.to(record);
+        var cluster = startCluster(2 * workload.diskBytesNeeded(), wrapper);
+        var quayside = new Quayside(Site.of(cluster), workload, seed, this::say, transcript)) {
+      return new PromiseCheck(cluster, quayside, faults, this::say).run(roundsDuring, roundsAfter);
+    }
+  }
 
   /** Tells the user what is happening. */
   void say(String line) {

@@ -20,11 +20,11 @@ import org.xerial.snappy.SnappyInputStream;
  * Looks for personal values in files, knowing nothing of their formats. It searches the raw bytes,
  * and decompresses from every place where a zstd, gzip, LZ4 or Snappy stream could begin.
  *
- * <p>A value is recognised by a marker, which the owner's number may follow.
+ * <p>A value is recognised by a marker, which a number, such as its owner's, may follow.
  */
 public final class DiskScan {
-  /** Stands for the owner when no whole number follows a marker. */
-  public static final int UNKNOWN_PERSON = -1;
+  /** Stands for the number when no whole one follows a marker. */
+  public static final int UNKNOWN = -1;
 
   private static final int STEP_BYTES = 16 << 20;
   // A stream that starts within a step is read to its end if it is no longer than this.
@@ -33,7 +33,7 @@ public final class DiskScan {
   private static final int PIECE_BYTES = 1 << 16;
 
   /** A file that holds a personal value. */
-  public record Sighting(Path file, int person) {}
+  public record Sighting(Path file, int number) {}
 
   private final String marker;
   private final IntPredicate wanted;
@@ -43,7 +43,7 @@ public final class DiskScan {
     this(marker, _ -> true);
   }
 
-  /** A scan for the values of some people only. */
+  /** A scan for the values with some numbers only. */
   public DiskScan(String marker, IntPredicate wanted) {
     this.marker = marker;
     this.wanted = wanted;
@@ -70,9 +70,9 @@ public final class DiskScan {
         while (window.hasRemaining() && channel.read(window, position + window.position()) > 0) {
           // Reads until the window is full or the file ends.
         }
-        Optional<Integer> person = scan(window.flip());
-        if (person.isPresent()) {
-          return Optional.of(new Sighting(file, person.get()));
+        Optional<Integer> number = scan(window.flip());
+        if (number.isPresent()) {
+          return Optional.of(new Sighting(file, number.get()));
         }
       }
       return Optional.empty();
@@ -91,9 +91,9 @@ public final class DiskScan {
     byte[] piece = new byte[PIECE_BYTES];
     for (Codec codec : Codec.values()) {
       for (int at = raw.indexOf(codec.magic()); at >= 0; at = raw.indexOf(codec.magic(), at + 1)) {
-        var person = search(decompress(codec, window.slice(at, window.limit() - at), piece));
-        if (person.isPresent()) {
-          return person;
+        var number = search(decompress(codec, window.slice(at, window.limit() - at), piece));
+        if (number.isPresent()) {
+          return number;
         }
       }
     }
@@ -121,9 +121,9 @@ public final class DiskScan {
 
   private Optional<Integer> search(String text) {
     for (int at = text.indexOf(marker); at >= 0; at = text.indexOf(marker, at + 1)) {
-      int person = personAt(text, at + marker.length());
-      if (wanted.test(person)) {
-        return Optional.of(person);
+      int number = numberAt(text, at + marker.length());
+      if (wanted.test(number)) {
+        return Optional.of(number);
       }
     }
     return Optional.empty();
@@ -131,7 +131,7 @@ public final class DiskScan {
 
   // The number is written twice. Among the literals of a compressed stream one copy may be cut
   // short or joined to other digits, and would otherwise pass for somebody else's.
-  private static int personAt(String text, int start) {
+  private static int numberAt(String text, int start) {
     int end = start;
     while (end < text.length() && end - start < MAX_DIGITS && isDigit(text.charAt(end))) {
       end++;
@@ -139,7 +139,7 @@ public final class DiskScan {
     String digits = text.substring(start, end);
     return !digits.isEmpty() && text.startsWith("." + digits + ".", end)
         ? Integer.parseInt(digits)
-        : UNKNOWN_PERSON;
+        : UNKNOWN;
   }
 
   private static boolean isDigit(char character) {

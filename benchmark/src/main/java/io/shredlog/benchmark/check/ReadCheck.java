@@ -45,6 +45,18 @@ public final class ReadCheck {
       next = record.offset() + 1;
       checkContent(record);
     }
+    if (truth.transcript().isOn() && !records.isEmpty()) {
+      truth
+          .transcript()
+          .add(
+              "read",
+              audience.name(),
+              partition,
+              records.getFirst().offset(),
+              next - 1,
+              records.size(),
+              readBegan / 1_000);
+    }
     nextOffset = next;
     readBegan = pollBegan;
   }

@@ -17,6 +17,11 @@ public final class Timetable {
     startedAt = Time.now();
   }
 
+  /** How many live events are due at or before this moment. */
+  public long liveEventsDueBy(long moment) {
+    return (long) ((moment - startedAt) / nanosPerEvent) + 1;
+  }
+
   /** The moment for a live event, and 0 for one in history. */
   public long due(long number) {
     return number < firstLiveEvent

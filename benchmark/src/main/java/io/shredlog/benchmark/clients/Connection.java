@@ -1,14 +1,24 @@
 package io.shredlog.benchmark.clients;
 
+import io.shredlog.benchmark.operator.RunFailed;
+import io.shredlog.benchmark.operator.Time;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes stock Kafka clients for one stream. */
 public record Connection(String bootstrap, String stream) {
+  private static final Duration LEADER_PATIENCE = Duration.ofSeconds(60);
+
   /** An idempotent producer that never gives up on a record, so that none is left out. */
   public KafkaProducer<byte[], byte[]> producer(Map<String, Object> overrides) {
     var config = common();
@@ -33,6 +43,35 @@ public record Connection(String bootstrap, String stream) {
     config.put("receive.buffer.bytes", -1);
     config.putAll(overrides);
     return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  /** The port of the node that leads a partition, once one does. */
+  public int leaderPort(int partition) {
+    var port = new AtomicInteger();
+    try (var admin = Admin.create(common())) {
+      if (!Time.within(
+          LEADER_PATIENCE,
+          () -> {
+            port.set(leaderPort(admin, partition));
+            return port.get() > 0;
+          })) {
+        throw new RunFailed("Partition " + partition + " has no leader.");
+      }
+    }
+    return port.get();
+  }
+
+  private int leaderPort(Admin admin, int partition) {
+    var described =
+        admin
+            .describeTopics(List.of(stream))
+            .allTopicNames()
+            .toCompletionStage()
+            .toCompletableFuture()
+            .join();
+    Node leader =
+        Objects.requireNonNull(described.get(stream)).partitions().get(partition).leader();
+    return leader == null ? 0 : leader.port();
   }
 
   private Map<String, Object> common() {

@@ -143,9 +143,15 @@ public final class Reader implements AutoCloseable {
   public static void finishAll(List<Reader> readers, long[] endOffsets) {
     readers.forEach(Reader::close);
     for (Reader reader : readers) {
-      reader.thread.await();
+      reader.stop();
       reader.checks.forEach((partition, check) -> check.finish(endOffsets[partition]));
     }
+  }
+
+  /** Stops the reader, and waits until it has. */
+  public void stop() {
+    close();
+    thread.await();
   }
 
   /** Asks the reader to stop, without waiting for it. */

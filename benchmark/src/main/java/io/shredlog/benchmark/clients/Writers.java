@@ -35,6 +35,7 @@ public final class Writers implements AutoCloseable {
   private final AtomicLongArray sentEnds;
   private final AtomicLongArray acknowledgedEnds;
   private final LongAccumulator latestAcknowledgedDue = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator longestDelay = new LongAccumulator(Math::max, 0);
   private final Latencies latencies = new Latencies();
   private volatile long endNumber;
   private volatile boolean closed;
@@ -107,7 +108,13 @@ public final class Writers implements AutoCloseable {
 
   private void answered(
       int partition, long offset, long due, RecordMetadata answer, @Nullable Exception error) {
+    if (truth.transcript().isOn()) {
+      truth
+          .transcript()
+          .add("append", partition, offset, due / 1_000, error == null ? answer.offset() : error);
+    }
     if (error == null && answer.offset() == offset) {
+      longestDelay.accumulate(Time.now() - due);
       acknowledgedEnds.set(partition, offset + 1);
       latestAcknowledgedDue.accumulate(due);
       latencies.record(due, 1);
@@ -128,6 +135,11 @@ public final class Writers implements AutoCloseable {
   /** Each partition's offset after its last acknowledged event. */
   public long[] acknowledgedEnds() {
     return IntStream.range(0, layout.partitions()).mapToLong(acknowledgedEnds::get).toArray();
+  }
+
+  /** The longest time, in nanoseconds, from an append falling due to its acknowledgement. */
+  public long longestDelaySinceLastAsked() {
+    return longestDelay.getThenReset();
   }
 
   /** When the newest acknowledged event was due. */

@@ -3,6 +3,7 @@ package io.shredlog.benchmark.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.benchmark.check.Rule;
+import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.traffic.EntityType;
@@ -24,7 +25,7 @@ public final class Demo {
 
   /** Returns the checks by name, and whether each passed. */
   public Gates run(long seed) {
-    try (var quayside = new Quayside(site, Workload.DEMO, seed, narrator)) {
+    try (var quayside = new Quayside(site, Workload.DEMO, seed, narrator, Transcript.NONE)) {
       quayside.prepare();
       Event order = shortOrder(quayside);
       String buyer = quayside.eraser().ids(order.person(0)).getFirst();

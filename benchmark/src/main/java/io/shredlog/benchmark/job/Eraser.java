@@ -11,6 +11,7 @@ import io.shredlog.benchmark.traffic.Event;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +31,7 @@ public final class Eraser implements AutoCloseable {
   private final Random random;
   private final List<Background> threads = new ArrayList<>();
   private final LongAdder probes = new LongAdder();
+  private final BitSet reportedErased = new BitSet();
   private volatile boolean trickling;
 
   Eraser(Admin admin, Truth truth, Probe probe) {
@@ -71,12 +73,25 @@ public final class Eraser implements AutoCloseable {
 
   /** Erases the first so many of these who aren't erased yet, and returns at key-destroyed. */
   public Erasures.Batch erase(IntStream candidates, int count) {
-    Erasures.Batch batch = truth.erasures().request(candidates, count);
-    if (batch.people().length > 0) {
-      admin.erase(ids(batch.people()), "key-destroyed");
-      batch.keyDestroyed().confirm();
-    }
+    Erasures.Batch batch = request(candidates, count);
+    send(batch);
     return batch;
+  }
+
+  /** Chooses whom {@link #send} will erase. */
+  public Erasures.Batch request(IntStream candidates, int count) {
+    return truth.erasures().request(candidates, count);
+  }
+
+  /** Returns when the cluster says that these people's keys are destroyed. */
+  public void send(Erasures.Batch batch) {
+    List<String> ids = ids(batch.people());
+    if (!ids.isEmpty()) {
+      truth.transcript().add("erase", ids);
+      admin.erase(ids, "key-destroyed");
+      batch.keyDestroyed().confirm();
+      truth.transcript().add("key-destroyed", ids);
+    }
   }
 
   /** An event of history whose first person nobody has asked to erase, if one is easily found. */
@@ -101,29 +116,51 @@ public final class Eraser implements AutoCloseable {
     return probes.sum();
   }
 
-  /** Checks that everyone asked for ends up erased and with no key. Returns how many they are. */
+  /** Waits until everyone asked for is erased, and checks it. Returns how many they are. */
   int checkEveryoneIsErased() {
-    List<String> ids = ids(truth.erasures().everyoneRequested());
-    if (!ids.isEmpty()) {
-      admin.erase(ids, "erased");
+    int[] people = truth.erasures().everyoneRequested();
+    if (people.length > 0) {
+      admin.erase(ids(people), "erased");
     }
-    for (int from = 0; from < ids.size(); from += IDS_PER_QUESTION) {
-      List<String> asked = ids.subList(from, Math.min(ids.size(), from + IDS_PER_QUESTION));
-      List<JsonNode> answers = admin.erasures(asked);
-      for (int i = 0; i < asked.size(); i++) {
-        check(asked.get(i), answers.get(i));
-      }
-    }
-    return ids.size();
+    Arrays.stream(people).forEach(reportedErased::set);
+    checkWithRegistry(people);
+    return people.length;
   }
 
-  private void check(String id, JsonNode answer) {
-    if (answer.required("has_key").asBoolean()) {
-      truth.violations().add(Rule.ERASED_HAVE_NO_KEY, "person " + id + " has a key");
+  /**
+   * Checks that no erasure has gone back a state, and that the disks hold nobody who is "erased".
+   */
+  public void checkWhatWasReported(Disks disks) {
+    long now = Time.now();
+    checkWithRegistry(
+        Arrays.stream(truth.erasures().everyoneRequested())
+            .filter(person -> truth.erasures().keyDestroyedBefore(person, now))
+            .toArray());
+    if (!reportedErased.isEmpty()) {
+      disks.requireNoTraceOf(reportedErased::get);
     }
-    String state = answer.required("state").asString();
-    if (!state.equals("erased")) {
-      truth.violations().add(Rule.ERASURE_NOT_EARLY, "person " + id + " is back at " + state);
+  }
+
+  private void checkWithRegistry(int[] people) {
+    for (int from = 0; from < people.length; from += IDS_PER_QUESTION) {
+      int[] asked =
+          Arrays.copyOfRange(people, from, Math.min(people.length, from + IDS_PER_QUESTION));
+      List<JsonNode> answers = admin.erasures(ids(asked));
+      for (int i = 0; i < asked.length; i++) {
+        check(asked[i], answers.get(i));
+      }
+    }
+  }
+
+  private void check(int person, JsonNode answer) {
+    if (answer.required("has_key").asBoolean()) {
+      truth.violations().add(Rule.ERASED_HAVE_NO_KEY, "after key-destroyed: " + answer);
+    }
+    String earlier = reportedErased.get(person) ? "erased" : "key-destroyed";
+    if (!Admin.reached(answer, earlier)) {
+      truth.violations().add(Rule.ERASURE_NOT_EARLY, "after " + earlier + ": " + answer);
+    } else if (Admin.reached(answer, "erased")) {
+      reportedErased.set(person);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.shredlog.benchmark.job;
 
-import io.shredlog.benchmark.check.Erasures;
 import io.shredlog.benchmark.check.Rule;
+import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.clients.Latencies;
 import io.shredlog.benchmark.operator.Background;
 import io.shredlog.benchmark.operator.Meter;
@@ -10,8 +10,7 @@ import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.traffic.Event;
 import io.shredlog.benchmark.traffic.Traffic;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -46,7 +45,7 @@ public final class MainJob {
   }
 
   public Report run(long seed) {
-    try (var quayside = new Quayside(site, workload, seed, narrator)) {
+    try (var quayside = new Quayside(site, workload, seed, narrator, Transcript.NONE)) {
       quayside.prepare();
       Time.sleep(WARM_UP);
       quayside.awaitConsumers();
@@ -69,11 +68,8 @@ public final class MainJob {
       quayside.eraser().startTrickle();
       quayside.startBackfill();
       double stormShare = quayside.awaitSealed(0.5);
-      narrator.accept("Erasing %,d people at once".formatted(workload.storm()));
-      var storm = new AtomicReference<Erasures.Batch>();
-      var storming =
-          Background.start(
-              "storm", () -> storm.set(quayside.eraser().eraseAnyone(workload.storm())));
+      var stormSeconds = new DoubleAdder();
+      var storming = Background.start("storm", () -> stormSeconds.add(quayside.storm()));
       quayside.awaitVerified();
       double backfillSeconds = Time.secondsSince(started);
       quayside.cutOver();
@@ -88,12 +84,11 @@ public final class MainJob {
       long delivered = quayside.recordsDelivered() - deliveredBefore;
       narrator.accept("The clock stops at %.1f s".formatted(seconds));
       storming.await();
-      double stormSeconds = Objects.requireNonNull(storm.get()).keyDestroyed().seconds();
       return new Timed(
           seconds,
           backfillSeconds,
           stormShare,
-          stormSeconds,
+          stormSeconds.sum(),
           backlogSeconds,
           retries,
           delivered,

@@ -1,8 +1,8 @@
 package io.shredlog.benchmark.job;
 
 import io.shredlog.benchmark.check.Audience;
-import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.check.Rule;
+import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.check.Truth;
 import io.shredlog.benchmark.check.Violations;
 import io.shredlog.benchmark.clients.Connection;
@@ -12,7 +12,6 @@ import io.shredlog.benchmark.clients.Reader;
 import io.shredlog.benchmark.clients.Writers;
 import io.shredlog.benchmark.operator.Admin;
 import io.shredlog.benchmark.operator.RunFailed;
-import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.traffic.EntityType;
 import io.shredlog.benchmark.traffic.Traffic;
@@ -38,7 +37,7 @@ public final class Quayside implements AutoCloseable {
   private static final int COMMITTING_ONE_IN = 10;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  private final Site site;
+  private final Disks disks;
   private final Workload workload;
   private final Consumer<String> narrator;
   private final Truth truth;
@@ -52,13 +51,15 @@ public final class Quayside implements AutoCloseable {
   private final Latencies lag = new Latencies();
   private @Nullable Writers live;
 
-  public Quayside(Site site, Workload workload, long seed, Consumer<String> narrator) {
-    this.site = site;
+  public Quayside(
+      Site site, Workload workload, long seed, Consumer<String> narrator, Transcript transcript) {
+
     this.workload = workload;
     this.narrator = narrator;
     var traffic =
         new Traffic(seed, workload.historyEvents(), workload.people(), workload.partitions());
-    this.truth = Truth.of(traffic, workload.liveRate(), new Violations(narrator));
+    this.truth = Truth.of(traffic, workload.liveRate(), new Violations(narrator), transcript);
+    this.disks = new Disks(site.servers(), truth);
     this.connection =
         new Connection(site.profile().bootstrap(), "quayside-" + Long.toUnsignedString(seed));
     this.admin = new Admin(site, connection.stream());
@@ -69,15 +70,29 @@ public final class Quayside implements AutoCloseable {
 
   /** Everything before the backfill: history, live load, consumers and the first two steps. */
   public void prepare() {
+    loadPlaintext();
+    attachPolicy();
+    startConsumers();
+    sealNewEvents();
+  }
+
+  /** Makes the plaintext stream, fills it with history and starts the live load. */
+  public void loadPlaintext() {
     admin.createPlaintextStream(workload.partitions());
     loadHistory();
-    findPlaintextOnThreeDisks();
     startLiveLoad();
+    say("A scan finds readable personal data on %d disks", disks.requirePlaintextOnEveryReplica());
+  }
+
+  public void attachPolicy() {
     say("Step 1, readers: attaching the policy and declaring %d consumers", audiences().size());
     admin.readers(Traffic.policy());
-    startConsumers();
+  }
+
+  public void sealNewEvents() {
     say("Step 2, writers: new events are sealed from here on");
     admin.writers();
+    disks.sealingHasBegun();
   }
 
   /** Instead of {@link #prepare}: a stream that is sealed from its first event. */
@@ -87,6 +102,7 @@ public final class Quayside implements AutoCloseable {
     audiences().forEach(audience -> audience.cutover().confirm());
     loadHistory();
     startLiveLoad();
+    disks.sealingHasBegun();
     startConsumers();
   }
 
@@ -100,22 +116,12 @@ public final class Quayside implements AutoCloseable {
     }
   }
 
-  // The scan at the end proves nothing unless the same scan finds plaintext while there is some.
-  private void findPlaintextOnThreeDisks() {
-    if (!site.servers().isEmpty()) {
-      var scan = new DiskScan(truth.traffic().marker());
-      long disks = site.servers().stream().filter(server -> scan.findsAny(server.folder())).count();
-      say("A scan finds readable personal data on %d disks", disks);
-      violations().require(disks >= 3, Rule.THREE_REPLICAS, "history is on " + disks + " disks");
-    }
-  }
-
   private void startLiveLoad() {
     say("Starting %,d live appends a second", workload.liveRate());
     live = Writers.live(connection, truth, workload.producers());
   }
 
-  private void startConsumers() {
+  public void startConsumers() {
     audiences().parallelStream().forEach(this::declare);
     long[] ends = live().acknowledgedEnds();
     for (int i = 0; i < tail.size(); i++) {
@@ -144,6 +150,34 @@ public final class Quayside implements AutoCloseable {
   public void startBackfill() {
     say("Step 3, backfill: sealing history at the same offsets");
     admin.startBackfill(workload.backfillRate());
+  }
+
+  public void redoMismatched() {
+    admin.redoMismatched(workload.backfillRate());
+  }
+
+  /** Lifts the backfill's limit, if it is still running, and waits for the audit. */
+  public void finishBackfillAtFullSpeed() {
+    admin.startBackfill(Integer.MAX_VALUE);
+    awaitVerified();
+  }
+
+  /**
+   * Erases a great many people at once, and returns the seconds until their keys were destroyed.
+   */
+  public double storm() {
+    say("Erasing %,d people at once", workload.storm());
+    return eraser.eraseAnyone(workload.storm()).keyDestroyed().seconds();
+  }
+
+  /** Checks that the auditor isn't reporting a difference where none was planted. */
+  public void requireNoMismatch() {
+    JsonNode status = admin.status();
+    violations()
+        .require(
+            status.required("mismatches").asLong() == 0,
+            Rule.STREAMS_MATCH,
+            "the audit says " + status);
   }
 
   /** Waits until this share of history is sealed, and returns the share that then is. */
@@ -194,7 +228,9 @@ public final class Quayside implements AutoCloseable {
     say("Checked %,d records that %d consumers received", recordsDelivered(), readers.size());
     readBack(ends);
     say("Checked that %,d people are erased and have no key", eraser.checkEveryoneIsErased());
-    requireNoPlaintext();
+    say(
+        "Scanned %d disks: %d files hold readable personal data",
+        disks.count(), disks.requireNoPlaintext());
   }
 
   private void readBack(long[] ends) {
@@ -210,21 +246,6 @@ public final class Quayside implements AutoCloseable {
       Reader.finishAll(backReaders, ends);
     }
     say("Read all %,d events back and compared every byte", Arrays.stream(ends).sum());
-  }
-
-  /** Checks that no file of any server, its log included, holds a personal value. */
-  public void requireNoPlaintext() {
-    var scan = new DiskScan(truth.traffic().marker());
-    var sightings =
-        site.servers().parallelStream()
-            .map(Server::folder)
-            .flatMap(f -> scan.all(f).stream())
-            .toList();
-    sightings.forEach(
-        sighting -> violations().add(Rule.NO_PLAINTEXT, sighting.file() + " holds one"));
-    say(
-        "Scanned %d disks: %d files hold readable personal data",
-        site.servers().size(), sightings.size());
   }
 
   private List<Audience> audiences() {
@@ -262,6 +283,10 @@ public final class Quayside implements AutoCloseable {
 
   public Eraser eraser() {
     return eraser;
+  }
+
+  public Disks disks() {
+    return disks;
   }
 
   public Probe probe() {

@@ -47,11 +47,13 @@ public final class Admin {
   }
 
   public void readers(String policy) {
-    shredlog.run("migrate", "readers", stream, "--policy", file(policy), "--yes");
+    http.post("migrate/readers", Map.of("stream", stream, "policy", policy));
+    awaitStatus(done("readers"));
   }
 
   public void writers() {
-    shredlog.run("migrate", "writers", stream, "--yes");
+    http.post("migrate/writers", Map.of("stream", stream));
+    awaitStatus(done("writers"));
   }
 
   /** Starts the backfill. A rate of 0 means no limit. */
@@ -61,6 +63,22 @@ public final class Admin {
         eventsPerSecond == 0
             ? Map.of("stream", stream)
             : Map.of("stream", stream, "max_rate", eventsPerSecond));
+  }
+
+  /** Has the ranges that didn't match sealed again, and returns when that has begun. */
+  public void redoMismatched(long eventsPerSecond) {
+    var words =
+        new ArrayList<Object>(
+            List.of("migrate", "backfill", stream, "--redo-mismatched", "--no-wait"));
+    if (eventsPerSecond > 0) {
+      words.addAll(List.of("--max-rate", eventsPerSecond));
+    }
+    shredlog.run(words.toArray());
+    awaitStatus(status -> status.required("mismatches").asLong() == 0);
+  }
+
+  public boolean allReplicasInSync() {
+    return http.post("cluster/status", Map.of()).required("healthy").asBoolean();
   }
 
   public JsonNode status() {

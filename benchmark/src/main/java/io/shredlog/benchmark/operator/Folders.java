@@ -21,6 +21,19 @@ public final class Folders {
     }
   }
 
+  public static Path create(Path folder) {
+    try {
+      return Files.createDirectories(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Copies a folder, with its permissions, to a path that doesn't exist yet. */
+  public static void copy(Path from, Path to) {
+    Shredlog.execute("cp", "-Rp", from.toString(), to.toString()).orThrow();
+  }
+
   public static Path write(Path file, String text) {
     try {
       return Files.writeString(file, text);

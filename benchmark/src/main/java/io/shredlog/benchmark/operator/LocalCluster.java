@@ -19,6 +19,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path scratch = Folders.temporary("shredlog-");
   private final Path folder = scratch.resolve("cluster");
   private final int port = freePorts();
+  private final Path launcher;
   private final Shredlog shredlog;
   private final Shredlog starter;
   private final List<String> options;
@@ -29,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
     this.shredlog = new Shredlog(launcher, folder.resolve("profile.yaml"));
     this.starter = shredlog.behind(wrapper);
     this.options = options;
+    this.launcher = launcher;
   }
 
   /**
@@ -39,12 +41,23 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(Path launcher, List<String> wrapper, String... options) {
     var cluster = new LocalCluster(launcher, wrapper, List.of(options));
-    Runtime.getRuntime().addShutdownHook(cluster.cleanUpAtExit);
+    return cluster.bringUp(cluster::restart);
+  }
+
+  /** Starts a drill cluster from a backup of this one, attached to this one's keepers. */
+  public LocalCluster restore(Path backup) {
+    var drill = new LocalCluster(launcher, List.of(), List.of());
+    return drill.bringUp(
+        () -> shredlog.run("local", "restore", backup, drill.folder, "--port", drill.port));
+  }
+
+  private LocalCluster bringUp(Runnable command) {
+    Runtime.getRuntime().addShutdownHook(cleanUpAtExit);
     try {
-      cluster.restart();
-      return cluster;
+      command.run();
+      return this;
     } catch (RuntimeException e) {
-      cluster.close();
+      close();
       throw e;
     }
   }
@@ -104,6 +117,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public List<Server> nodes() {
     return servers().stream().filter(server -> !server.isKeeper()).toList();
+  }
+
+  /** The node that serves Kafka clients on this port. */
+  public Server nodeServing(int kafkaPort) {
+    return new Server(folder.resolve("node-" + (kafkaPort - port + 1)));
   }
 
   public List<Server> keepers() {

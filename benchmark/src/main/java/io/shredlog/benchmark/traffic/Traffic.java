@@ -23,6 +23,7 @@ public final class Traffic {
   private final Layout layout;
   private final Prose prose;
   private final String marker;
+  private final String liveMarker;
 
   public Traffic(long seed, long historyEvents, int people, int partitions) {
     this.seed = seed;
@@ -31,6 +32,7 @@ public final class Traffic {
     this.layout = new Layout(partitions);
     this.prose = new Prose(seed);
     this.marker = "Zq" + Long.toString((1L << 36) | (Dice.hash(seed, -1) >>> 28), 36) + "-";
+    this.liveMarker = "Lv" + marker.substring(2);
   }
 
   /** The policy that says whose each field is. */
@@ -61,6 +63,11 @@ public final class Traffic {
 
   public String marker() {
     return marker;
+  }
+
+  /** Free text in a live event also carries this, and the event's number among live events. */
+  public String liveMarker() {
+    return liveMarker;
   }
 
   /** An event's type, at a fraction of the cost of making the event. */
@@ -222,13 +229,22 @@ public final class Traffic {
   /** A personal string that differs from event to event. */
   private void remark(Event event, int person, int cells) {
     event.beginPersonal(person);
-    marked(event, person, anywhere(event), cells);
+    prose.cut(anywhere(event), cells, event.ascii("\""));
+    if (event.number >= historyEvents) {
+      mark(event, liveMarker, event.number - historyEvents);
+    }
+    mark(event, marker, person).ascii("\"");
     event.endPersonal();
   }
 
   private void marked(Event event, int person, long place, int cells) {
     prose.cut(place, cells, event.ascii("\""));
-    event.ascii(marker).decimal(person).ascii(".").decimal(person).ascii(".\"");
+    mark(event, marker, person).ascii("\"");
+  }
+
+  private static Event mark(Event event, String marker, long number) {
+    String digits = Long.toString(number);
+    return event.ascii(marker).ascii(digits).ascii(".").ascii(digits).ascii(".");
   }
 
   private void text(Event event, int cells) {

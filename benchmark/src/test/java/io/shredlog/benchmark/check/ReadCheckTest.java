@@ -27,7 +27,8 @@ class ReadCheckTest {
   private static final Traffic TRAFFIC = new Traffic(3, HISTORY, 100_000, 1);
   private static final long ORDER = first(EntityType.ORDER, 0);
 
-  private final Truth truth = Truth.of(TRAFFIC, 1_000_000, new Violations(_ -> {}));
+  private final Truth truth =
+      Truth.of(TRAFFIC, 1_000_000, new Violations(_ -> {}), Transcript.NONE);
   private Audience audience = Audience.ofEverything("reader");
 
   @Test

@@ -1,0 +1,28 @@
+package io.shredlog.benchmark.promises;
+
+import java.util.List;
+import java.util.Locale;
+
+/** What a promise check can do to a local cluster. {@link Saboteur} says how each is done. */
+public enum Fault {
+  KILL_LEADER,
+  KILL_TWO_NODES,
+  KILL_KEEPER,
+  KILL_ALL_KEEPERS,
+  KILL_EVERYTHING,
+  FREEZE_KEEPER,
+  FREEZE_LEADER_ACROSS_ERASURE,
+  CUT_OFF_REGISTRY,
+  EMPTY_NODE_DISK,
+  OLD_NODE_DISK,
+  RESTORE_OLD_BACKUP;
+
+  /** The faults of the main job's companion run. */
+  public static List<Fault> companion() {
+    return List.of(KILL_LEADER, CUT_OFF_REGISTRY, FREEZE_LEADER_ACROSS_ERASURE, RESTORE_OLD_BACKUP);
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,197 @@
+package io.shredlog.benchmark.promises;
+
+import io.shredlog.benchmark.check.Erasures;
+import io.shredlog.benchmark.check.Rule;
+import io.shredlog.benchmark.check.Violations;
+import io.shredlog.benchmark.job.Quayside;
+import io.shredlog.benchmark.operator.Background;
+import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Time;
+import io.shredlog.benchmark.traffic.Event;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Breaks a cluster that is under load, checks what is promised while it is broken, and mends it.
+ * The load's own checks go on throughout. One fault runs at a time.
+ */
+public final class Saboteur {
+  private static final Duration DOWN = Duration.ofSeconds(4);
+  private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(8);
+  private static final Duration REGISTRY_OUTAGE = Duration.ofSeconds(20);
+  // A lease lasts 5 s. The other second is for an append that was let in just before it ended.
+  private static final Duration LAST_APPEND_WITHOUT_REGISTRY = Duration.ofSeconds(6);
+  private static final double CAUGHT_UP_SECONDS = 2;
+
+  private final LocalCluster cluster;
+  private final Quayside quayside;
+  private final Violations violations;
+  private final Random random;
+  private final OldBackup backup;
+
+  public Saboteur(LocalCluster cluster, Quayside quayside) {
+    this.cluster = cluster;
+    this.quayside = quayside;
+    this.violations = quayside.violations();
+    this.random = new Random(quayside.truth().traffic().seed());
+    this.backup = new OldBackup(cluster, quayside);
+  }
+
+  /** Takes the backup that {@link Fault#RESTORE_OLD_BACKUP} restores. */
+  public void takeBackup() {
+    backup.take();
+  }
+
+  /** Returns, once the load has caught up again, the longest that an append took, in seconds. */
+  public double inflict(Fault fault) {
+    quayside.truth().transcript().add("fault", fault.label());
+    quayside.live().longestDelaySinceLastAsked();
+    switch (fault) {
+      case KILL_LEADER -> crash(List.of(leaderOf(random.nextInt(partitions()))));
+      case KILL_TWO_NODES -> crash(allBut(any(cluster.nodes()), cluster.nodes()));
+      case KILL_KEEPER -> crash(List.of(any(cluster.keepers())));
+      case KILL_ALL_KEEPERS -> crash(cluster.keepers());
+      case KILL_EVERYTHING -> crash(cluster.servers());
+      case FREEZE_KEEPER ->
+          whileFrozen(List.of(any(cluster.keepers())), () -> Time.sleep(LONGER_THAN_A_LEASE));
+      case FREEZE_LEADER_ACROSS_ERASURE -> freezeLeaderAcrossErasure();
+      case CUT_OFF_REGISTRY -> cutOffRegistry();
+      case EMPTY_NODE_DISK -> emptyDisk(any(cluster.nodes()));
+      case OLD_NODE_DISK -> rollDiskBack(any(cluster.nodes()));
+      case RESTORE_OLD_BACKUP -> backup.restoreAndRead();
+    }
+    quayside.truth().transcript().add("mended", fault.label());
+    awaitRecovery(fault);
+    return quayside.live().longestDelaySinceLastAsked() / 1e9;
+  }
+
+  private void awaitRecovery(Fault fault) {
+    boolean recovered =
+        Time.whileProgressing(
+            Quayside.PATIENCE,
+            quayside.live()::oldestUnacknowledgedDue,
+            () -> Time.secondsSince(quayside.live().oldestUnacknowledgedDue()) < CAUGHT_UP_SECONDS);
+    violations.require(recovered, Rule.RECOVERS, "appends didn't resume after " + fault.label());
+  }
+
+  private void crash(List<Server> servers) {
+    Server.killTogether(servers);
+    Time.sleep(DOWN);
+    cluster.restart();
+  }
+
+  /**
+   * The leader has the person's key and opened event in its caches, and misses their erasure. A
+   * client that still takes it for the leader asks for the event before it wakes.
+   */
+  private void freezeLeaderAcrossErasure() {
+    Event event = quayside.eraser().eventAboutSomeone();
+    Server leader = leaderOf(quayside.truth().traffic().layout().partition(event.number()));
+    try (var watch = quayside.probe().watch(event.number())) {
+      watch.read(Quayside.PATIENCE);
+      whileFrozen(
+          List.of(leader),
+          () -> {
+            quayside.eraser().erase(IntStream.of(event.person(0)), 1);
+            watch.read(Duration.ofMillis(500));
+          });
+      // The first may be answered by the fetch that waited in the frozen node's socket.
+      for (int read = 0; read < 2; read++) {
+        violations.require(
+            watch.read(Quayside.PATIENCE).isPresent(), Rule.RECOVERS, "no read after a freeze");
+      }
+    }
+  }
+
+  private void cutOffRegistry() {
+    cluster.keepers().forEach(Server::freeze);
+    long cutAt = Time.now();
+    Erasures.Batch erasure =
+        quayside.eraser().request(IntStream.of(quayside.eraser().eventAboutSomeone().person(0)), 1);
+    var erasing = Background.start("erasure", () -> quayside.eraser().send(erasure));
+    try {
+      Time.sleep(REGISTRY_OUTAGE);
+      violations.require(
+          quayside.live().latestAcknowledgedDue() < cutAt + LAST_APPEND_WITHOUT_REGISTRY.toNanos(),
+          Rule.REFUSED_WITHOUT_REGISTRY,
+          "an append was acknowledged when no lease could still be valid");
+      violations.require(
+          !erasure.keyDestroyed().confirmedBefore(Time.now()),
+          Rule.ERASURE_NOT_EARLY,
+          "an erasure was reported while every keeper was frozen");
+      quayside.disks().requireNothingNewInTheClear();
+    } finally {
+      cluster.keepers().forEach(Server::thaw);
+    }
+    erasing.await();
+  }
+
+  private void emptyDisk(Server node) {
+    node.kill();
+    Folders.delete(node.folder());
+    Folders.create(node.folder());
+    cluster.restart();
+    awaitWholeCluster();
+    // The disk really is gone, so the operator may say so.
+    for (JsonNode copy : cluster.shredlog().json("copy", "list")) {
+      if (copy.required("kind").asString().equals("lost-disk")) {
+        cluster.shredlog().run("copy", "write-off", copy.required("id").asString(), "--yes");
+      }
+    }
+  }
+
+  private void rollDiskBack(Server node) {
+    Path image = cluster.scratch().resolve("image");
+    node.kill();
+    Folders.copy(node.folder(), image);
+    cluster.restart();
+    Time.sleep(LONGER_THAN_A_LEASE);
+    node.kill();
+    Folders.delete(node.folder());
+    Folders.copy(image, node.folder());
+    Folders.delete(image);
+    cluster.restart();
+    awaitWholeCluster();
+  }
+
+  // Losing a second disk before the first has caught up is more than the cluster promises to
+  // survive.
+  private void awaitWholeCluster() {
+    violations.require(
+        Time.within(Quayside.PATIENCE.multipliedBy(2), quayside.admin()::allReplicasInSync),
+        Rule.RECOVERS,
+        "a replaced disk didn't catch up");
+  }
+
+  private static void whileFrozen(List<Server> servers, Runnable action) {
+    servers.forEach(Server::freeze);
+    try {
+      action.run();
+    } finally {
+      servers.forEach(Server::thaw);
+    }
+  }
+
+  /** The node that clients take for a partition's leader. */
+  public Server leaderOf(int partition) {
+    return cluster.nodeServing(quayside.probe().connection().leaderPort(partition));
+  }
+
+  private int partitions() {
+    return quayside.truth().traffic().layout().partitions();
+  }
+
+  private Server any(List<Server> servers) {
+    return servers.get(random.nextInt(servers.size()));
+  }
+
+  private static List<Server> allBut(Server spared, List<Server> servers) {
+    return servers.stream().filter(server -> !server.equals(spared)).toList();
+  }
+}
