@@ -60,7 +60,7 @@ public sealed interface Command {
   record Hold(long[] ids, String ref, String principal) implements Request {}
 
   /** Lifts the holds on people: those with the reference, or all. Kept requests then run. */
-  record Release(long[] ids, @Nullable String ref) implements Request {}
+  record Release(long[] ids, @Nullable String ref, @Nullable Notice notice) implements Request {}
 
   /** No plaintext is left of anyone through a position, but in the copies written off. */
   record Erased(long through, List<String> writtenOff) implements Request {}

@@ -73,5 +73,6 @@ public final class LedgerCalls {
    */
   public record Outcome(int changed, int held, long position) {
     public static final Outcome DONE = new Outcome(0, 0, 0);
+    public static final Outcome NOT_THE_OWNER = new Outcome(0, 0, -1);
   }
 }

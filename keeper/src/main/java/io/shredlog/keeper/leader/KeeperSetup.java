@@ -1,0 +1,23 @@
+package io.shredlog.keeper.leader;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.keeper.custody.Custodian;
+import io.shredlog.runtime.Env;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * What a keeper needs from its node.
+ *
+ * @param cluster the cluster that owns the registry, if this keeper comes to found it
+ * @param intended the nodes that should be the keepers, as far as this node knows
+ */
+public record KeeperSetup(
+    Env env,
+    String cluster,
+    int shards,
+    Supplier<List<NodeInfo>> intended,
+    Custodian custodian,
+    Consumer<Alarm> alarms) {}

@@ -1,0 +1,102 @@
+package io.shredlog.keeper.leader;
+
+import io.shredlog.keeper.ledger.LedgerCalls;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The leases that one leader has granted, and the barrier that a holder must have reached to get
+ * one. Not thread-safe.
+ *
+ * <p>Invariant: no lease that may still be valid is behind a position that {@link #pass} returned.
+ */
+final class LeaseTable {
+  /** A lease on the leader's clock, with a margin for a holder's clock running slower. */
+  static final Duration LONGEST_LEASE = LedgerCalls.LEASE.plusMillis(600);
+
+  private static final long GRACE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long LEAST_PACE_PER_SECOND = 5_000;
+  private static final String UNKNOWN = "any that the last leader granted";
+
+  private record Lease(long position, long expiresAtNanos) {}
+
+  private record End(long position, long atNanos) {}
+
+  private final SortedMap<String, Lease> leases = new TreeMap<>();
+  private final ArrayDeque<End> recentEnds = new ArrayDeque<>();
+  private long endBeforeGrace;
+  private long barrier;
+  private long tickedAtNanos;
+
+  /** Starts from the position that the ledger records all leases as having passed. */
+  LeaseTable(long passed, long nowNanos) {
+    barrier = passed;
+    tickedAtNanos = nowNanos;
+  }
+
+  /** Assumes that an earlier leader has just granted a lease at the oldest position allowed. */
+  void assumeUnknownLease(long nowNanos) {
+    grant(UNKNOWN, barrier, nowNanos);
+  }
+
+  /** Records a lease, if its holder has reached the barrier. */
+  boolean grant(String holder, long position, long nowNanos) {
+    if (position < barrier) {
+      return false;
+    }
+    var lease = new Lease(position, nowNanos + LONGEST_LEASE.toNanos());
+    leases.merge(
+        holder,
+        lease,
+        (old, _) -> new Lease(Math.max(old.position, position), lease.expiresAtNanos));
+    return true;
+  }
+
+  /** How far, up to a limit, every lease has got. No lease is granted behind that from now on. */
+  long pass(long limit, long nowNanos) {
+    expire(nowNanos);
+    long passed = limit;
+    for (Lease lease : leases.values()) {
+      passed = Math.min(passed, lease.position);
+    }
+    barrier = Math.max(barrier, passed);
+    return passed;
+  }
+
+  /**
+   * Moves the barrier. It follows the faster half of the holders, so a storm that slows them all
+   * lapses nobody, while a lone straggler soon loses its lease and stops holding erasures up. It
+   * also has a least pace, so that holders which are all stuck can't do so for ever.
+   */
+  void tick(long end, long nowNanos) {
+    expire(nowNanos);
+    recentEnds.add(new End(end, nowNanos));
+    while (nowNanos - recentEnds.getFirst().atNanos >= GRACE_NANOS) {
+      endBeforeGrace = recentEnds.removeFirst().position;
+    }
+    long[] positions = leases.values().stream().mapToLong(Lease::position).sorted().toArray();
+    long median = positions.length == 0 ? 0 : positions[positions.length / 2];
+    long paced = barrier + LEAST_PACE_PER_SECOND * (nowNanos - tickedAtNanos) / 1_000_000_000;
+    barrier = Math.max(barrier, Math.min(endBeforeGrace, Math.max(median, paced)));
+    tickedAtNanos = nowNanos;
+  }
+
+  /** The holders that have yet to reach a position. */
+  List<String> behind(long position) {
+    return leases.entrySet().stream()
+        .filter(entry -> entry.getValue().position < position)
+        .map(entry -> entry.getKey())
+        .toList();
+  }
+
+  int size() {
+    return leases.size();
+  }
+
+  private void expire(long nowNanos) {
+    leases.values().removeIf(lease -> nowNanos - lease.expiresAtNanos >= 0);
+  }
+}

@@ -1,0 +1,291 @@
+package io.shredlog.keeper.leader;
+
+import java.util.Optional;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.keyring.Address;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.LedgerQueries.Found;
+import io.shredlog.keeper.ledger.LedgerQueries.Progress;
+import io.shredlog.keeper.ledger.LedgerState;
+import io.shredlog.keeper.ledger.LedgerState.Registry;
+import io.shredlog.keeper.ledger.Root;
+import io.shredlog.keeper.ledger.TombstoneTable;
+import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.KeyId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A leader's answers to clusters. Every method runs on the ledger's loop. */
+final class Requests {
+  private static final Duration LONG_POLL = Duration.ofSeconds(1);
+  private static final Duration DESTRUCTION_WAIT = Duration.ofSeconds(7);
+  private static final int TOMBSTONES_PER_REPLY = 1 << 15;
+  private static final int POSITIONS_PER_FEED = 1 << 16;
+  private static final int MOST_STORIES = 1000;
+  private static final int MOST_NOTICE_BYTES = 16 << 20;
+  private static final int LARGEST_NOTE_BYTES = 1 << 20;
+  private static final int MOST_TAKEOVERS = 255;
+
+  final Leadership leadership;
+
+  private final Term term;
+  private final LedgerState state;
+  private final TombstoneTable tombstones;
+
+  Requests(Leadership leadership) {
+    this.leadership = leadership;
+    this.term = leadership.term;
+    this.state = term.state();
+    this.tombstones = state.erasures().tombstones();
+  }
+
+  CompletableFuture<Identity> identity(LedgerCalls.Caller caller) {
+    return confirmed(() -> admit(caller.cluster()))
+        .thenCompose(
+            registry ->
+                leaf(LedgerState.HASH_KEY_LEAF)
+                    .thenApply(
+                        hashKey ->
+                            new Identity(
+                                registry.id(),
+                                hashKey,
+                                registry.shards(),
+                                registry.fenced().size(),
+                                registry.owner().equals(caller.cluster()))));
+  }
+
+  // The lease is recorded first, so that nothing passes it while leadership is being confirmed. The
+  // confirmation starts after the holder asked, so any later leader starts after that too, and its
+  // unknown lease outlasts this one.
+  CompletableFuture<LedgerCalls.Renewed> renew(LedgerCalls.Renewal renewal) {
+    admit(renewal.cluster());
+    boolean granted = leadership.leases.grant(renewal.holder(), renewal.position(), term.nanos());
+    if (renewal.position() > state.erasures().keyDestroyedThrough()) {
+      term.changed();
+    }
+    return confirmed(
+        () -> {
+          admit(renewal.cluster());
+          return new LedgerCalls.Renewed(granted && renewal.position() <= state.end(), state.end());
+        });
+  }
+
+  CompletableFuture<Tombstones> tombstones(LedgerCalls.Range range) {
+    return term.await(() -> !range.await() || state.end() > range.after(), LONG_POLL)
+        .thenApply(_ -> tombstones.range(range.after(), range.through(), TOMBSTONES_PER_REPLY));
+  }
+
+  CompletableFuture<Tombstones> feed(LedgerCalls.ShardState request) {
+    Registry registry = admit(request.cluster());
+    int shard = request.shard();
+    requireShard(registry, shard);
+    boolean owner = registry.owner().equals(request.cluster());
+    if (owner && request.report() != null) {
+      leadership.punctures.add(shard, request.report());
+      term.changed();
+    }
+    long after =
+        owner ? Math.min(request.applied(), leadership.punctures.reportedBy(shard)) : request.applied();
+    return term.await(() -> state.end() > after, LONG_POLL)
+        .thenApply(
+            _ -> tombstones.ofShard(after, after + POSITIONS_PER_FEED, shard, registry.shards()));
+  }
+
+  CompletableFuture<LedgerCalls.Pages> keyring(LedgerCalls.PagesWanted wanted) {
+    return confirmed(() -> admit(wanted.cluster()))
+        .thenCompose(
+            registry -> {
+              for (Address address : wanted.addresses()) {
+                boolean inShard = address.level() >= 0 && address.level() < Address.TOP.level();
+                requireShard(registry, inShard ? Address.TOP.branchTo(address.firstLeaf()) : -1);
+              }
+              Root root = leadership.master.root();
+              long through = root == null ? 0 : root.puncturedThrough();
+              return leadership.master.use(
+                  keyring ->
+                      new LedgerCalls.Pages(
+                          through, wanted.addresses().stream().map(keyring::export).toList()));
+            });
+  }
+
+  CompletableFuture<byte[]> secret(LedgerCalls.Named named) {
+    admit(named.cluster());
+    CompletableFuture<?> ready =
+        state.secret(named.name()) == null
+            ? term.propose(new Command.NameSecret(named.name()))
+            : term.replica().confirmLeadership();
+    return ready.thenComposeAsync(
+        _ -> {
+          LedgerState.Secret secret = state.secret(named.name());
+          if (secret == null || secret.cut() != 0) {
+            throw destroyed();
+          }
+          return leaf(secret.leaf());
+        },
+        term.replica().loop());
+  }
+
+  CompletableFuture<Outcome> submit(LedgerCalls.Submission submission) {
+    Registry registry = admit(submission.cluster());
+    Command.Request request = submission.request();
+    validate(registry, request);
+    long now = term.env().clock().epochMillis();
+    return term.propose(new Command.Asked(submission.cluster(), now, request))
+        .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());
+  }
+
+  CompletableFuture<Progress> progress(LedgerQueries.Awaited awaited) {
+    Erasures erasures = state.erasures();
+    return term.await(
+            () ->
+                erasures.keyDestroyedThrough() >= awaited.keyDestroyed()
+                    && erasures.erasedThrough() >= awaited.erased(),
+            LONG_POLL)
+        .thenCompose(
+            _ -> confirmed(() -> progressOf(Math.max(awaited.keyDestroyed(), awaited.erased()))));
+  }
+
+  CompletableFuture<Found> find(LedgerQueries.Ids request) {
+    return confirmed(
+        () -> {
+          long[] ids = request.ids();
+          long[] positions = new long[ids.length / 2];
+          long last = 0;
+          for (int i = 0; i < positions.length; i++) {
+            positions[i] = positionOf(ids[2 * i], ids[2 * i + 1]);
+            last = Math.max(last, positions[i]);
+          }
+          return new Found(positions, progressOf(last));
+        });
+  }
+
+  CompletableFuture<LedgerQueries.Stories> stories(LedgerQueries.After after) {
+    return confirmed(
+        () -> {
+          List<Erasures.Story> stories =
+              state.erasures().stories(after.position(), Math.clamp(after.limit(), 1, MOST_STORIES));
+          int count = 0;
+          for (long bytes = 0; count < stories.size() && bytes < MOST_NOTICE_BYTES; count++) {
+            Command.Notice notice = stories.get(count).run().notice();
+            bytes += notice == null ? 0 : notice.ciphertext().length;
+          }
+          return new LedgerQueries.Stories(stories.subList(0, count));
+        });
+  }
+
+  CompletableFuture<LedgerQueries.Holds> holds(Nothing unused) {
+    return confirmed(() -> new LedgerQueries.Holds(state.erasures().held()));
+  }
+
+  CompletableFuture<LedgerCalls.Notes> notes(LedgerCalls.Named prefix) {
+    return confirmed(() -> new LedgerCalls.Notes(state.notes(prefix.name())));
+  }
+
+  CompletableFuture<LedgerQueries.Names> secrets(LedgerCalls.Named prefix) {
+    return confirmed(() -> new LedgerQueries.Names(state.livingSecrets(prefix.name())));
+  }
+
+  CompletableFuture<LedgerQueries.Status> status(Nothing unused) {
+    return confirmed(leadership::status);
+  }
+
+  private CompletableFuture<Outcome> finish(Command.Request request, Outcome outcome) {
+    if (outcome.equals(Outcome.NOT_THE_OWNER)) {
+      throw Refusal.denied(
+          "This cluster is a drill, and only reads the registry. Use the cluster that owns it.");
+    }
+    if (request instanceof Command.TakeOver) {
+      return term.replica().loop().sleep(LeaseTable.LONGEST_LEASE).thenApply(_ -> outcome);
+    }
+    return term.await(
+            () -> !request.slow() || state.cutsDestroyed() >= outcome.position(), DESTRUCTION_WAIT)
+        .thenApply(
+            done -> {
+              if (!done) {
+                throw Refusal.timedOut(
+                    "The keepers will destroy it, but have not yet. See `shredlog keeper status`.");
+              }
+              return outcome;
+            });
+  }
+
+  // What would make applying a command throw must be refused here: it would stop every keeper.
+  private static void validate(Registry registry, Command.Request request) {
+    if (request instanceof Command.DestroySlots(int shard, long from, long to)) {
+      requireShard(registry, shard);
+      // The present epoch's slots are being handed out, and go only through tombstones.
+      if (from < 0 || from >= to || to > registry.fenced().size() * Identity.SLOTS_PER_EPOCH) {
+        throw Refusal.invalid("Only slots from before the last takeover can be destroyed by range.");
+      }
+    } else if (request instanceof Command.Note note && note.content().length > LARGEST_NOTE_BYTES) {
+      throw Refusal.invalid("A note in the ledger holds 1 MiB at most.");
+    } else if (request instanceof Command.TakeOver && registry.fenced().size() == MOST_TAKEOVERS) {
+      throw Refusal.conflict("This registry has been taken over as often as it can be.");
+    }
+  }
+
+  private long positionOf(long hi, long lo) {
+    Erasures.HeldPerson held = state.erasures().held(new KeyId(hi, lo));
+    if (held == null) {
+      return tombstones.positionOf(hi, lo);
+    }
+    return held.kept() == null ? Found.HELD : Found.HELD_AND_ASKED;
+  }
+
+  private Progress progressOf(long position) {
+    return new Progress(
+        state.end(),
+        state.erasures().keyDestroyedThrough(),
+        state.erasures().erasedThrough(),
+        leadership.waitingFor(Math.min(position, state.end())));
+  }
+
+  private CompletableFuture<byte[]> leaf(long leaf) {
+    return leadership
+        .master
+        .use(keyring -> Optional.ofNullable(keyring.leaf(leaf)))
+        .thenApply(found -> found.orElseThrow(Requests::destroyed));
+  }
+
+  private <T> CompletableFuture<T> confirmed(Supplier<T> answer) {
+    return term.replica()
+        .confirmLeadership()
+        .thenApplyAsync(
+            _ -> {
+              if (term.ended()) {
+                throw Refusal.notLeader(null);
+              }
+              return answer.get();
+            },
+            term.replica().loop());
+  }
+
+  private Registry admit(String cluster) {
+    Registry registry = state.registry();
+    if (registry == null) {
+      throw Refusal.unavailable("The keepers have not all started yet. Start every keeper.");
+    }
+    if (registry.fenced().contains(cluster)) {
+      throw Refusal.denied("A restored cluster has taken over from this one. Stop this cluster.");
+    }
+    return registry;
+  }
+
+  private static void requireShard(Registry registry, int shard) {
+    if (shard < 0 || shard >= registry.shards()) {
+      throw Refusal.invalid("This registry has " + registry.shards() + " key shards.");
+    }
+  }
+
+  private static Refusal destroyed() {
+    return Refusal.notFound("That secret has been destroyed.");
+  }
+}

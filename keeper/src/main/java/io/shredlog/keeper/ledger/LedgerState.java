@@ -1,0 +1,268 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.keyring.Address;
+import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.StoredFormat;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the keepers replicate. Only {@link #apply} changes it, and it holds no secret. */
+public final class LedgerState {
+  /** The leaf under which ids are hashed. */
+  public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
+
+  private static final StoredFormat<Stored> FORMAT =
+      new StoredFormat<>("SLLS", 1, Codec.cbor(Stored.class));
+
+  /** The registry and the cluster that owns it. Each takeover fences one owner. */
+  public record Registry(String id, int shards, String owner, List<String> fenced) {}
+
+  /** Leaves to destroy that are no person's: from one, up to but not including another. */
+  public record Cut(long from, long to) {}
+
+  /** A named secret's leaf, and the number of the cut that destroys it, or 0. */
+  public record Secret(long leaf, int cut) {}
+
+  /** The state at one moment, which another thread may write out. */
+  @FunctionalInterface
+  public interface Frozen {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  record Stored(
+      @Nullable Registry registry,
+      Roots roots,
+      List<Cut> cuts,
+      int cutsDestroyed,
+      SortedMap<String, Secret> secrets,
+      SortedMap<String, byte[]> notes,
+      List<String> sharesWrittenOff,
+      Erasures.Stored erasures) {}
+
+  private final Erasures erasures;
+  private final List<Cut> cuts;
+  private final SortedMap<String, Secret> secrets;
+  private final SortedMap<String, byte[]> notes;
+  private final List<String> sharesWrittenOff;
+  private @Nullable Registry registry;
+  private Roots roots;
+  private int cutsDestroyed;
+
+  public LedgerState() {
+    this(
+        new Stored(
+            null,
+            Roots.NONE,
+            List.of(),
+            0,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            List.of(),
+            Erasures.Stored.EMPTY),
+        new TombstoneTable());
+  }
+
+  private LedgerState(Stored stored, TombstoneTable tombstones) {
+    registry = stored.registry;
+    roots = stored.roots;
+    cuts = new ArrayList<>(stored.cuts);
+    cutsDestroyed = stored.cutsDestroyed;
+    secrets = stored.secrets;
+    notes = stored.notes;
+    sharesWrittenOff = new ArrayList<>(stored.sharesWrittenOff);
+    erasures = new Erasures(tombstones, stored.erasures);
+  }
+
+  /** Reads what {@link #freeze} wrote. */
+  public static LedgerState read(InputStream in) throws IOException {
+    var data = new DataInputStream(in);
+    Stored stored = FORMAT.decode("The ledger's snapshot", data.readNBytes(data.readInt()));
+    return new LedgerState(stored, TombstoneTable.read(data));
+  }
+
+  public Frozen freeze() {
+    var stored =
+        new Stored(
+            registry,
+            roots,
+            List.copyOf(cuts),
+            cutsDestroyed,
+            new TreeMap<>(secrets),
+            new TreeMap<>(notes),
+            List.copyOf(sharesWrittenOff),
+            erasures.freeze());
+    TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
+    return out -> {
+      var data = new DataOutputStream(out);
+      byte[] bytes = FORMAT.encode(stored);
+      data.writeInt(bytes.length);
+      data.write(bytes);
+      tombstones.writeTo(data);
+      data.flush();
+    };
+  }
+
+  public @Nullable Registry registry() {
+    return registry;
+  }
+
+  public Roots roots() {
+    return roots;
+  }
+
+  public Erasures erasures() {
+    return erasures;
+  }
+
+  /** The last tombstone's position. */
+  public long end() {
+    return erasures.tombstones().end();
+  }
+
+  /** The cuts after the first so many. */
+  public List<Cut> cutsAfter(int count) {
+    return List.copyOf(cuts.subList(count, cuts.size()));
+  }
+
+  public int cutsDestroyed() {
+    return cutsDestroyed;
+  }
+
+  public @Nullable Secret secret(String name) {
+    return secrets.get(name);
+  }
+
+  /** The names with a prefix whose secrets have not been asked to be destroyed. */
+  public List<String> livingSecrets(String prefix) {
+    return withPrefix(secrets, prefix).entrySet().stream()
+        .filter(entry -> entry.getValue().cut == 0)
+        .map(entry -> entry.getKey())
+        .toList();
+  }
+
+  public SortedMap<String, byte[]> notes(String prefix) {
+    return withPrefix(notes, prefix);
+  }
+
+  /** Applies a committed command. One that no longer fits the state changes nothing. */
+  public Outcome apply(Command command) {
+    switch (command) {
+      case Command.Asked(String cluster, long atMillis, Command.Request request) -> {
+        return ask(cluster, atMillis, request);
+      }
+      case Command.Found(String id, String owner, int shards, Custody custody) -> {
+        if (registry == null) {
+          registry = new Registry(id, shards, owner, List.of());
+          roots = roots.withCustody(custody);
+        }
+      }
+      case Command.ChangeCustody(long generation, Custody custody) -> {
+        if (generation == roots.generation() + 1) {
+          roots = roots.withCustody(custody);
+        }
+      }
+      case Command.CommitRoot(Root root) -> {
+        if (root.generation() == roots.generation() + 1) {
+          roots = roots.withRoot(root);
+        }
+      }
+      case Command.Destroyed done -> {
+        erasures.markKeyDestroyed(done.keyDestroyed(), done.atMillis());
+        cutsDestroyed = Math.max(cutsDestroyed, done.cutsDestroyed());
+        roots = roots.withoutErasBefore(done.generation());
+      }
+      case Command.NameSecret(String name) -> name(name);
+    }
+    return Outcome.DONE;
+  }
+
+  private Outcome ask(String cluster, long atMillis, Command.Request request) {
+    if (registry == null
+        || registry.fenced.contains(cluster)
+        || (!registry.owner.equals(cluster) && !(request instanceof Command.TakeOver))) {
+      return Outcome.NOT_THE_OWNER;
+    }
+    switch (request) {
+      case Command.Erase erase -> {
+        return erasures.erase(erase, atMillis);
+      }
+      case Command.Hold hold -> {
+        return erasures.hold(hold, atMillis);
+      }
+      case Command.Release release -> {
+        return erasures.release(release, atMillis);
+      }
+      case Command.DestroySecret(String name) -> {
+        return new Outcome(0, 0, destroy(name));
+      }
+      case Command.DestroySlots(int shard, long from, long to) -> {
+        long first = Address.leafOf(shard, from);
+        return new Outcome(0, 0, cut(new Cut(first, first + to - from)));
+      }
+      case Command.Erased claim -> erasures.markErased(withSharesWrittenOff(claim), atMillis);
+      case Command.Note(String name, byte[] content) ->
+          notes.compute(name, (_, _) -> content.length == 0 ? null : content);
+      case Command.TakeOver() -> registry = takenOver(registry, cluster);
+      case Command.WriteOffShares(String reason) -> writeOffShares(reason);
+    }
+    return Outcome.DONE;
+  }
+
+  private Secret name(String name) {
+    return secrets.computeIfAbsent(name, _ -> new Secret(HASH_KEY_LEAF + 1 + secrets.size(), 0));
+  }
+
+  private int destroy(String name) {
+    long leaf = name(name).leaf;
+    int number = cut(new Cut(leaf, leaf + 1));
+    secrets.put(name, new Secret(leaf, number));
+    erasures.dropNotices(name);
+    return number;
+  }
+
+  private int cut(Cut cut) {
+    if (!cuts.contains(cut)) {
+      cuts.add(cut);
+    }
+    return cuts.indexOf(cut) + 1;
+  }
+
+  // Shares that may have survived could open everyone who was living then, so every later receipt
+  // says so.
+  private void writeOffShares(String reason) {
+    Root root = roots.root();
+    Roots after = root == null ? roots : roots.withoutErasBefore(root.generation());
+    if (!after.equals(roots)) {
+      roots = after;
+      sharesWrittenOff.add("lost keepers' shares: " + reason);
+    }
+  }
+
+  private Command.Erased withSharesWrittenOff(Command.Erased claim) {
+    return new Command.Erased(
+        claim.through(),
+        Stream.concat(claim.writtenOff().stream(), sharesWrittenOff.stream()).toList());
+  }
+
+  private static Registry takenOver(Registry old, String cluster) {
+    if (old.owner.equals(cluster)) {
+      return old;
+    }
+    List<String> fenced = Stream.concat(old.fenced.stream(), Stream.of(old.owner)).toList();
+    return new Registry(old.id, old.shards, cluster, fenced);
+  }
+
+  private static <V> SortedMap<String, V> withPrefix(SortedMap<String, V> map, String prefix) {
+    return new TreeMap<>(map.subMap(prefix, prefix + Character.MAX_VALUE));
+  }
+}
