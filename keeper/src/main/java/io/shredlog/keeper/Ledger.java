@@ -15,8 +15,14 @@ public interface Ledger {
   /** In place of a slot: the person never had a key. */
   long NO_SLOT = -1;
 
+  /**
+   * Starts the names of the only notes that a drill may write. Each declares plaintext that it has
+   * restored, in a UTF-8 description, and nobody more becomes {@code erased} until it is deleted.
+   */
+  String DRILL_NOTES = "drill/";
+
   static Ledger connect(NodeContext node) {
-    return new LedgerClient(node.env(), node.leaders(), node.settings().clusterId());
+    return new LedgerClient(node);
   }
 
   /** A key shard's leader, as the ledger feeds it. Calls come one at a time, from any thread. */
@@ -33,6 +39,12 @@ public interface Ledger {
   }
 
   CompletableFuture<Identity> identity();
+
+  /**
+   * Writes tombstones for ids that are no person's, such as a quarantine key's, packed as {@code
+   * hi, lo, hi, lo...}. Gives the last one's position once they are accepted.
+   */
+  CompletableFuture<Long> erase(long[] ids, String ref, String principal);
 
   /** Starts holding a lease, and following the ledger. */
   LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start);

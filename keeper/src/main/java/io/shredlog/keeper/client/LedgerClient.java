@@ -2,6 +2,7 @@ package io.shredlog.keeper.client;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
@@ -39,6 +40,10 @@ public final class LedgerClient implements Ledger {
     this.cluster = cluster;
   }
 
+  public LedgerClient(NodeContext node) {
+    this(node.env(), node.leaders(), node.settings().clusterId());
+  }
+
   public String cluster() {
     return cluster;
   }
@@ -63,6 +68,12 @@ public final class LedgerClient implements Ledger {
   @Override
   public CompletableFuture<Identity> identity() {
     return call(LedgerCalls.IDENTITY, new Caller(cluster));
+  }
+
+  @Override
+  public CompletableFuture<Long> erase(long[] ids, String ref, String principal) {
+    return submit(new Command.Erase(ids, ref, principal, Command.Context.NONE))
+        .thenApply(LedgerCalls.Outcome::position);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.custody;
 
-import java.util.ArrayList;
 import io.shredlog.keeper.custody.CustodyCalls.Deposit;
 import io.shredlog.keeper.custody.CustodyCalls.Settled;
 import io.shredlog.keeper.keyring.PageId;
@@ -16,6 +15,7 @@ import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What every keeper does, leader or not: it holds shares and pages, and destroys them when told. */
+/**
+ * What every keeper does, leader or not: it holds shares and pages, and destroys them when told.
+ */
 public final class Custodian {
   private static final int PAGES_PER_FETCH = 1024;
   private static final int MOST_JOBS_WAITING = 8;
@@ -57,9 +59,10 @@ public final class Custodian {
     serve(CustodyCalls.SETTLE, request -> disk.submit(() -> settle(request.root())));
     serve(CustodyCalls.SHARE, root -> disk.submit(() -> shareOf(root)));
     serve(CustodyCalls.PAGES, request -> disk.submit(() -> find(request.ids())));
-    env.rpc()
-        .serve(CustodyCalls.DEPOSIT, (from, deposit) -> deposit(requireKeeper(from), deposit));
-    env.threads().controlLoop().every(SWEEP_CHECK_EVERY, () -> enqueue(() -> disk.run(this::sweep)));
+    env.rpc().serve(CustodyCalls.DEPOSIT, (from, deposit) -> deposit(requireKeeper(from), deposit));
+    env.threads()
+        .controlLoop()
+        .every(SWEEP_CHECK_EVERY, () -> enqueue(() -> disk.run(this::sweep)));
     env.threads().controlLoop().every(PATROL_EVERY, () -> env.threads().bulk().run(pages::patrol));
   }
 
@@ -140,7 +143,11 @@ public final class Custodian {
       throw Refusal.unavailable("No keeper in reach has all of the keyring.");
     }
     return env.rpc()
-        .call(sources.getFirst(), CustodyCalls.PAGES, new CustodyCalls.PageIds(missing), FETCH_TIMEOUT)
+        .call(
+            sources.getFirst(),
+            CustodyCalls.PAGES,
+            new CustodyCalls.PageIds(missing),
+            FETCH_TIMEOUT)
         .exceptionally(_ -> new CustodyCalls.Pages(List.of()))
         .thenComposeAsync(
             reply -> {

@@ -100,7 +100,8 @@ public final class Vault {
 
   /** The top pages of every root that is, or may yet become, the committed one. */
   synchronized List<PageId> tops() {
-    return Stream.concat(Stream.ofNullable(contents.settled), contents.held.stream().map(Held::root))
+    return Stream.concat(
+            Stream.ofNullable(contents.settled), contents.held.stream().map(Held::root))
         .map(Root::top)
         .toList();
   }
@@ -121,7 +122,8 @@ public final class Vault {
     Crypto.wipe(bytes);
   }
 
-  // Unlinking leaves a file's blocks on the device, so zeros are written through a handle kept open.
+  // Unlinking leaves a file's blocks on the device, so zeros are written through a handle kept
+  // open.
   private void overwriteAfter(String path, Runnable unlink) {
     if (!disk.exists(path)) {
       unlink.run();

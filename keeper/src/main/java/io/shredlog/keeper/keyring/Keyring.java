@@ -96,7 +96,8 @@ public final class Keyring implements AutoCloseable {
     private @Nullable Branch load(int branch) {
       PageKey key = page.children().get(branch);
       if (key != null) {
-        return new Branch(address.child(branch), Page.decrypt(stored.apply(key.id()), key.secret()));
+        return new Branch(
+            address.child(branch), Page.decrypt(stored.apply(key.id()), key.secret()));
       }
       // The seed leaves this page's cover, or it would undo every puncture below.
       byte[] seed = page.cover().take(branch);

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,7 +186,8 @@ public final class PageStore {
     }
     int start = Math.toIntExact(pack.size());
     var out =
-        ByteBuffer.allocate(records.stream().mapToInt(r -> RECORD_HEADER_BYTES + r.page.length).sum());
+        ByteBuffer.allocate(
+            records.stream().mapToInt(r -> RECORD_HEADER_BYTES + r.page.length).sum());
     var locations = new HashMap<PageId, Location>();
     for (Named record : records) {
       record.id.writeTo(out.putInt(record.page.length));

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.Objects;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.keeper.custody.CustodyCalls;
 import io.shredlog.keeper.custody.CustodyCalls.Settled;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -108,7 +108,9 @@ final class Keepers {
     Root root = term.state().roots().root();
     boolean believedToHold = latest != null && latest.root.equals(root) && holds(latest, node);
     term.when(
-        term.env().rpc().call(node, CustodyCalls.SETTLE, new CustodyCalls.Settle(root), SETTLE_TIMEOUT),
+        term.env()
+            .rpc()
+            .call(node, CustodyCalls.SETTLE, new CustodyCalls.Settle(root), SETTLE_TIMEOUT),
         answer -> {
           peer.settling = false;
           peer.resting = false;

@@ -109,7 +109,9 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     setup
         .env()
         .rpc()
-        .serve(method, (_, request) -> replica().loop().compose(() -> handler.apply(leader(), request)));
+        .serve(
+            method,
+            (_, request) -> replica().loop().compose(() -> handler.apply(leader(), request)));
   }
 
   private Requests leader() {

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.concurrent.Callable;
 import io.shredlog.keeper.custody.Custodian;
 import io.shredlog.keeper.custody.CustodyCalls;
 import io.shredlog.keeper.keyring.Keyring;
@@ -13,6 +12,7 @@ import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,9 @@ final class MasterKey {
           _ -> {});
     }
     term.when(
-        Futures.all(calls).handle((_, _) -> true).thenCompose(_ -> term.replica().loop().sleep(Duration.ZERO)),
+        Futures.all(calls)
+            .handle((_, _) -> true)
+            .thenCompose(_ -> term.replica().loop().sleep(Duration.ZERO)),
         _ -> {
           shares.forEach(Share::wipe);
           opened.completeExceptionally(locked());

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.Optional;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
@@ -19,8 +18,10 @@ import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyId;
 import java.time.Duration;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** A leader's answers to clusters. Every method runs on the ledger's loop. */
@@ -93,7 +94,9 @@ final class Requests {
       term.changed();
     }
     long after =
-        owner ? Math.min(request.applied(), leadership.punctures.reportedBy(shard)) : request.applied();
+        owner
+            ? Math.min(request.applied(), leadership.punctures.reportedBy(shard))
+            : request.applied();
     return term.await(() -> state.end() > after, LONG_POLL)
         .thenApply(
             _ -> tombstones.ofShard(after, after + POSITIONS_PER_FEED, shard, registry.shards()));
@@ -117,9 +120,9 @@ final class Requests {
   }
 
   CompletableFuture<byte[]> secret(LedgerCalls.Named named) {
-    admit(named.cluster());
+    boolean owner = admit(named.cluster()).owner().equals(named.cluster());
     CompletableFuture<?> ready =
-        state.secret(named.name()) == null
+        owner && state.secret(named.name()) == null
             ? term.propose(new Command.NameSecret(named.name()))
             : term.replica().confirmLeadership();
     return ready.thenComposeAsync(
@@ -144,13 +147,14 @@ final class Requests {
 
   CompletableFuture<Progress> progress(LedgerQueries.Awaited awaited) {
     Erasures erasures = state.erasures();
-    return term.await(
-            () ->
-                erasures.keyDestroyedThrough() >= awaited.keyDestroyed()
-                    && erasures.erasedThrough() >= awaited.erased(),
-            LONG_POLL)
-        .thenCompose(
-            _ -> confirmed(() -> progressOf(Math.max(awaited.keyDestroyed(), awaited.erased()))));
+    BooleanSupplier reached =
+        switch (awaited.until()) {
+          case NONE, HELD, ACCEPTED -> () -> true;
+          case KEY_DESTROYED -> () -> erasures.keyDestroyedThrough() >= awaited.position();
+          case ERASED -> () -> erasures.erasedThrough() >= awaited.position();
+        };
+    return term.await(reached, LONG_POLL)
+        .thenCompose(_ -> confirmed(() -> progressOf(awaited.position())));
   }
 
   CompletableFuture<Found> find(LedgerQueries.Ids request) {
@@ -170,14 +174,19 @@ final class Requests {
   CompletableFuture<LedgerQueries.Stories> stories(LedgerQueries.After after) {
     return confirmed(
         () -> {
-          List<Erasures.Story> stories =
-              state.erasures().stories(after.position(), Math.clamp(after.limit(), 1, MOST_STORIES));
-          int count = 0;
-          for (long bytes = 0; count < stories.size() && bytes < MOST_NOTICE_BYTES; count++) {
-            Command.Notice notice = stories.get(count).run().notice();
+          int limit = Math.clamp(after.limit(), 1, MOST_STORIES);
+          var stories = new ArrayList<Erasures.Story>();
+          long bytes = 0;
+          for (Erasures.Story story : state.erasures().stories(after.position(), limit)) {
+            stories.add(after.withNotices() ? story : story.withoutNotice());
+            Command.Notice notice = stories.getLast().run().context().notice();
             bytes += notice == null ? 0 : notice.ciphertext().length;
+            if (bytes >= MOST_NOTICE_BYTES) {
+              break;
+            }
           }
-          return new LedgerQueries.Stories(stories.subList(0, count));
+          long last = stories.isEmpty() ? state.end() : stories.getLast().run().through();
+          return new LedgerQueries.Stories(stories, last < state.end() ? last : null);
         });
   }
 
@@ -223,7 +232,8 @@ final class Requests {
       requireShard(registry, shard);
       // The present epoch's slots are being handed out, and go only through tombstones.
       if (from < 0 || from >= to || to > registry.fenced().size() * Identity.SLOTS_PER_EPOCH) {
-        throw Refusal.invalid("Only slots from before the last takeover can be destroyed by range.");
+        throw Refusal.invalid(
+            "Only slots from before the last takeover can be destroyed by range.");
       }
     } else if (request instanceof Command.Note note && note.content().length > LARGEST_NOTE_BYTES) {
       throw Refusal.invalid("A note in the ledger holds 1 MiB at most.");
@@ -245,7 +255,8 @@ final class Requests {
         state.end(),
         state.erasures().keyDestroyedThrough(),
         state.erasures().erasedThrough(),
-        leadership.waitingFor(Math.min(position, state.end())));
+        leadership.waitingFor(Math.min(position, state.end())),
+        state.drills());
   }
 
   private CompletableFuture<byte[]> leaf(long leaf) {
@@ -286,6 +297,6 @@ final class Requests {
   }
 
   private static Refusal destroyed() {
-    return Refusal.notFound("That secret has been destroyed.");
+    return Refusal.notFound("That secret has been destroyed, or was never made.");
   }
 }

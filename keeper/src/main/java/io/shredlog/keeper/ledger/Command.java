@@ -15,7 +15,8 @@ public sealed interface Command {
   StoredFormat<Command> FORMAT = new StoredFormat<>("SLLC", 1, Codec.cbor(Command.class));
 
   /** What a cluster may ask for. It may arrive twice, to the same effect. */
-  sealed interface Request extends Command {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Request {
     /** Whether the reply waits for roots to be destroyed or leases to run out. */
     default boolean slow() {
       return this instanceof DestroySecret
@@ -50,8 +51,17 @@ public sealed interface Command {
   record NameSecret(String name) implements Command {}
 
   /** Writes a tombstone for each person who has none, or keeps the request while they are held. */
-  record Erase(long[] ids, @Nullable String ref, String principal, @Nullable Notice notice)
+  record Erase(long[] ids, @Nullable String ref, String principal, Context context)
       implements Request {}
+
+  /**
+   * What is kept beside a run of tombstones.
+   *
+   * @param unsealedHistory some history was not sealed, so a person with no key may have had events
+   */
+  record Context(@Nullable Notice notice, boolean unsealedHistory) {
+    public static final Context NONE = new Context(null, false);
+  }
 
   /** The ids of an {@link Erase} as text, encrypted under a secret that will be destroyed. */
   record Notice(String secret, byte[] nonce, byte[] ciphertext) {}
@@ -60,7 +70,7 @@ public sealed interface Command {
   record Hold(long[] ids, String ref, String principal) implements Request {}
 
   /** Lifts the holds on people: those with the reference, or all. Kept requests then run. */
-  record Release(long[] ids, @Nullable String ref, @Nullable Notice notice) implements Request {}
+  record Release(long[] ids, @Nullable String ref, Context context) implements Request {}
 
   /** No plaintext is left of anyone through a position, but in the copies written off. */
   record Erased(long through, List<String> writtenOff) implements Request {}

@@ -1,11 +1,10 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,7 +20,12 @@ public final class Erasures {
       @Nullable String ref,
       String principal,
       long atMillis,
-      @Nullable Notice notice) {}
+      Context context) {
+    Run withoutNotice() {
+      return new Run(
+          after, through, ref, principal, atMillis, new Context(null, context.unsealedHistory()));
+    }
+  }
 
   /** A watermark's step: everyone through the position had reached its state by then. */
   public record Mark(long through, long atMillis, List<String> writtenOff) {}
@@ -36,7 +40,11 @@ public final class Erasures {
   public record Kept(@Nullable String ref, String principal) {}
 
   /** A run with the steps that finished it, where they have. */
-  public record Story(Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased) {}
+  public record Story(Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased) {
+    public Story withoutNotice() {
+      return new Story(run.withoutNotice(), keyDestroyed, erased);
+    }
+  }
 
   record Stored(List<Run> runs, List<Mark> keyDestroyed, List<Mark> erased, List<HeldPerson> held) {
     static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of());
@@ -95,7 +103,8 @@ public final class Erasures {
         last = Math.max(last, position != 0 ? position : tombstones.add(id.hi(), id.lo()));
       } else {
         heldCount++;
-        Kept kept = person.kept != null ? person.kept : new Kept(request.ref(), request.principal());
+        Kept kept =
+            person.kept != null ? person.kept : new Kept(request.ref(), request.principal());
         held.put(id, new HeldPerson(id, person.holds, kept));
       }
     }
@@ -107,7 +116,7 @@ public final class Erasures {
               request.ref(),
               request.principal(),
               atMillis,
-              request.notice()));
+              request.context()));
     }
     return new Outcome((int) (tombstones.end() - before), heldCount, last);
   }
@@ -150,7 +159,8 @@ public final class Erasures {
         heldCount++;
       } else if (person.kept != null) {
         long[] ids = {id.hi(), id.lo()};
-        var kept = new Command.Erase(ids, person.kept.ref, person.kept.principal, request.notice());
+        var kept =
+            new Command.Erase(ids, person.kept.ref, person.kept.principal, request.context());
         last = erase(kept, atMillis).position();
       }
     }
@@ -173,10 +183,10 @@ public final class Erasures {
   /** Drops the notices that a destroyed secret has made unreadable. */
   void dropNotices(String secret) {
     runs.replaceAll(
-        run ->
-            run.notice != null && run.notice.secret().equals(secret)
-                ? new Run(run.after, run.through, run.ref, run.principal, run.atMillis, null)
-                : run);
+        run -> {
+          Notice notice = run.context.notice();
+          return notice != null && notice.secret().equals(secret) ? run.withoutNotice() : run;
+        });
   }
 
   Stored freeze() {

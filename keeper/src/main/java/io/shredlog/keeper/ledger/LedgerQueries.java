@@ -3,15 +3,19 @@ package io.shredlog.keeper.ledger;
 import static io.shredlog.runtime.Method.Lane.CONTROL;
 import static io.shredlog.runtime.Method.Lane.LIVE;
 
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Nothing;
 import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** What operators' commands ask the ledger's leader. Every answer is as of the call or later. */
 public final class LedgerQueries {
   public static final Method<Awaited, Progress> PROGRESS =
       Method.of("ledger.progress", CONTROL, Awaited.class, Progress.class);
-  public static final Method<Ids, Found> FIND = Method.of("ledger.find", LIVE, Ids.class, Found.class);
+  public static final Method<Ids, Found> FIND =
+      Method.of("ledger.find", LIVE, Ids.class, Found.class);
   public static final Method<After, Stories> STORIES =
       Method.of("ledger.stories", LIVE, After.class, Stories.class);
   public static final Method<Nothing, Holds> HOLDS =
@@ -23,17 +27,32 @@ public final class LedgerQueries {
 
   private LedgerQueries() {}
 
-  /** The reply waits up to a second for the watermarks to reach these positions. */
-  public record Awaited(long keyDestroyed, long erased) {
-    public static final Awaited NOW = new Awaited(0, 0);
-  }
+  /** The reply waits up to a second for a position to reach a state beyond {@code accepted}. */
+  public record Awaited(long position, ErasureState until) {}
 
   /**
    * The ledger's end and its two watermarks, which never fall.
    *
-   * @param waitingFor what holds up the awaited position, or else the end, from key-destroyed
+   * @param waitingFor what holds up the awaited position from key-destroyed
+   * @param drills the notes in which restored clusters declare plaintext
    */
-  public record Progress(long end, long keyDestroyed, long erased, List<String> waitingFor) {}
+  public record Progress(
+      long end,
+      long keyDestroyed,
+      long erased,
+      List<String> waitingFor,
+      SortedMap<String, byte[]> drills) {
+    /** The state of a tombstone's position, or of one of {@link Found}'s constants. */
+    public ErasureState stateOf(long position) {
+      if (position <= 0) {
+        return position == Found.HELD_AND_ASKED ? ErasureState.HELD : ErasureState.NONE;
+      }
+      if (position <= erased) {
+        return ErasureState.ERASED;
+      }
+      return position <= keyDestroyed ? ErasureState.KEY_DESTROYED : ErasureState.ACCEPTED;
+    }
+  }
 
   /** Packed as {@code hi, lo, hi, lo...}. */
   public record Ids(long[] ids) {}
@@ -45,9 +64,10 @@ public final class LedgerQueries {
     public static final long HELD_AND_ASKED = -2;
   }
 
-  public record After(long position, int limit) {}
+  public record After(long position, int limit, boolean withNotices) {}
 
-  public record Stories(List<Erasures.Story> stories) {}
+  /** If there are more, they come after {@code next}. */
+  public record Stories(List<Erasures.Story> stories, @Nullable Long next) {}
 
   public record Holds(List<Erasures.HeldPerson> people) {}
 
@@ -57,7 +77,8 @@ public final class LedgerQueries {
    * The keepers and their root.
    *
    * @param open whether the leader has put the root together
-   * @param settled whether the intended keepers, on their present disks, are the only ones that count
+   * @param settled whether the intended keepers, on their present disks, are the only ones that
+   *     count
    * @param unconfirmedShares the disks that could still open an old root between them
    */
   public record Status(

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.runtime.Codec;
@@ -154,6 +155,10 @@ public final class LedgerState {
     return withPrefix(notes, prefix);
   }
 
+  public SortedMap<String, byte[]> drills() {
+    return notes(Ledger.DRILL_NOTES);
+  }
+
   /** Applies a committed command. One that no longer fits the state changes nothing. */
   public Outcome apply(Command command) {
     switch (command) {
@@ -189,7 +194,7 @@ public final class LedgerState {
   private Outcome ask(String cluster, long atMillis, Command.Request request) {
     if (registry == null
         || registry.fenced.contains(cluster)
-        || (!registry.owner.equals(cluster) && !(request instanceof Command.TakeOver))) {
+        || (!registry.owner.equals(cluster) && !openToDrills(request))) {
       return Outcome.NOT_THE_OWNER;
     }
     switch (request) {
@@ -209,13 +214,24 @@ public final class LedgerState {
         long first = Address.leafOf(shard, from);
         return new Outcome(0, 0, cut(new Cut(first, first + to - from)));
       }
-      case Command.Erased claim -> erasures.markErased(withSharesWrittenOff(claim), atMillis);
+      case Command.Erased claim -> {
+        if (drills().isEmpty()) {
+          erasures.markErased(withSharesWrittenOff(claim), atMillis);
+        }
+      }
       case Command.Note(String name, byte[] content) ->
           notes.compute(name, (_, _) -> content.length == 0 ? null : content);
       case Command.TakeOver() -> registry = takenOver(registry, cluster);
-      case Command.WriteOffShares(String reason) -> writeOffShares(reason);
+      case Command.WriteOffShares(String reason) -> {
+        return new Outcome(writeOffShares(reason) ? 1 : 0, 0, 0);
+      }
     }
     return Outcome.DONE;
+  }
+
+  private static boolean openToDrills(Command.Request request) {
+    return request instanceof Command.TakeOver
+        || (request instanceof Command.Note note && note.name().startsWith(Ledger.DRILL_NOTES));
   }
 
   private Secret name(String name) {
@@ -239,13 +255,15 @@ public final class LedgerState {
 
   // Shares that may have survived could open everyone who was living then, so every later receipt
   // says so.
-  private void writeOffShares(String reason) {
+  private boolean writeOffShares(String reason) {
+    String words = "lost keepers' shares of an old master key: " + reason;
     Root root = roots.root();
     Roots after = root == null ? roots : roots.withoutErasBefore(root.generation());
     if (!after.equals(roots)) {
       roots = after;
-      sharesWrittenOff.add("lost keepers' shares: " + reason);
+      sharesWrittenOff.add(words);
     }
+    return sharesWrittenOff.contains(words);
   }
 
   private Command.Erased withSharesWrittenOff(Command.Erased claim) {

@@ -1,0 +1,33 @@
+package io.shredlog.keeper;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.erasure.CopyDesk;
+import io.shredlog.keeper.erasure.ErasureDesk;
+import io.shredlog.keeper.erasure.ErasureWatcher;
+import io.shredlog.keeper.erasure.HoldDesk;
+import io.shredlog.keeper.erasure.KeeperDesk;
+import io.shredlog.keeper.erasure.Notices;
+import io.shredlog.keeper.erasure.People;
+
+/** The cluster's side of erasure: the operators' routes, and the step to {@code erased}. */
+public final class ErasureService {
+  private ErasureService() {}
+
+  /** Serves the admin routes, and calls {@link #watch}. */
+  public static void start(NodeContext node, KeyInspector keys) {
+    var ledger = new LedgerClient(node);
+    var people = new People(node, ledger);
+    var notices = new Notices(node, ledger);
+    new ErasureDesk(node, ledger, people, notices, keys).serve();
+    new HoldDesk(ledger, people, notices).serve(node.admin());
+    new CopyDesk(node.metadata(), ledger).serve(node.admin());
+    new KeeperDesk(node, ledger).serve();
+    watch(node);
+  }
+
+  /** All that a controller needs if it serves no routes. */
+  public static void watch(NodeContext node) {
+    ErasureWatcher.install(node, new LedgerClient(node));
+  }
+}

@@ -1,0 +1,85 @@
+package io.shredlog.keeper.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.ledger.LedgerQueries.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reads the list of plaintext copies, which stand between key-destroyed and erased. */
+final class Copies {
+  private static final int MOST_REASONS = 50;
+
+  private Copies() {}
+
+  /** The cluster's copies, and those that drills have declared to the keepers. */
+  static List<PlaintextCopy> all(Rows rows, Progress progress) {
+    Stream<PlaintextCopy> drills =
+        progress.drills().entrySet().stream()
+            .map(
+                note ->
+                    new PlaintextCopy(
+                        note.getKey(),
+                        "drill",
+                        new String(note.getValue(), UTF_8),
+                        null,
+                        null,
+                        null,
+                        null,
+                        0,
+                        null));
+    return Stream.concat(rows.all(PlaintextCopy.TABLE).stream(), drills).toList();
+  }
+
+  /** How far everyone is both key-destroyed and gone from every copy that counts. */
+  static long erasableThrough(Rows rows, Progress progress) {
+    return all(rows, progress).stream()
+        .filter(copy -> copy.writtenOff() == null)
+        .mapToLong(PlaintextCopy::cleanThrough)
+        .reduce(progress.keyDestroyed(), Math::min);
+  }
+
+  /** The written-off copies that may hold anyone through a position. */
+  static List<String> writtenOff(Rows rows, long position) {
+    return rows.all(PlaintextCopy.TABLE).stream()
+        .filter(copy -> copy.writtenOff() != null && copy.cleanThrough() < position)
+        .map(copy -> copy.description() + ": " + copy.writtenOff())
+        .toList();
+  }
+
+  /** All that keeps a position from erased, in words. */
+  static List<String> waitingFor(Rows rows, Progress progress, long position) {
+    if (position <= progress.erased()) {
+      return List.of();
+    }
+    var reasons = new ArrayList<>(progress.waitingFor());
+    List<PlaintextCopy> copies =
+        all(rows, progress).stream().filter(copy -> copy.holdsUp(position)).toList();
+    copies.stream().limit(MOST_REASONS).forEach(copy -> reasons.add(reason(rows, copy)));
+    if (copies.size() > MOST_REASONS) {
+      reasons.add((copies.size() - MOST_REASONS) + " more copies; see `shredlog copy list`");
+    }
+    return reasons.isEmpty()
+        ? List.of("the controller, to confirm that no plaintext is left")
+        : reasons;
+  }
+
+  /** Whether only a scrub in its ordinary course stands between this copy and being clean. */
+  static boolean awaitsScrub(Rows rows, PlaintextCopy copy) {
+    return copy.kind().equals(PlaintextCopy.DISK) && !lacksPolicy(rows, copy);
+  }
+
+  static String reason(Rows rows, PlaintextCopy copy) {
+    String why = lacksPolicy(rows, copy) ? "; the stream has no policy" : "";
+    return "%s (%s %s%s)".formatted(copy.description(), copy.kind(), copy.id(), why);
+  }
+
+  private static boolean lacksPolicy(Rows rows, PlaintextCopy copy) {
+    StreamInfo stream = copy.stream() == null ? null : rows.get(StreamInfo.TABLE, copy.stream());
+    return stream != null && stream.id().equals(copy.streamId()) && stream.policy() == null;
+  }
+}

@@ -1,0 +1,99 @@
+package io.shredlog.keeper.erasure;
+
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.erasure.ErasureRoutes.HoldRow;
+import io.shredlog.keeper.erasure.ErasureRoutes.HoldsChanged;
+import io.shredlog.keeper.erasure.People.Named;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.runtime.Nothing;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the {@code hold} commands. */
+public final class HoldDesk {
+  private final LedgerClient ledger;
+  private final People people;
+  private final Notices notices;
+
+  public HoldDesk(LedgerClient ledger, People people, Notices notices) {
+    this.ledger = ledger;
+    this.people = people;
+    this.notices = notices;
+  }
+
+  public void serve(AdminApi admin) {
+    admin.serve(ErasureRoutes.HOLD_ADD, this::add);
+    admin.serve(ErasureRoutes.HOLD_RELEASE, (_, request) -> release(request));
+    admin.serve(ErasureRoutes.HOLD_LIST, (_, filter) -> list(filter.ref()));
+  }
+
+  private CompletableFuture<HoldsChanged> add(String principal, ErasureRoutes.AddHold request) {
+    ErasureDesk.checkRef(request.ref());
+    return people
+        .name(request.ids())
+        .thenCompose(
+            named -> submit(named, new Command.Hold(named.ids(), request.ref(), principal)));
+  }
+
+  private CompletableFuture<HoldsChanged> release(ErasureRoutes.ReleaseHold request) {
+    return people
+        .name(request.ids())
+        .thenCompose(
+            named ->
+                notices
+                    .contextFor(named.forms())
+                    .thenCompose(
+                        context ->
+                            submit(
+                                named, new Command.Release(named.ids(), request.ref(), context))));
+  }
+
+  private CompletableFuture<HoldsChanged> submit(Named named, Command.Request request) {
+    return ledger
+        .submit(request)
+        .thenCompose(_ -> people.find(named))
+        .thenApply(
+            found -> {
+              int held = named.count(person -> named.held(person, found));
+              int erasing =
+                  named.count(person -> named.state(person, found).reached(ErasureState.ACCEPTED));
+              return new HoldsChanged(held, erasing, named.count() - held - erasing);
+            });
+  }
+
+  private CompletableFuture<HoldRow[]> list(@Nullable String ref) {
+    return ledger
+        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
+        .thenApply(
+            holds -> {
+              var rows = new TreeMap<String, HoldRow>();
+              for (Erasures.HeldPerson person : holds.people()) {
+                person.holds().stream()
+                    .filter(hold -> ref == null || ref.equals(hold.ref()))
+                    .forEach(hold -> rows.merge(hold.ref(), rowOf(person, hold), HoldDesk::sum));
+              }
+              return rows.values().toArray(HoldRow[]::new);
+            });
+  }
+
+  private static HoldRow rowOf(Erasures.HeldPerson person, Erasures.Hold hold) {
+    int waiting = person.kept() == null ? 0 : 1;
+    return new HoldRow(
+        hold.ref(), 1, waiting, hold.principal(), ErasureDesk.timeOf(hold.atMillis()));
+  }
+
+  private static HoldRow sum(HoldRow a, HoldRow b) {
+    HoldRow first = a.since().compareTo(b.since()) <= 0 ? a : b;
+    return new HoldRow(
+        a.ref(),
+        a.people() + b.people(),
+        a.erasuresWaiting() + b.erasuresWaiting(),
+        first.placedBy(),
+        first.since());
+  }
+}
