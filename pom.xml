@@ -21,6 +21,7 @@
     <module>log</module>
     <module>migration</module>
     <module>kafka</module>
+    <module>objectstore</module>
     <module>node</module>
     <module>cli</module>
     <module>simulation</module>
