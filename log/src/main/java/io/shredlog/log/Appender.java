@@ -21,6 +21,30 @@ public interface Appender {
    */
   CompletableFuture<List<Result>> append(List<Batch> request);
 
+  /**
+   * Adds events that keep their own offsets, for an import or a restore, in order with this
+   * appender's other calls. What the log already covers is not written again.
+   *
+   * @return {@link Outcome#OUT_OF_ORDER} if the log does not end at {@code fromOffset}, or if a
+   *     producer has ever appended to it. After a failure, some first batches may have been
+   *     written.
+   */
+  CompletableFuture<Result> load(Load load);
+
+  /**
+   * Events for the offsets from one up to another, with any gaps. A log that ends at 0 may be
+   * loaded from any offset, which becomes its start.
+   *
+   * @param batches Kafka v2 batches in heap buffers, one in each, which the caller gives up
+   * @param stored whether they are in the partition's stored form already, and not to be sealed
+   */
+  record Load(
+      PartitionId partition,
+      long fromOffset,
+      List<ByteBuffer> batches,
+      long endOffset,
+      boolean stored) {}
+
   /** One Kafka v2 record batch in a heap buffer, which the caller gives up. */
   record Batch(PartitionId partition, ByteBuffer bytes) {}
 
@@ -31,6 +55,9 @@ public interface Appender {
       long logStartOffset,
       @Nullable String message,
       List<RecordError> recordErrors) {
+
+    public static final Result NOT_LEADER =
+        failed(Outcome.NOT_LEADER, "This node does not lead the partition.");
 
     /** A batch that was not acknowledged. */
     public static Result failed(Outcome outcome, String message) {

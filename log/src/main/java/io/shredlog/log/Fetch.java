@@ -36,7 +36,6 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
       List<ByteBuffer> batches) {}
 
   /** An answer that may still be withdrawn. */
-  @FunctionalInterface
   public interface Answer {
     /**
      * What may be sent now: one part for each want, in order. Call it once, from any thread, just
@@ -44,5 +43,10 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
      * out, and the client asks again.
      */
     List<Part> release();
+
+    /**
+     * Whether what was released could still be, for a reply that a slow client has not yet read.
+     */
+    boolean stillValid();
   }
 }

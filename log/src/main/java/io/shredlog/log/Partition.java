@@ -13,6 +13,9 @@ import java.util.function.Function;
 public interface Partition {
   PartitionId id();
 
+  /** The stream's id, which unlike its name is never reused. */
+  String streamId();
+
   /** The Raft replica, for its loop, its leader and its members. */
   Replica replica();
 
@@ -55,7 +58,11 @@ public interface Partition {
   /** Whether this disk has durably deleted all of its log below the generation's marker. */
   boolean hasDeletedBefore(int generation);
 
-  /** The log's files on this disk that hold committed offsets below the one given, oldest first. */
+  /**
+   * The log's files on this disk that hold committed offsets below the one given, oldest first.
+   *
+   * @throws io.shredlog.runtime.Refusal unavailable, while the log is catching up with a snapshot
+   */
   List<Segment> segmentsBelow(long offset);
 
   /**

@@ -35,6 +35,35 @@ public record PartitionState(
     return generation == 0 ? 0 : markers.get(generation - 1);
   }
 
+  /** The generation that the log's event at an offset was stored in. */
+  public int generationAt(long offset) {
+    int generation = generation();
+    while (offset < marker(generation) && generation > 0) {
+      generation--;
+    }
+    return generation;
+  }
+
+  /** A generation's newest policy, if it has one. */
+  public @Nullable AttachedPolicy policyOf(int generation) {
+    for (AttachedPolicy policy : policies.reversed()) {
+      if (policy.generation() == generation) {
+        return policy;
+      }
+    }
+    return null;
+  }
+
+  /** Whether a newer generation has been begun, and the older one is not retired yet. */
+  public boolean migrating() {
+    return !policies.isEmpty() && policies.getLast().generation() > oldestGeneration;
+  }
+
+  /** This state after more events. */
+  public PartitionState endingAt(long offset) {
+    return new PartitionState(startOffset, offset, policies, markers, oldestGeneration);
+  }
+
   /** The newest policy, if any. */
   public @Nullable AttachedPolicy policy() {
     return policies.isEmpty() ? null : policies.getLast();

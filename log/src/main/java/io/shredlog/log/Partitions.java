@@ -33,6 +33,9 @@ public interface Partitions {
    */
   CompletableFuture<FoundOffset> offsetAt(PartitionId partition, long timestamp);
 
+  /** The longest that an append took on this node in the last 100 to 200 ms, or 0. */
+  long recentAppendNanos();
+
   /** This node's replica of a partition, whether or not it leads. */
   Optional<Partition> find(PartitionId partition);
 

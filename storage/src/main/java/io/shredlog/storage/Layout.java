@@ -36,6 +36,11 @@ public interface Layout {
     return NONE;
   }
 
+  /** Whether the disk may take the command now. If not, appending it fails as on a full disk. */
+  default boolean hasRoomFor(Entry command) {
+    return true;
+  }
+
   /** Whether the command must be first in its file, so that all before it can be deleted. */
   default boolean startsSegment(Entry command) {
     return false;

@@ -41,12 +41,31 @@ final class LogFolder {
   private final String folder;
   private final DiskFile syncedFile;
   private volatile Start start;
+  private volatile boolean startDamaged;
 
   LogFolder(Disk disk, String folder) {
     this.disk = disk;
     this.folder = folder;
-    start = START.read(disk, folder + "/start").orElse(new Start(0, 1, 0));
+    try {
+      start = START.read(disk, folder + "/start").orElse(new Start(0, 1, 0));
+    } catch (DamagedException _) {
+      start = new Start(lastEpoch() + 1, 1, 0);
+      startDamaged = true;
+    }
     syncedFile = disk.create(folder + "/synced");
+  }
+
+  private long lastEpoch() {
+    return disk.list(folder).stream()
+        .filter(name -> name.endsWith(".log"))
+        .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))))
+        .max()
+        .orElse(0);
+  }
+
+  /** If so, the log looks new and empty until {@link #startAt} is called. */
+  boolean startDamaged() {
+    return startDamaged;
   }
 
   Start start() {
@@ -56,6 +75,7 @@ final class LogFolder {
   void startAt(Start next) {
     START.write(disk, folder + "/start", next);
     start = next;
+    startDamaged = false;
   }
 
   String segmentPath(long firstIndex) {

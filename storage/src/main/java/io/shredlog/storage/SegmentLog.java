@@ -4,10 +4,12 @@ import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.LogStore;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
+import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.storage.LogFolder.Start;
 import io.shredlog.storage.SegmentIndex.Point;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class SegmentLog implements LogStore {
   private volatile long deletedBefore;
   private volatile boolean endsInDamage;
   private volatile boolean closed;
+  private volatile LongConsumer onDamage = _ -> {};
 
   /** The segments written since the last sync began, oldest first. */
   private final List<Segment> unsynced = new ArrayList<>();
@@ -84,12 +87,10 @@ public final class SegmentLog implements LogStore {
   /** Opens the log in a folder, or makes an empty one. Blocks on the disk. */
   public static SegmentLog open(Env env, String folder, Layout layout) {
     var log = new SegmentLog(env, folder, layout);
-    log.endsInDamage = log.folder.synced() > log.lastIndex();
+    log.endsInDamage = log.folder.startDamaged() || log.folder.synced() > log.lastIndex();
     if (!log.endsInDamage) {
       log.dropFrom(log.lastIndex() + 1);
     }
-    log.folder.deleteBeforeStart();
-    log.deletedBefore = log.firstIndex();
     return log;
   }
 
@@ -101,6 +102,11 @@ public final class SegmentLog implements LogStore {
   @Override
   public long lastIndex() {
     return shape.lastIndex();
+  }
+
+  /** Tells the listener, on the reader's thread, each index that a read finds damaged. */
+  public void onDamage(LongConsumer listener) {
+    onDamage = listener;
   }
 
   /** No file holds an entry before this index, even after a crash. */
@@ -125,6 +131,11 @@ public final class SegmentLog implements LogStore {
     long next = lastIndex() + 1;
     if (endsInDamage || (!entries.isEmpty() && entries.getFirst().index() != next)) {
       throw new IllegalStateException("entries must follow on from an undamaged end");
+    }
+    for (Entry entry : entries) {
+      if (entry.kind() == Entry.Kind.COMMAND && !layout.hasRoomFor(entry)) {
+        throw new DiskFullException(folder.segmentPath(next));
+      }
     }
     try {
       int from = 0;
@@ -221,6 +232,10 @@ public final class SegmentLog implements LogStore {
           folder.lowerSynced(index - 1);
           List<Segment> kept = keep(segment -> segment.firstIndex() < index);
           folder.keepOnly(kept);
+          if (folder.startDamaged()) {
+            folder.startAt(folder.start());
+          }
+          deletedBefore = firstIndex();
           growing = null;
           if (!kept.isEmpty()) {
             kept.getLast().truncateFrom(index);
@@ -304,6 +319,9 @@ public final class SegmentLog implements LogStore {
       } catch (RuntimeException e) {
         synchronized (this) { // Waits for a truncation that is under way.
           if (shape == before) {
+            if (e instanceof DamagedException) {
+              onDamage.accept(from);
+            }
             throw e;
           }
         }

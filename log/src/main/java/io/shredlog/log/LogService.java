@@ -1,0 +1,72 @@
+package io.shredlog.log;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.append.AppendPath;
+import io.shredlog.log.fetch.FetchPath;
+import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.Replicas;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Hosts a node's partitions, and joins the append path and the fetch path to them. */
+public final class LogService implements Partitions {
+  private static final long SEGMENT_BYTES = 32 << 20;
+
+  private final Replicas replicas;
+  private final AppendPath appends;
+  private final FetchPath fetches;
+
+  private LogService(NodeContext node, Keys keys, long segmentBytes) {
+    replicas = new Replicas(node, keys, segmentBytes);
+    appends = new AppendPath(node.env(), keys, replicas);
+    fetches = new FetchPath(node, replicas);
+  }
+
+  /** Starts the service. The partitions placed on the node open soon afterwards. */
+  public static Partitions start(NodeContext node, Keys keys, PartitionHistory.Factory histories) {
+    return start(node, keys, histories, SEGMENT_BYTES);
+  }
+
+  /** The same, with files of another size, so that a short simulation has many. */
+  public static Partitions start(
+      NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes) {
+    var service = new LogService(node, keys, segmentBytes);
+    service.replicas.start(histories, service.fetches::changed);
+    return service;
+  }
+
+  @Override
+  public Appender appender() {
+    return appends.appender();
+  }
+
+  @Override
+  public long recentAppendNanos() {
+    return appends.recentAppendNanos();
+  }
+
+  @Override
+  public CompletableFuture<Fetch.Answer> fetch(Fetch fetch) {
+    return fetches.fetch(fetch);
+  }
+
+  @Override
+  public CompletableFuture<FoundOffset> offsetAt(PartitionId id, long timestamp) {
+    LocalPartition partition = replicas.find(id);
+    return partition == null
+        ? CompletableFuture.completedFuture(new FoundOffset(Outcome.NOT_LEADER, -1, -1))
+        : partition.offsetAt(timestamp);
+  }
+
+  @Override
+  public Optional<Partition> find(PartitionId id) {
+    return Optional.ofNullable(replicas.find(id));
+  }
+
+  @Override
+  public List<Partition> hosted() {
+    return List.copyOf(replicas.all());
+  }
+}

@@ -1,0 +1,276 @@
+package io.shredlog.log.append;
+
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.Appender;
+import io.shredlog.log.Appender.RecordError;
+import io.shredlog.log.Appender.Result;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.replica.EventsEntry;
+import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.Offer;
+import io.shredlog.log.replica.Origin;
+import io.shredlog.log.replica.Pool;
+import io.shredlog.log.replica.Tally;
+import io.shredlog.records.BadBatchException;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Plan;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a request's batches, seals them with one key look-up for all, and encodes them as log
+ * entries. It keeps its buffers from one request to the next.
+ */
+final class Preparer {
+  /** The most that a request may decompress to, and a batch grow to when sealed. */
+  static final int MAX_DECODED_BYTES = 48 << 20;
+
+  private static final int MAX_RECORD_ERRORS = 20;
+  private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int ZSTD_CODEC = 4;
+
+  /** One batch's decoded events and their plan. */
+  static final class Draft {
+    final EventBatch events = new EventBatch();
+    final Plan plan = new Plan();
+  }
+
+  private record Checked(Submission batch, Draft draft, @Nullable AttachedPolicy policy) {}
+
+  private final Env env;
+  private final Keys keys;
+  private final Pool<Draft> drafts;
+  private final KeyBatch people = new KeyBatch();
+  private final EventBatch sealed = new EventBatch();
+  private final BatchWriter compressing = new BatchWriter(Compression.ZSTD);
+  private final BatchWriter plain = new BatchWriter(Compression.NONE);
+  private final List<Checked> checked = new ArrayList<>();
+  private int decodedBytes;
+
+  Preparer(Env env, Keys keys, Pool<Draft> drafts) {
+    this.env = env;
+    this.keys = keys;
+    this.drafts = drafts;
+  }
+
+  int heldBytes() {
+    return decodedBytes;
+  }
+
+  /** Leaves each batch ready, rejected or postponed. Runs on the live workers. */
+  CompletableFuture<Void> prepare(List<Submission> request) {
+    decodedBytes = 0;
+    request.forEach(this::check);
+    if (request.stream().anyMatch(Submission::invalid)) {
+      // Some clients reuse the sequences of every batch in a failed request for other events.
+      request.forEach(batch -> batch.postpone("Another batch of the request was refused."));
+      release();
+      return Futures.done();
+    }
+    boolean sealing = false;
+    for (Checked batch : checked) {
+      if (batch.policy() == null) {
+        storePlaintext(batch);
+      } else {
+        sealing = true;
+      }
+    }
+    CompletableFuture<Void> prepared = sealing ? resolveAndSeal() : Futures.done();
+    return prepared.whenComplete((_, _) -> release());
+  }
+
+  private void release() {
+    people.clear();
+    checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.sizeBytes()));
+    checked.clear();
+  }
+
+  private void check(Submission batch) {
+    LocalPartition partition = batch.partition;
+    try {
+      Result fault =
+          batch.offer().origin() instanceof Origin.Stretch stretch
+              ? checkLoaded(batch.bytes, stretch)
+              : checkProduced(batch);
+      if (fault != null) {
+        batch.reject(fault);
+      } else if (partition != null && partition.leads()) {
+        if (batch.stored || !batch.bytes.hasRemaining()) {
+          storeAsItIs(batch, partition.sealingPolicy());
+        } else {
+          decode(batch, partition);
+        }
+      }
+    } catch (BadBatchException e) {
+      Outcome outcome =
+          switch (e.reason()) {
+            case CORRUPT -> Outcome.CORRUPT_BATCH;
+            case UNSUPPORTED -> Outcome.INVALID_RECORD;
+            case TOO_LARGE -> Outcome.TOO_LARGE;
+          };
+      batch.reject(Result.failed(outcome, String.valueOf(e.getMessage())));
+    } catch (Refusal refusal) {
+      batch.postpone(refusal.getMessage());
+    }
+  }
+
+  private static @Nullable Result checkLoaded(ByteBuffer bytes, Origin.Stretch stretch) {
+    boolean fits = stretch.fromOffset() >= 0 && stretch.fromOffset() <= stretch.endOffset();
+    if (bytes.hasRemaining()) {
+      BatchHeader.check(bytes);
+      fits &=
+          BatchHeader.size(bytes) == bytes.remaining()
+              && BatchHeader.count(bytes) > 0
+              && BatchHeader.baseOffset(bytes) >= stretch.fromOffset()
+              && BatchHeader.lastOffset(bytes) < stretch.endOffset();
+    }
+    return fits
+        ? null
+        : Result.failed(Outcome.INVALID_RECORD, "A loaded batch is empty or out of order.");
+  }
+
+  private @Nullable Result checkProduced(Submission batch) {
+    ByteBuffer bytes = batch.bytes;
+    if (bytes.remaining() > Appender.MAX_BATCH_BYTES) {
+      return Result.failed(
+          Outcome.TOO_LARGE, "A batch may have up to " + Appender.MAX_BATCH_BYTES + " bytes.");
+    }
+    BatchHeader.check(bytes);
+    int count = BatchHeader.count(bytes);
+    String fault = null;
+    if (keys.readOnly()) {
+      fault = "This cluster is a restore drill, or is being restored, and takes no appends.";
+    } else if (BatchHeader.size(bytes) != bytes.remaining()) {
+      fault = "A request may have one batch for each partition.";
+    } else if (BatchHeader.isTransactional(bytes) || BatchHeader.isControl(bytes)) {
+      fault = "Transactions are not offered. Use an idempotent producer.";
+    } else if (count < 1
+        || BatchHeader.lastOffset(bytes) - BatchHeader.baseOffset(bytes) != count - 1) {
+      fault = "A batch must have records, numbered from 0 with no gaps.";
+    } else if (BatchHeader.producerId(bytes) >= 0 && BatchHeader.baseSequence(bytes) < 0) {
+      fault = "An idempotent producer's batch must have a sequence number.";
+    } else {
+      BatchHeader.setBaseOffset(bytes, 0);
+      batch.identify();
+    }
+    return fault == null ? null : Result.failed(Outcome.INVALID_RECORD, fault);
+  }
+
+  private void decode(Submission batch, LocalPartition partition) {
+    Draft draft = drafts.take();
+
+    draft.events.clear().read(batch.bytes.duplicate(), MAX_DECODED_BYTES - decodedBytes);
+    decodedBytes += draft.events.sizeBytes();
+    AttachedPolicy policy = partition.sealingPolicy();
+    if (policy != null) {
+      draft.plan.scan(partition.rules(policy), draft.events, Form.PRODUCED, people);
+      if (!draft.plan.sealable()) {
+        List<RecordError> errors =
+            draft.plan.findings().stream()
+                .filter(finding -> !finding.quarantined())
+                .limit(MAX_RECORD_ERRORS)
+                .map(finding -> new RecordError(finding.event(), finding.message()))
+                .toList();
+        batch.reject(
+            new Result(Outcome.INVALID_RECORD, -1, -1, errors.getFirst().message(), errors));
+      }
+    }
+    checked.add(new Checked(batch, draft, policy));
+  }
+
+  private static void storeAsItIs(Submission batch, @Nullable AttachedPolicy policy) {
+    Form form = policy == null ? Form.PRODUCED : Form.SEALED;
+    batch.ready(
+        new Offer.Ready(
+            EventsEntry.of(batch.bytes, form, batch.offer().origin(), Tally.ZERO), policy));
+  }
+
+  private void storePlaintext(Checked checked) {
+    Submission batch = checked.batch();
+    EventBatch events = checked.draft().events;
+    long maxTimestamp = Long.MIN_VALUE;
+    for (int event = 0; event < events.count(); event++) {
+      maxTimestamp = Math.max(maxTimestamp, events.timestamp(event));
+    }
+    boolean asItCame =
+        BatchHeader.codec(batch.bytes) == ZSTD_CODEC
+            && BatchHeader.maxTimestamp(batch.bytes) == maxTimestamp;
+    ByteBuffer stored = asItCame ? batch.bytes : encode(events);
+    var entry = EventsEntry.of(stored, Form.PRODUCED, batch.offer().origin(), Tally.ZERO);
+    batch.ready(new Offer.Ready(entry, null));
+  }
+
+  private CompletableFuture<Void> resolveAndSeal() {
+    CompletableFuture<KeyTicket> resolved =
+        keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE);
+    CompletableFuture<Void> done =
+        resolved.isDone()
+            ? resolved.thenAccept(this::seal)
+            : resolved.thenAcceptAsync(this::seal, env.threads().live());
+    return done.exceptionally(
+        error -> {
+          if (!(Futures.cause(error) instanceof Refusal refusal)) {
+            throw new IllegalStateException("sealing failed", error);
+          }
+          for (Checked batch : checked) {
+            if (batch.policy() != null) {
+              batch.batch().postpone(refusal.getMessage());
+            }
+          }
+          return null;
+        });
+  }
+
+  /**
+   * A stale ticket is no reason to seal again: that erasure ran beside this append, and destroys
+   * the key that the event is sealed under, just as if the event had come first.
+   */
+  private void seal(KeyTicket ticket) {
+    if (ticket.check() == KeyTicket.State.NO_LEASE) {
+      throw Refusal.unavailable(
+          "The key registry is unreachable, so nothing was written. Try again.");
+    }
+    for (Checked batch : checked) {
+      if (batch.policy() != null) {
+        seal(batch);
+      }
+    }
+  }
+
+  private void seal(Checked checked) {
+    Submission batch = checked.batch();
+    Plan plan = checked.draft().plan;
+    int lateWrites = plan.seal(env.entropy(), sealed.clear());
+    if (sealed.sizeBytes() > MAX_DECODED_BYTES) {
+      decodedBytes = sealed.sizeBytes();
+      batch.reject(
+          Result.failed(Outcome.TOO_LARGE, "Sealed, the batch is too large. Send smaller ones."));
+      return;
+    }
+    int drifted = 0;
+    for (int event = 0; event < sealed.count(); event++) {
+      drifted += plan.drifted(event) ? 1 : 0;
+    }
+    var tally = new Tally(lateWrites, drifted, plan.findings().size());
+    var entry = EventsEntry.of(encode(sealed), Form.SEALED, batch.offer().origin(), tally);
+    batch.ready(new Offer.Ready(entry, checked.policy()));
+  }
+
+  private ByteBuffer encode(EventBatch events) {
+    BatchWriter writer = events.sizeBytes() < MIN_COMPRESSED_BYTES ? plain : compressing;
+    return writer.clear().addAll(events).buffer();
+  }
+}

@@ -1,0 +1,170 @@
+package io.shredlog.log.fetch;
+
+import io.shredlog.cluster.Consumers;
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.Fetch;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.View;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one partition's part of a fetch. One thread at a time works on it. */
+final class Cursor {
+  private final Fetch.Want want;
+  private final Feed feed;
+  private final Consumers.View route;
+  private final Progress progress;
+
+  /** Everything gathered was made under this many policies. */
+  private final int policies;
+
+  private final List<String> types;
+  private final List<Cut> cuts = new ArrayList<>();
+  private final List<Page> sources = new ArrayList<>();
+  private Outcome outcome = Outcome.OK;
+  private long next;
+  private int bytes;
+  private int released;
+
+  /** Whether the last gathering stopped for want of a page. */
+  private boolean starved;
+
+  /** Whether this fetch gets no more from the partition: it is full, or a page can't be made. */
+  private boolean ended;
+
+  private long horizon;
+  private @Nullable CompletableFuture<Page> load;
+
+  Cursor(Fetch.Want want, Feed feed, Consumers.View route, String consumer) {
+    this.want = want;
+    this.feed = feed;
+    this.route = route;
+    policies = feed.partition.state().policies().size();
+    types = policies == 0 ? List.of() : route.types();
+    progress = feed.followers.of(consumer);
+    next = progress.resume(want.offset(), types, policies);
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** Whether there is a reason to answer at once. */
+  boolean failed() {
+    return outcome != Outcome.OK;
+  }
+
+  boolean starved() {
+    return starved;
+  }
+
+  /** How many offsets lie between this cursor and the horizon. */
+  long behind() {
+    return horizon - next;
+  }
+
+  /** Takes what the cache has, up to a number of bytes. */
+  void gather(long beat, int room, boolean firstInAnswer) {
+    starved = false;
+    boolean serving = feed.partition.serves();
+    PartitionState state = feed.partition.state();
+    if (!feed.partition.leads()) {
+      outcome = Outcome.NOT_LEADER;
+    } else if (serving && outOfRange(state)) {
+      outcome = Outcome.OFFSET_OUT_OF_RANGE;
+    }
+    if (!serving || failed()) {
+      return;
+    }
+    horizon = feed.horizon(beat);
+    int limit = (int) Math.min(want.maxBytes(), (long) bytes + room);
+    while (!ended && next < horizon) {
+      Page page = pageAtNext(state);
+      if (page == null) {
+        starved = !ended;
+        return;
+      }
+      Cut cut = page.cut(next, types, limit - bytes, firstInAnswer && bytes == 0);
+      if (cut.bytes() > 0) {
+        cuts.add(cut);
+        sources.add(page);
+        bytes += cut.bytes();
+      }
+      next = cut.endOffset();
+      ended = next < page.endOffset || (bytes > 0 && bytes >= limit);
+    }
+  }
+
+  /** While a partition is only being loaded, a consumer may rightly be ahead of it. */
+  private boolean outOfRange(PartitionState state) {
+    return want.offset() < state.startOffset()
+        || (want.offset() > state.endOffset() && feed.partition.hasClientEvents());
+  }
+
+  private @Nullable Page pageAtNext(PartitionState state) {
+    CompletableFuture<Page> loaded = load;
+    Page page;
+    if (loaded != null && loaded.isDone()) {
+      load = null;
+      ended = loaded.isCompletedExceptionally();
+      page = ended ? null : loaded.resultNow();
+    } else {
+      page = loaded == null ? feed.cached(state, view(state), next) : null;
+    }
+    KeyTicket.State check = page == null ? KeyTicket.State.STALE : page.check();
+    ended |= check == KeyTicket.State.NO_LEASE;
+    return check == KeyTicket.State.VALID ? page : null;
+  }
+
+  /** Starts making the page that the cursor lacks. */
+  CompletableFuture<Page> load() {
+    if (load == null) {
+      PartitionState state = feed.partition.state();
+      load = feed.load(state, view(state), next, horizon);
+    }
+    return load;
+  }
+
+  private View view(PartitionState state) {
+    int generation = Math.max(route.generation(), state.oldestGeneration());
+    return new View(generation, !route.stored(), route.quarantine());
+  }
+
+  boolean stillValid(boolean refusedNow) {
+    return released == 0
+        || (!refusedNow
+            && feed.partition.state().policies().size() == policies
+            && sources.subList(0, released).stream()
+                .allMatch(page -> page.check() == KeyTicket.State.VALID));
+  }
+
+  /** The part that may be sent now, under the route that the consumer has now. */
+  Fetch.Part release(Consumers.Route routeNow, boolean takesEmptyBatches) {
+    PartitionState state = feed.partition.state();
+    List<ByteBuffer> batches = new ArrayList<>();
+    if (!failed() && route.equals(routeNow) && state.policies().size() == policies) {
+      long covered = want.offset();
+      long afterLastEvent = want.offset();
+      int valid = 0;
+      while (valid < cuts.size() && sources.get(valid).check() == KeyTicket.State.VALID) {
+        Cut cut = cuts.get(valid++);
+        batches.add(cut.batch().duplicate());
+        covered = cut.endOffset();
+        afterLastEvent = cut.afterLastEvent();
+      }
+      long searched = valid == cuts.size() ? next : covered;
+      if (takesEmptyBatches && searched > covered) {
+        batches.add(WireBatches.empty(covered, searched));
+      }
+      released = valid;
+      progress.sent(
+          cuts.subList(0, valid), new Progress.Unwanted(types, policies, afterLastEvent, searched));
+    }
+    return new Fetch.Part(
+        want.partition(), outcome, state.startOffset(), state.endOffset(), batches);
+  }
+}

@@ -1,0 +1,18 @@
+package io.shredlog.log.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+
+/**
+ * What one consumer gets of a page.
+ *
+ * @param batch one batch, or no bytes if the consumer wants none of the events
+ * @param afterLastEvent the offset after the batch's last event
+ * @param endOffset every wanted event before this offset is in the batch
+ * @param counts how many events of each entity type it has
+ */
+record Cut(ByteBuffer batch, long afterLastEvent, long endOffset, Map<String, Integer> counts) {
+  int bytes() {
+    return batch.remaining();
+  }
+}

@@ -1,0 +1,142 @@
+package io.shredlog.log.fetch;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.View;
+import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.Priority;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.UnopenableException;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One partition as its consumers read it: the pages that they share. Thread-safe. */
+final class Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+  /** Stored bytes in a page. Opened, it stays below the size that the collector handles apart. */
+  private static final int PAGE_STORED_BYTES = 128 << 10;
+
+  /** A reader further than this many offsets from the end is replaying history. */
+  private static final long TAIL_OFFSETS = 100_000;
+
+  /** Pages with the same form hold the same bytes, whichever view they were made for. */
+  private record Key(long form, long offset) {}
+
+  final LocalPartition partition;
+  final Followers followers;
+
+  private final FetchPath path;
+  private final ConcurrentNavigableMap<Key, Page> pages =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingLong(Key::form).thenComparingLong(Key::offset));
+  private final Map<Key, CompletableFuture<Page>> loading = new ConcurrentHashMap<>();
+
+  private long horizonBeat = -1;
+  private long horizon;
+
+  Feed(FetchPath path, LocalPartition partition) {
+    this.path = path;
+    this.partition = partition;
+    followers = new Followers();
+  }
+
+  /** How far fetches read during a beat. They all stop at the same offset, so they share pages. */
+  synchronized long horizon(long beat) {
+    if (beat > horizonBeat) {
+      horizonBeat = beat;
+      horizon = partition.state().endOffset();
+    }
+    return horizon;
+  }
+
+  private static Key keyOf(PartitionState state, View view, long offset) {
+    // From a marker on, the old and the new stream are the same stored events.
+    int generation = Math.max(view.generation(), state.generationAt(offset));
+    long form = (long) state.policies().size() << 32 | (long) generation << 2;
+    if (view.open() || generation == 0) {
+      form |= view.quarantine() && generation > 0 ? 3 : 2;
+    }
+    return new Key(form, offset);
+  }
+
+  /** A cached page that holds the offset and has not been overtaken by an erasure. */
+  @Nullable Page cached(PartitionState state, View view, long offset) {
+    Key key = keyOf(state, view, offset);
+    Map.Entry<Key, Page> floor = pages.floorEntry(key);
+    if (floor == null
+        || floor.getKey().form() != key.form()
+        || floor.getValue().endOffset <= offset) {
+      return null;
+    }
+    if (floor.getValue().check() == KeyTicket.State.STALE) {
+      pages.remove(floor.getKey(), floor.getValue());
+      return null;
+    }
+    return floor.getValue();
+  }
+
+  /** Makes the page that starts at an offset, or joins whoever is making it. */
+  CompletableFuture<Page> load(PartitionState state, View view, long offset, long limit) {
+    Key key = keyOf(state, view, offset);
+    var made = new CompletableFuture<Page>();
+    CompletableFuture<Page> running = loading.putIfAbsent(key, made);
+    if (running != null) {
+      return running;
+    }
+    Page justMade = cached(state, view, offset);
+    Futures.forward(
+        justMade != null
+            ? CompletableFuture.completedFuture(justMade)
+            : make(state, view, key, limit),
+        made);
+    made.whenComplete((_, _) -> loading.remove(key, made));
+    return made;
+  }
+
+  private CompletableFuture<Page> make(PartitionState state, View view, Key key, long limit) {
+    Key next = pages.higherKey(key);
+    long end = next != null && next.form() == key.form() ? Math.min(next.offset(), limit) : limit;
+    boolean tail =
+        key.offset() >= state.marker(view.generation())
+            && state.endOffset() - key.offset() < TAIL_OFFSETS;
+    return partition
+        .read(view, key.offset(), end, PAGE_STORED_BYTES, tail ? Priority.LIVE : Priority.BULK)
+        .thenApply(
+            read -> {
+              var page = new Page(read);
+              pages.put(key, page);
+              (tail ? path.tailPages : path.historyPages).add(page, () -> pages.remove(key, page));
+              return page;
+            })
+        .whenComplete((_, error) -> report(error));
+  }
+
+  private void report(@Nullable Throwable error) {
+    Throwable cause = error == null ? null : Futures.cause(error);
+    if (cause == null || cause instanceof Refusal) {
+      return;
+    }
+    if (!(cause instanceof UnopenableException)) {
+      LOG.error("Could not read {}.", partition.id(), cause);
+    }
+    String why = cause instanceof UnopenableException ? cause.getMessage() : "See the node's log.";
+    String message =
+        "Consumers of " + partition.id() + " are waiting at an unreadable event. " + why;
+    path.node
+        .alarms()
+        .raise(
+            Alarm.of("unreadable", message)
+                .onStream(partition.id().stream())
+                .about(partition.id().toString()));
+  }
+}

@@ -1,0 +1,96 @@
+package io.shredlog.log.fetch;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.log.Fetch;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.Replicas;
+import io.shredlog.runtime.Loop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** What all of a node's fetches share. Thread-safe. */
+public final class FetchPath {
+  private static final int SMALLEST_ANSWER_BYTES = 1 << 20;
+  private static final int LARGEST_ANSWER_BYTES = 16 << 20;
+
+  final NodeContext node;
+  final Replicas replicas;
+  final Loop loop;
+  final Beats beats;
+
+  /** Apart, so that a replay of history can't push out the tail that everyone else is reading. */
+  final PageBudget tailPages;
+
+  final PageBudget historyPages;
+
+  private final Map<PartitionId, Feed> feeds = new ConcurrentHashMap<>();
+  private final AtomicInteger pending = new AtomicInteger();
+
+  public FetchPath(NodeContext node, Replicas replicas) {
+    this.node = node;
+    this.replicas = replicas;
+    loop = node.env().threads().sharedLoop();
+    beats = new Beats(node.env(), loop);
+    tailPages = new PageBudget(node.env().clock(), node.memoryBytes() / 16);
+    historyPages = new PageBudget(node.env().clock(), node.memoryBytes() / 32);
+    loop.every(Duration.ofMillis(500), () -> run(this::sweep));
+  }
+
+  /** Tells waiting fetches to look again. It is cheap enough to call for every batch. */
+  public void changed() {
+    beats.request();
+  }
+
+  /** See {@link io.shredlog.log.Partitions#fetch}. */
+  public CompletableFuture<Fetch.Answer> fetch(Fetch fetch) {
+    long share = node.memoryBytes() / 4 / pending.incrementAndGet();
+    var waiting =
+        new PendingFetch(
+            this, fetch, Math.clamp(share, SMALLEST_ANSWER_BYTES, LARGEST_ANSWER_BYTES));
+    waiting.answer.whenComplete(
+        (_, _) -> {
+          pending.decrementAndGet();
+          beats.forget(waiting);
+        });
+    run(waiting::start);
+    return waiting.answer;
+  }
+
+  void run(Runnable task) {
+    node.env().threads().live().execute(task);
+  }
+
+  /** The partition's feed, if this node leads it. */
+  @Nullable Feed feed(PartitionId id) {
+    LocalPartition partition = replicas.find(id);
+    if (partition == null || !partition.leads()) {
+      return null;
+    }
+    Feed known = feeds.get(id);
+    return known != null && known.partition.equals(partition)
+        ? known
+        : feeds.compute(
+            id,
+            (_, old) ->
+                old != null && old.partition.equals(partition) ? old : new Feed(this, partition));
+  }
+
+  private void sweep() {
+    tailPages.sweep();
+    historyPages.sweep();
+    feeds
+        .entrySet()
+        .removeIf(
+            entry -> {
+              LocalPartition partition = entry.getValue().partition;
+              return !partition.leads() || !partition.equals(replicas.find(entry.getKey()));
+            });
+    // A lease that comes back is announced by nothing else.
+    beats.request();
+  }
+}

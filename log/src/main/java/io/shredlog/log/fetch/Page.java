@@ -1,0 +1,159 @@
+package io.shredlog.log.fetch;
+
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.ViewPage;
+import io.shredlog.records.BatchHeader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stretch of a view, opened once for every consumer. Filtering copies records as they are
+ * encoded, and consumers with the same filter share the copy. Thread-safe.
+ */
+final class Page {
+  /** The filtered copies that a page keeps come to at most this many times its own size. */
+  static final int COPIES = 2;
+
+  final long baseOffset;
+  final long endOffset;
+
+  private final @Nullable KeyTicket ticket;
+  private final byte[] batch;
+  private final long[] offsets;
+
+  /** Where each record starts in the batch, and then where the last one ends. */
+  private final int[] starts;
+
+  private final List<String> typeNames = new ArrayList<>();
+  private final int[] types;
+  private final Map<List<String>, Cut> cuts = new ConcurrentHashMap<>();
+  private final AtomicInteger copiedBytes = new AtomicInteger();
+
+  Page(ViewPage page) {
+    baseOffset = page.baseOffset();
+    endOffset = page.endOffset();
+    ticket = page.ticket();
+    batch = page.batch().array();
+    int count = page.types().size();
+    offsets = new long[count];
+    starts = new int[count + 1];
+    types = new int[count];
+    var records = ByteBuffer.wrap(batch);
+    long batchBase = count == 0 ? 0 : BatchHeader.baseOffset(records);
+    starts[0] = BatchHeader.SIZE;
+    for (int event = 0; event < count; event++) {
+      int length = ByteUtils.readVarint(records.position(starts[event]));
+      starts[event + 1] = records.position() + length;
+      records.get(); // The attributes, and then the timestamp.
+      ByteUtils.readVarlong(records);
+      offsets[event] = batchBase + ByteUtils.readVarint(records);
+      types[event] = typeNumber(page.types().get(event));
+    }
+  }
+
+  private int typeNumber(String name) {
+    int number = typeNames.indexOf(name);
+    if (number < 0) {
+      number = typeNames.size();
+      typeNames.add(name);
+    }
+    return number;
+  }
+
+  int bytes() {
+    return batch.length;
+  }
+
+  /** Whether the page may be sent now. */
+  KeyTicket.State check() {
+    return ticket == null ? KeyTicket.State.VALID : ticket.check();
+  }
+
+  /**
+   * The wanted events from an offset on, as far as they fit.
+   *
+   * @param wanted entity types; none means all
+   * @param atLeastOne whether the first event is taken even if it does not fit
+   */
+  Cut cut(long from, List<String> wanted, int maxBytes, boolean atLeastOne) {
+    Cut shared = from <= baseOffset ? cuts.get(wanted) : null;
+    if (shared != null && shared.bytes() <= maxBytes) {
+      return shared;
+    }
+    Cut cut = pick(from, wanted, maxBytes, atLeastOne);
+    boolean isCopy = cut.bytes() < batch.length;
+    if (from <= baseOffset
+        && cut.endOffset() == endOffset
+        && copiedBytes.addAndGet(isCopy ? cut.bytes() + BatchHeader.SIZE : 0)
+            <= (long) COPIES * batch.length) {
+      cuts.put(wanted, cut);
+    }
+    return cut;
+  }
+
+  private Cut pick(long from, List<String> wanted, int maxBytes, boolean atLeastOne) {
+    boolean[] takes = new boolean[typeNames.size()];
+    for (int type = 0; type < takes.length; type++) {
+      takes[type] = wanted.isEmpty() || wanted.contains(typeNames.get(type));
+    }
+    int found = Arrays.binarySearch(offsets, from);
+    int first = found < 0 ? -found - 1 : found;
+    int[] counts = new int[takes.length];
+    int count = 0;
+    int size = BatchHeader.SIZE;
+    int last = -1;
+    long end = endOffset;
+    for (int event = first; event < offsets.length; event++) {
+      if (takes[types[event]]) {
+        if (size + sizeOf(event) > maxBytes && (count > 0 || !atLeastOne)) {
+          end = offsets[event];
+          break;
+        }
+        size += sizeOf(event);
+        counts[types[event]]++;
+        count++;
+        last = event;
+      }
+    }
+    if (count == 0) {
+      return new Cut(ByteBuffer.allocate(0), from, end, Map.of());
+    }
+    ByteBuffer picked =
+        count == offsets.length
+            ? ByteBuffer.wrap(batch)
+            : WireBatches.finish(copy(first, last, takes, size), count, end);
+    return new Cut(picked, offsets[last] + 1, end, byName(counts));
+  }
+
+  private int sizeOf(int event) {
+    return starts[event + 1] - starts[event];
+  }
+
+  private byte[] copy(int first, int last, boolean[] takes, int size) {
+    var out = ByteBuffer.allocate(size).put(batch, 0, BatchHeader.SIZE);
+    for (int event = first; event <= last; event++) {
+      if (takes[types[event]]) {
+        out.put(batch, starts[event], sizeOf(event));
+      }
+    }
+    return out.array();
+  }
+
+  private Map<String, Integer> byName(int[] counts) {
+    Map<String, Integer> named = new HashMap<>();
+    for (int type = 0; type < counts.length; type++) {
+      if (counts[type] > 0) {
+        named.put(typeNames.get(type), counts[type]);
+      }
+    }
+    return named;
+  }
+}

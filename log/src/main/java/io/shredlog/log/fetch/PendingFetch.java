@@ -1,0 +1,191 @@
+package io.shredlog.log.fetch;
+
+import io.shredlog.cluster.Consumers;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.log.Fetch;
+import io.shredlog.log.Outcome;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fetch, from arrival to answer. Each round gathers cached pages, and then answers, waits for
+ * the pages that are lacking, or waits for the next beat.
+ */
+final class PendingFetch implements Fetch.Answer {
+  /** Longer waits would let a consumer outlast a change of its grants or route by too much. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+  /** How long past its deadline a fetch that has nothing waits for pages under way. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
+  private static final int GUESSED_EVENT_BYTES = 600;
+  private static final int GUESSED_PAGE_EVENTS = 700;
+  private static final int MAX_ROUNDS_WITH_EVENTS = 4;
+
+  final CompletableFuture<Fetch.Answer> answer = new CompletableFuture<>();
+
+  private final FetchPath path;
+  private final Fetch fetch;
+  private final int maxBytes;
+
+  /** One for each want; null where this node has no replica. */
+  private final List<@Nullable Cursor> cursors = new ArrayList<>();
+
+  private boolean loading;
+  private int loadRounds;
+  private boolean due;
+
+  PendingFetch(FetchPath path, Fetch fetch, int maxBytes) {
+    this.path = path;
+    this.fetch = fetch;
+    this.maxBytes = Math.min(fetch.maxBytes(), maxBytes);
+  }
+
+  synchronized void start() {
+    Map<String, Consumers.Route> routes = routes();
+    for (Fetch.Want want : fetch.wants()) {
+      Feed feed = path.feed(want.partition());
+      cursors.add(
+          feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
+              ? new Cursor(want, feed, view, fetch.reader().name())
+              : null);
+    }
+    if (cursors.contains(null)) {
+      due = true;
+    }
+    round();
+    if (!answer.isDone()) {
+      Duration wait = fetch.maxWait().compareTo(LONGEST_WAIT) < 0 ? fetch.maxWait() : LONGEST_WAIT;
+      after(wait.isNegative() ? Duration.ZERO : wait, this::deadline);
+    }
+  }
+
+  private Map<String, Consumers.Route> routes() {
+    Map<String, Consumers.Route> routes = new HashMap<>();
+    for (Fetch.Want want : fetch.wants()) {
+      String name = want.partition().stream();
+      StreamInfo stream = routes.containsKey(name) ? null : path.replicas.stream(name);
+      if (stream != null) {
+        routes.put(name, path.node.consumers().route(fetch.reader().name(), stream));
+      }
+    }
+    return routes;
+  }
+
+  private void after(Duration delay, Runnable task) {
+    Timer timer = path.loop.after(delay, () -> path.run(task));
+    answer.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** Looks again after a beat. */
+  synchronized void wake() {
+    if (!loading) {
+      round();
+    }
+  }
+
+  private synchronized void loaded() {
+    loading = false;
+    round();
+  }
+
+  private synchronized void deadline() {
+    due = true;
+    if (loading && gather(path.beats.current()) == 0) {
+      after(GRACE, this::finish);
+    } else {
+      finish();
+    }
+  }
+
+  private void round() {
+    if (answer.isDone()) {
+      return;
+    }
+    long beat = path.beats.current();
+    long bytes = gather(beat);
+    boolean enough = bytes >= Math.min(fetch.minBytes(), maxBytes / 2);
+    boolean mayLoad =
+        loadRounds == 0 || (!due && (!enough || bytes == 0 || loadRounds < MAX_ROUNDS_WITH_EVENTS));
+    if (mayLoad && startLoads(bytes)) {
+      return;
+    }
+    if (enough || due) {
+      finish();
+    } else {
+      path.beats.await(this, beat);
+    }
+  }
+
+  private long gather(long beat) {
+    long bytes = 0;
+    for (Cursor cursor : cursors) {
+      bytes += cursor == null ? 0 : cursor.bytes();
+    }
+    for (Cursor cursor : cursors) {
+      if (cursor != null) {
+        int before = cursor.bytes();
+        cursor.gather(beat, (int) Math.max(0, maxBytes - bytes), bytes == 0);
+        bytes += cursor.bytes() - before;
+        due |= cursor.failed();
+      }
+    }
+    return bytes;
+  }
+
+  /** Starts as many of the lacking pages as should fit in the answer. */
+  private boolean startLoads(long gatheredBytes) {
+    List<CompletableFuture<Page>> loads = new ArrayList<>();
+    long expected = gatheredBytes;
+    for (Cursor cursor : cursors) {
+      if (cursor != null && cursor.starved() && (expected == 0 || expected < maxBytes)) {
+        loads.add(cursor.load());
+        expected += Math.min(cursor.behind(), GUESSED_PAGE_EVENTS) * GUESSED_EVENT_BYTES;
+      }
+    }
+    if (loads.isEmpty()) {
+      return false;
+    }
+    loading = true;
+    loadRounds++;
+    CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new))
+        .whenComplete((_, _) -> path.run(this::loaded));
+    return true;
+  }
+
+  private synchronized void finish() {
+    answer.complete(this);
+  }
+
+  @Override
+  public synchronized boolean stillValid() {
+    boolean refused = routes().values().stream().anyMatch(Consumers.Refused.class::isInstance);
+    return cursors.stream().allMatch(cursor -> cursor == null || cursor.stillValid(refused));
+  }
+
+  @Override
+  public synchronized List<Fetch.Part> release() {
+    Map<String, Consumers.Route> routes = routes();
+    // Some clients drop the healthy partitions' events when one partition is refused.
+    boolean refused = routes.values().stream().anyMatch(Consumers.Refused.class::isInstance);
+    List<Fetch.Part> parts = new ArrayList<>(cursors.size());
+    for (int i = 0; i < cursors.size(); i++) {
+      Fetch.Want want = fetch.wants().get(i);
+      Cursor cursor = cursors.get(i);
+      Consumers.Route route = routes.get(want.partition().stream());
+      if (refused || cursor == null || route == null) {
+        Outcome outcome = refused ? Outcome.REFUSED : Outcome.NOT_LEADER;
+        parts.add(new Fetch.Part(want.partition(), outcome, -1, -1, List.of()));
+      } else {
+        parts.add(cursor.release(route, fetch.reader().takesEmptyBatches()));
+      }
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,111 @@
+package io.shredlog.log.replica;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.consensus.Entry;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.runtime.Codec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A command that takes no offsets. One that is repeated, or out of order, changes nothing. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Control {
+  byte TYPE = 2;
+
+  /** A marker has a type of its own, so that the store can tell it without decoding. */
+  byte MARKER_TYPE = 3;
+
+  Codec<Control> CODEC = Codec.cbor(Control.class);
+
+  /** The state after this command. */
+  PartitionState applyTo(PartitionState state);
+
+  default byte[] encode() {
+    byte[] body = CODEC.encode(this);
+    byte type = this instanceof Marker ? MARKER_TYPE : TYPE;
+    return ByteBuffer.allocate(1 + body.length).put(type).put(body).array();
+  }
+
+  static Control in(Entry entry) {
+    byte[] payload = entry.payload();
+    if (payload[0] != TYPE && payload[0] != MARKER_TYPE) {
+      throw new IllegalStateException("a later release wrote a command of type " + payload[0]);
+    }
+    return CODEC.decode(Arrays.copyOfRange(payload, 1, payload.length));
+  }
+
+  static <T> List<T> plus(List<T> list, T more) {
+    return Stream.concat(list.stream(), Stream.of(more)).toList();
+  }
+
+  record Attach(AttachedPolicy policy) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      AttachedPolicy newest = state.policy();
+      int ahead = policy.generation() - state.generation();
+      if (ahead < 0 || ahead > 1 || (newest != null && newest.version() >= policy.version())) {
+        return state;
+      }
+      return new PartitionState(
+          state.startOffset(),
+          state.endOffset(),
+          plus(state.policies(), policy),
+          state.markers(),
+          state.oldestGeneration());
+    }
+  }
+
+  record Marker(int generation) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      if (generation != state.generation() + 1 || state.policyOf(generation) == null) {
+        return state;
+      }
+      return new PartitionState(
+          state.startOffset(),
+          state.endOffset(),
+          state.policies(),
+          plus(state.markers(), state.endOffset()),
+          state.oldestGeneration());
+    }
+  }
+
+  record Retire(int before) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      if (before <= state.oldestGeneration() || before > state.generation()) {
+        return state;
+      }
+      return new PartitionState(
+          state.startOffset(), state.endOffset(), state.policies(), state.markers(), before);
+    }
+  }
+
+  /**
+   * Drops the events before an offset, unless a migration is reading them.
+   *
+   * @param index no entry before this one holds a later offset
+   */
+  record Trim(long offset, long index) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      if (offset <= state.startOffset() || offset > state.endOffset() || state.migrating()) {
+        return state;
+      }
+      return new PartitionState(
+          offset, state.endOffset(), state.policies(), state.markers(), state.oldestGeneration());
+    }
+  }
+
+  /** For the partition's history. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Note(byte[] bytes) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+}

@@ -1,0 +1,390 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.consensus.GroupSpec;
+import io.shredlog.consensus.Replica;
+import io.shredlog.log.Appender;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionHistory;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.Partitions;
+import io.shredlog.log.Partitions.FoundOffset;
+import io.shredlog.log.StoredBatch;
+import io.shredlog.log.StoredPage;
+import io.shredlog.log.View;
+import io.shredlog.log.ViewPage;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.StreamRules;
+import io.shredlog.storage.Layout;
+import io.shredlog.storage.SegmentLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one partition: its log, its state machine and the ways in and out. */
+public final class LocalPartition implements Partition {
+  private final Replicas host;
+  private final Env env;
+  private final PartitionId id;
+  private final String streamId;
+  private final Placement placement;
+  private final SegmentLog log;
+  private final LogReader reader;
+  private final PartitionMachine machine;
+  private final Repair repair;
+
+  private volatile @Nullable Replica<PartitionState> replica;
+  private volatile @Nullable PartitionHistory history;
+
+  /** Present while this replica leads. */
+  private volatile @Nullable Sequencer sequencer;
+
+  private CompletableFuture<Void> compaction = Futures.done();
+
+  /**
+   * The stream is null if it has been deleted, and the replica is opened only to be deleted too.
+   */
+  LocalPartition(Replicas host, Placement placement, @Nullable StreamInfo stream) {
+    this.host = host;
+    this.placement = placement;
+    env = host.node.env();
+    streamId = Objects.requireNonNull(placement.streamId());
+    id = new PartitionId(stream == null ? streamId : stream.name(), placement.number());
+    log = SegmentLog.open(env, placement.group().logFolder(), host.layout);
+    reader = new LogReader(log);
+    repair = new Repair(host.node, this, log);
+    Applied initial = Applied.initial(stream == null ? null : stream.foundingPolicy());
+    machine = new PartitionMachine(new MachineOwner(), initial);
+  }
+
+  void open(PartitionHistory.Factory histories, boolean foundedOnThisDisk) {
+    history = histories.create(this);
+    var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine);
+    replica = host.node.groups().open(spec.withLog(log));
+  }
+
+  @Override
+  public PartitionId id() {
+    return id;
+  }
+
+  @Override
+  public String streamId() {
+    return streamId;
+  }
+
+  @Override
+  public Replica<PartitionState> replica() {
+    return Objects.requireNonNull(replica);
+  }
+
+  @Override
+  public String folder() {
+    return placement.group().folder();
+  }
+
+  @Override
+  public PartitionState state() {
+    return machine.applied().state();
+  }
+
+  @Override
+  public PartitionHistory history() {
+    return Objects.requireNonNull(history);
+  }
+
+  /** Whether any producer has appended, as against a load. */
+  public boolean hasClientEvents() {
+    return machine.applied().hasClientEvents();
+  }
+
+  public Tally tally() {
+    return machine.applied().tally();
+  }
+
+  /** The size of the log's files. */
+  public long logBytes() {
+    return log.spans().stream().mapToLong(SegmentLog.Span::bytes).sum();
+  }
+
+  /** Whether this replica believes that it leads. */
+  public boolean leads() {
+    return sequencer != null;
+  }
+
+  /** Whether this replica surely leads, and so knows of every committed event and policy. */
+  public boolean serves() {
+    return leads() && replica().hasLeaderLease();
+  }
+
+  /** On the leader, the policy that the next batch must be sealed by, if any. */
+  public @Nullable AttachedPolicy sealingPolicy() {
+    Sequencer leader = sequencer;
+    return leader == null ? null : leader.sealingPolicy();
+  }
+
+  /** Refuses as unavailable until the node has heard from the keepers. */
+  public StreamRules rules(AttachedPolicy policy) {
+    return host.rulebook.rules(streamId, policy);
+  }
+
+  /**
+   * Puts a batch in the log, or answers why not. Call it on the replica's loop.
+   *
+   * @param followsRefusal an earlier batch of the same producer is known not to have been written
+   * @return nothing if the policy has changed, so that the batch must be prepared again
+   */
+  public Optional<CompletableFuture<Appender.Result>> offer(Offer offer, boolean followsRefusal) {
+    Sequencer leader = sequencer;
+    return leader == null
+        ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
+        : leader.offer(offer, followsRefusal);
+  }
+
+  @Override
+  public CompletableFuture<StoredPage> readStored(int generation, long offset, int maxBytes) {
+    Workers bulk = env.threads().bulk();
+    return stored(machine.applied(), generation, offset, Long.MAX_VALUE, maxBytes, bulk);
+  }
+
+  CompletableFuture<StoredPage> stored(
+      Applied applied, int generation, long offset, long endOffset, int maxBytes, Workers workers) {
+    PartitionState state = applied.state();
+    if (generation < state.oldestGeneration()
+        || generation > state.generation()
+        || offset < state.startOffset()
+        || offset >= state.endOffset()) {
+      return CompletableFuture.failedFuture(LogReader.lacking());
+    }
+    return offset < state.marker(generation)
+        ? history().read(generation, offset, maxBytes)
+        : workers.submit(() -> reader.read(applied, offset, endOffset, maxBytes));
+  }
+
+  @Override
+  public CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
+    return read(view, offset, endOffset, maxBytes, Priority.BULK);
+  }
+
+  /** As {@link #read(View, long, long, int)}, at either priority. */
+  public CompletableFuture<ViewPage> read(
+      View view, long offset, long endOffset, int maxBytes, Priority priority) {
+    Applied applied = machine.applied();
+    Workers workers = priority.workers(env.threads());
+    return stored(applied, view.generation(), offset, endOffset, maxBytes, workers)
+        .thenComposeAsync(
+            stored -> {
+              AttachedPolicy policy = applied.state().policy();
+              int sealedIn = Math.max(view.generation(), applied.state().generationAt(offset));
+              boolean masks = policy != null && policy.generation() > sealedIn;
+              StreamRules mask = policy != null && masks ? rules(policy) : null;
+              PageMaker maker = host.pageMakers.take();
+              return maker
+                  .make(
+                      new PageMaker.Order(stored, view, offset, endOffset, mask, priority, workers))
+                  .whenComplete((_, _) -> host.pageMakers.giveBack(maker, maker.heldBytes()));
+            },
+            workers);
+  }
+
+  /** See {@link Partitions#offsetAt}. */
+  public CompletableFuture<FoundOffset> offsetAt(long timestamp) {
+    if (!serves()) {
+      return CompletableFuture.completedFuture(new FoundOffset(Outcome.NOT_LEADER, -1, -1));
+    }
+    Applied applied = machine.applied();
+    if (timestamp == Partitions.EARLIEST || timestamp == Partitions.LATEST) {
+      PartitionState state = applied.state();
+      long offset = timestamp == Partitions.EARLIEST ? state.startOffset() : state.endOffset();
+      return CompletableFuture.completedFuture(new FoundOffset(Outcome.OK, offset, -1));
+    }
+    return new TimeSearch(this, reader, env.threads().live(), applied, timestamp)
+        .run()
+        .exceptionally(_ -> new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
+  }
+
+  @Override
+  public CompletableFuture<Void> attachPolicy(AttachedPolicy policy) {
+    Predicate<PartitionState> attached =
+        state -> state.policies().stream().anyMatch(other -> other.version() >= policy.version());
+    return env.threads()
+        .live()
+        .run(() -> Policy.parse(policy.text()))
+        .thenCompose(_ -> reach(attached, new Control.Attach(policy)))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Long> startSealing(int generation) {
+    return reach(state -> state.generation() >= generation, new Control.Marker(generation))
+        .thenApply(state -> state.marker(generation));
+  }
+
+  @Override
+  public CompletableFuture<Void> retireBefore(int generation) {
+    return reach(state -> state.oldestGeneration() >= generation, new Control.Retire(generation))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> note(byte[] note) {
+    return propose(new Control.Note(note)).thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<PartitionState> reach(Predicate<PartitionState> goal, Control step) {
+    if (goal.test(state())) {
+      return CompletableFuture.completedFuture(state());
+    }
+    return propose(step)
+        .thenApply(
+            state -> {
+              if (!goal.test(state)) {
+                throw Refusal.conflict(
+                    "Partition " + id + " has not taken the step before this one.");
+              }
+              return state;
+            });
+  }
+
+  private CompletableFuture<PartitionState> propose(Control control) {
+    return replica()
+        .loop()
+        .compose(
+            () -> {
+              Sequencer leader = sequencer;
+              if (leader == null) {
+                throw Refusal.notLeader(replica().status().leader());
+              }
+              return leader.propose(control);
+            });
+  }
+
+  @Override
+  public boolean hasDeletedBefore(int generation) {
+    Applied applied = machine.applied();
+    return generation <= applied.state().oldestGeneration()
+        && log.deletedBefore() >= applied.markerIndex(generation);
+  }
+
+  @Override
+  public List<Segment> segmentsBelow(long offset) {
+    Applied applied = machine.applied();
+    if (log.lastIndex() < applied.index()) {
+      throw LogReader.lacking();
+    }
+    int marker = applied.state().markers().lastIndexOf(offset);
+    long beforeIndex = marker < 0 ? applied.index() + 1 : applied.markerIndex(marker + 1);
+    List<Segment> segments = new ArrayList<>();
+    long base = 0;
+    for (SegmentLog.Span file : log.spans()) {
+      if (file.firstIndex() < beforeIndex && base < offset && file.endOffset() != Layout.NONE) {
+        segments.add(
+            new Segment(file.firstIndex(), base, file.endOffset(), file.bytes(), file.stamp()));
+        base = file.endOffset();
+      }
+    }
+    return segments;
+  }
+
+  @Override
+  public CompletableFuture<Void> rewrite(
+      Segment segment,
+      long cleanThrough,
+      Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
+    Applied applied = machine.applied();
+    return Rewriting.run(
+        env.threads().bulk(),
+        log,
+        segment.firstIndex(),
+        cleanThrough,
+        file ->
+            Rewriting.changeBatches(
+                reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES), change));
+  }
+
+  Repair.Found serveRepair(Repair.Wanted wanted) {
+    return repair.serve(wanted, appliedIndex());
+  }
+
+  long appliedIndex() {
+    return machine.applied().index();
+  }
+
+  /** Whether this disk has all that the commands up to an index put in the log or name. */
+  boolean isCompleteThrough(long index) {
+    return appliedIndex() >= index && log.lastIndex() >= index && history().isComplete();
+  }
+
+  SegmentLog log() {
+    return log;
+  }
+
+  /** Upkeep, once a second on the replica's loop. */
+  void tick(@Nullable StreamInfo stream) {
+    repair.tick();
+    compactIfDue();
+    if (stream != null && serves()) {
+      Retention.due(stream, machine.applied(), log.spans(), history(), env.clock().epochMillis())
+          .ifPresent(this::propose);
+    }
+  }
+
+  private void compactIfDue() {
+    SegmentLog.Span first = log.spanAt(log.firstIndex());
+    if (first != null
+        && first.lastIndex() < Math.min(machine.keepFrom(), log.lastIndex())
+        && compaction.isDone()) {
+      compaction = replica().snapshotNow();
+    }
+  }
+
+  private final class MachineOwner implements PartitionMachine.Owner {
+    @Override
+    public PartitionHistory history() {
+      return LocalPartition.this.history();
+    }
+
+    @Override
+    public void attached(Replica<PartitionState> opened) {
+      replica = opened;
+    }
+
+    @Override
+    public void eventsCommitted() {
+      if (leads()) {
+        host.onEvents.run();
+      }
+    }
+
+    @Override
+    public void changed(PartitionState state) {
+      history().changed(state);
+      replica().loop().execute(LocalPartition.this::compactIfDue);
+    }
+
+    @Override
+    public void leading(long term) {
+      sequencer = new Sequencer(replica(), term, machine, host.layout.space());
+      host.onEvents.run();
+    }
+
+    @Override
+    public void following() {
+      sequencer = null;
+      host.onEvents.run();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.storage.Layout;
+
+/**
+ * How a partition's commands are filed. A marker starts a file, so retirement deletes whole ones.
+ */
+record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
+  @Override
+  public boolean indexed() {
+    return true;
+  }
+
+  @Override
+  public long endOffset(Entry command) {
+    return EventsEntry.is(command) ? EventsEntry.in(command).endOffset() : NONE;
+  }
+
+  @Override
+  public long maxTime(Entry command) {
+    return EventsEntry.is(command) ? EventsEntry.in(command).maxTimestamp() : NONE;
+  }
+
+  @Override
+  public boolean startsSegment(Entry command) {
+    return command.payload()[0] == Control.MARKER_TYPE;
+  }
+
+  @Override
+  public boolean hasRoomFor(Entry command) {
+    return !EventsEntry.is(command) || space.storesEvents();
+  }
+}

@@ -1,0 +1,121 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.StateMachine;
+import io.shredlog.log.PartitionHistory;
+import io.shredlog.log.PartitionState;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.StoredFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * Applies a partition's commands. The events themselves stay in the log, and are served from it.
+ */
+final class PartitionMachine implements StateMachine<PartitionState> {
+  /** What the machine tells its partition, on the loop. */
+  interface Owner {
+    PartitionHistory history();
+
+    void attached(Replica<PartitionState> replica);
+
+    void eventsCommitted();
+
+    /** Something other than the end offset has changed. */
+    void changed(PartitionState state);
+
+    void leading(long term);
+
+    void following();
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Saved(Applied applied, List<ProducerWindow> producers, byte[] history) {}
+
+  private static final StoredFormat<Saved> SAVED =
+      new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
+
+  private final Owner owner;
+  private volatile Applied applied;
+  private Producers producers = new Producers(List.of());
+
+  PartitionMachine(Owner owner, Applied initial) {
+    this.owner = owner;
+    applied = initial;
+  }
+
+  /** Any thread may ask. */
+  Applied applied() {
+    return applied;
+  }
+
+  Producers producers() {
+    return producers;
+  }
+
+  @Override
+  public void attach(Replica<PartitionState> replica) {
+    owner.attached(replica);
+  }
+
+  @Override
+  public PartitionState apply(Entry command) {
+    Applied before = applied;
+    if (EventsEntry.is(command)) {
+      EventsEntry events = EventsEntry.in(command);
+      producers.add(events);
+      applied = before.after(command.index(), events);
+      owner.eventsCommitted();
+      return applied.state();
+    }
+    Control control = Control.in(command);
+    if (control instanceof Control.Note note) {
+      owner.history().apply(note.bytes());
+    }
+    applied = before.after(command.index(), control);
+    if (!applied.state().equals(before.state())) {
+      owner.changed(applied.state());
+    }
+    return applied.state();
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    var saved = new Saved(applied, producers.all(), owner.history().snapshot());
+    return out -> out.write(SAVED.encode(saved));
+  }
+
+  @Override
+  public Runnable restore(long index, InputStream in) throws IOException {
+    Saved saved = SAVED.decode("A partition's snapshot", in.readAllBytes());
+    return () -> {
+      producers = new Producers(saved.producers());
+      applied = saved.applied();
+      owner.history().restore(saved.history());
+      owner.changed(saved.applied().state());
+    };
+  }
+
+  @Override
+  public void becameLeader(long term) {
+    owner.leading(term);
+  }
+
+  @Override
+  public void becameFollower() {
+    owner.following();
+  }
+
+  @Override
+  public long keepFrom() {
+    return applied.keepFrom();
+  }
+
+  /** Replaying a command reads only its header, so snapshots can be far apart. */
+  @Override
+  public long snapshotEveryBytes() {
+    return 64 << 20;
+  }
+}

@@ -1,0 +1,181 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Hosting;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.Replica;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.PartitionHistory;
+import io.shredlog.log.PartitionId;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas on this node, and what they share. Thread-safe. */
+public final class Replicas {
+  private record Key(String streamId, int index) {}
+
+  private record Through(GroupId group, long index) {}
+
+  private static final Method<Through, Boolean> IS_COMPLETE =
+      Method.of("log.is-complete", Method.Lane.CONTROL, Through.class, Boolean.class);
+
+  final NodeContext node;
+  final PartitionLayout layout;
+  final Rulebook rulebook;
+  final Pool<PageMaker> pageMakers;
+  volatile Runnable onEvents = () -> {};
+
+  private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
+
+  public Replicas(NodeContext node, Keys keys, long segmentBytes) {
+    this.node = node;
+    layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
+    rulebook = new Rulebook(keys);
+    pageMakers =
+        new Pool<>(2 * node.env().threads().cores() + 2, 9 << 20, () -> new PageMaker(keys));
+  }
+
+  /**
+   * Starts hosting.
+   *
+   * @param listener told when a leader here commits events, or a leadership here begins or ends
+   */
+  public void start(PartitionHistory.Factory histories, Runnable listener) {
+    onEvents = listener;
+    node.env()
+        .rpc()
+        .serve(
+            Repair.READ,
+            (_, wanted) ->
+                node.env()
+                    .threads()
+                    .bulk()
+                    .submit(() -> require(wanted.group()).serveRepair(wanted)));
+    node.env()
+        .rpc()
+        .serve(
+            IS_COMPLETE,
+            (_, asked) ->
+                CompletableFuture.completedFuture(
+                    require(asked.group()).isCompleteThrough(asked.index())));
+    node.hosting()
+        .register(GroupKind.PARTITION, (placement, founded) -> host(placement, founded, histories));
+    new Patrol(node.env(), this::all).start();
+  }
+
+  /** The stream that has this name now. */
+  public @Nullable StreamInfo stream(String name) {
+    return node.metadata().image().get(StreamInfo.TABLE, name);
+  }
+
+  public @Nullable LocalPartition find(PartitionId id) {
+    StreamInfo stream = stream(id.stream());
+    return stream == null ? null : find(stream, id.index());
+  }
+
+  public @Nullable LocalPartition find(StreamInfo stream, int index) {
+    return open.get(new Key(stream.id(), index));
+  }
+
+  /** Every replica, by stream id and number. */
+  public List<LocalPartition> all() {
+    return open.values().stream()
+        .sorted(
+            Comparator.comparing(LocalPartition::streamId).thenComparingInt(p -> p.id().index()))
+        .toList();
+  }
+
+  private LocalPartition require(GroupId group) {
+    Placement placement = Placement.find(node.metadata().image(), group);
+    LocalPartition partition = placement == null ? null : open.get(keyOf(placement));
+    if (partition == null) {
+      throw LogReader.lacking();
+    }
+    return partition;
+  }
+
+  private static Key keyOf(Placement placement) {
+    return new Key(Objects.requireNonNull(placement.streamId()), placement.number());
+  }
+
+  private Hosting.Hosted host(
+      Placement placement, boolean foundedOnThisDisk, PartitionHistory.Factory histories) {
+    Key key = keyOf(placement);
+    StreamInfo stream = StreamInfo.withId(node.metadata().image(), key.streamId());
+    var partition = new LocalPartition(this, placement, stream);
+    partition.open(histories, foundedOnThisDisk);
+    open.put(key, partition);
+    Timer upkeep = partition.replica().loop().every(Duration.ofSeconds(1), () -> tick(partition));
+    return new Hosted(key, partition, upkeep);
+  }
+
+  private void tick(LocalPartition partition) {
+    StreamInfo stream = stream(partition.id().stream());
+    partition.tick(stream != null && stream.id().equals(partition.streamId()) ? stream : null);
+  }
+
+  private final class Hosted implements Hosting.Hosted {
+    private final Key key;
+    private final LocalPartition partition;
+    private final Timer upkeep;
+
+    Hosted(Key key, LocalPartition partition, Timer upkeep) {
+      this.key = key;
+      this.partition = partition;
+      this.upkeep = upkeep;
+    }
+
+    @Override
+    public Replica<?> replica() {
+      return partition.replica();
+    }
+
+    @Override
+    public CompletableFuture<Void> delete() {
+      open.remove(key, partition);
+      upkeep.cancel();
+      return replica().loop().run(partition.history()::close).thenCompose(_ -> replica().delete());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> mayPromote(NodeId learner) {
+      return isComplete(learner);
+    }
+
+    /** A range of history is on a majority of the voters; it must be on one of those that stay. */
+    @Override
+    public CompletableFuture<Boolean> mayRemove(List<NodeId> leaving) {
+      List<CompletableFuture<Boolean>> staying =
+          replica().status().membership().voters().stream()
+              .filter(voter -> !leaving.contains(voter))
+              .map(this::isComplete)
+              .toList();
+      return Futures.all(staying)
+          .thenApply(answers -> answers.stream().filter(yes -> yes).count() > answers.size() / 2);
+    }
+
+    private CompletableFuture<Boolean> isComplete(NodeId member) {
+      var asked = new Through(replica().id(), partition.appliedIndex());
+      // Under load a follower is always a little behind, so give it time to reach the index.
+      return replica()
+          .loop()
+          .sleep(Duration.ofMillis(300))
+          .thenCompose(
+              _ -> node.env().rpc().call(member, IS_COMPLETE, asked, Duration.ofSeconds(2)))
+          .exceptionally(_ -> false);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.consensus.Entry;
+import io.shredlog.log.StoredBatch;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
+import io.shredlog.storage.SegmentLog;
+import io.shredlog.storage.SegmentRewrite;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Replaces one file of a log, a page at a time, for a scrub or a repair. */
+final class Rewriting {
+  static final int PAGE_BYTES = 512 << 10;
+
+  /** Gives the next entries for the new file: at least one. */
+  @FunctionalInterface
+  interface Source {
+    CompletableFuture<List<Entry>> next(SegmentRewrite rewrite);
+  }
+
+  private Rewriting() {}
+
+  /** Rewrites the file that holds an entry. Fails as unavailable if it changes meanwhile. */
+  static CompletableFuture<Void> run(
+      Workers workers, SegmentLog log, long index, long stamp, Source source) {
+    return workers.compose(
+        () -> {
+          SegmentRewrite rewrite = log.rewrite(index, stamp);
+          if (rewrite == null) {
+            throw LogReader.lacking();
+          }
+          var copied = new CompletableFuture<Void>();
+          copy(workers, rewrite, source, copied);
+          return copied.whenCompleteAsync((_, _) -> rewrite.close(), workers);
+        });
+  }
+
+  private static void copy(
+      Workers workers, SegmentRewrite rewrite, Source source, CompletableFuture<Void> copied) {
+    if (rewrite.nextIndex() > rewrite.lastIndex()) {
+      Futures.forward(workers.run(() -> commit(rewrite)), copied);
+      return;
+    }
+    workers
+        .compose(() -> source.next(rewrite))
+        .thenAcceptAsync(rewrite::append, workers)
+        .whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                copy(workers, rewrite, source, copied);
+              } else {
+                copied.completeExceptionally(Futures.cause(error));
+              }
+            });
+  }
+
+  private static void commit(SegmentRewrite rewrite) {
+    if (!rewrite.commit()) {
+      throw Refusal.unavailable("The file changed while it was being rewritten. Try again.");
+    }
+  }
+
+  /** The same entries with their batches changed. */
+  static CompletableFuture<List<Entry>> changeBatches(
+      List<Entry> entries,
+      Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
+    List<StoredBatch> batches =
+        entries.stream().filter(Rewriting::hasBatch).map(e -> EventsEntry.in(e).batch()).toList();
+    if (batches.isEmpty()) {
+      return CompletableFuture.completedFuture(entries);
+    }
+    return change.apply(batches).thenApply(changed -> withBatches(entries, changed.iterator()));
+  }
+
+  private static List<Entry> withBatches(List<Entry> entries, Iterator<StoredBatch> batches) {
+    List<Entry> changed = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      changed.add(hasBatch(entry) ? withBatch(entry, batches.next()) : entry);
+    }
+    return changed;
+  }
+
+  private static boolean hasBatch(Entry entry) {
+    return EventsEntry.is(entry) && EventsEntry.in(entry).hasBatch();
+  }
+
+  private static Entry withBatch(Entry entry, StoredBatch batch) {
+    EventsEntry events = EventsEntry.in(entry);
+    if (batch.baseOffset() < events.baseOffset() || batch.endOffset() > events.endOffset()) {
+      throw new IllegalArgumentException("a rewritten batch must cover the same offsets");
+    }
+    return new Entry(entry.term(), entry.index(), entry.kind(), events.with(batch));
+  }
+}

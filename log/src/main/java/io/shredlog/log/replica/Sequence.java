@@ -1,0 +1,10 @@
+package io.shredlog.log.replica;
+
+/** Where a batch stands among its producer's. A producer that is not idempotent has the id -1. */
+public record Sequence(long producerId, short epoch, int first, int count) implements Origin {
+  public static final Sequence NONE = new Sequence(-1, (short) -1, -1, 0);
+
+  public boolean idempotent() {
+    return producerId >= 0;
+  }
+}
