@@ -23,7 +23,7 @@ public interface Effects {
   /** Reads from the log store. Gives nothing if that fails. */
   void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded);
 
-  /** Fetches the node's snapshot and offers it to {@link RaftLog#install}, unless already busy. */
+  /** Fetches the node's snapshot and offers it to {@link RaftCore#install}, unless already busy. */
   void fetchSnapshot(NodeId from);
 
   /** Comes before any message that could help elect a successor. */

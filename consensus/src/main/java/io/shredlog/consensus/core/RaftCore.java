@@ -57,8 +57,9 @@ public final class RaftCore {
       Effects effects) {
     this.log = log;
     this.random = random;
-    // Entries can reach the disk before the term that they came in.
-    VoteRecord current = record.term() < log.lastTerm() ? record.inTerm(log.lastTerm()) : record;
+    // Entries and snapshots can reach the disk before the term that they came in.
+long seen = Math.max(log.lastTerm(), log.snapshot().term());
+VoteRecord current = record.term() < seen ? record.inTerm(seen) : record;
     promises = new Promises(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, promises, effects);
     log.onSynced(this::synced);
@@ -72,7 +73,11 @@ public final class RaftCore {
     }
   }
 
-  public long term() {
+  public RaftLog log() {
+return log;
+}
+
+public long term() {
     return promises.term();
   }
 
@@ -102,7 +107,21 @@ public final class RaftCore {
     }
   }
 
-  /** Entries up to the index are applied, so memory need hold them only for peers. */
+  /** Where a snapshot taken at this committed index would stand. */
+public SnapshotPoint pointAt(long index) {
+return log.pointAt(index, term());
+}
+
+/** Replaces the log, which does not hold its base, with a peer's snapshot that is durable. */
+public void install(SnapshotPoint fetched) {
+// An earlier leader could otherwise fill the log under the snapshot with entries that lost.
+if (fetched.term() > term()) {
+enter(fetched.term());
+}
+log.install(fetched);
+}
+
+/** Entries up to the index are applied, so memory need hold them only for peers. */
   public void applied(long index) {
     log.release(role instanceof Leader leader ? Math.min(index, leader.sentIndex()) : index);
   }

@@ -33,7 +33,7 @@ public final class RaftLog {
   private boolean syncing;
   private Runnable onSynced = () -> {};
 
-  /** Takes up a store that has just been opened, finishing any interrupted {@link #install}. */
+  /** Takes up a store that has just been opened, finishing any interrupted install of a snapshot. */
   public RaftLog(
       LogStore store, Effects effects, SnapshotPoint snapshot, List<MembershipChange> changes) {
     this.store = store;
@@ -75,9 +75,7 @@ public final class RaftLog {
     return snapshot;
   }
 
-  /** Where a snapshot taken at this committed index would stand. */
-  public SnapshotPoint pointAt(long index) {
-    return new SnapshotPoint(index, membershipAt(index), baseIndex, baseTerm);
+  SnapshotPoint pointAt(long index, long term) { return new SnapshotPoint(index, term, membershipAt(index), baseIndex, baseTerm);
   }
 
   /** Whether the log has that entry, or had it before compaction. */
@@ -90,7 +88,7 @@ public final class RaftLog {
     return tail.slice(from, to, maxBytes);
   }
 
-  /** This replica's own snapshot is durable. */
+  /** A snapshot of entries that are committed and synced here is durable. */
   public void snapshotTaken(SnapshotPoint taken) {
     snapshot = taken;
   }
@@ -105,8 +103,7 @@ public final class RaftLog {
     return firstIndex();
   }
 
-  /** Replaces the log, which does not hold its base, with a leader's snapshot that is durable. */
-  public void install(SnapshotPoint fetched) {
+  void install(SnapshotPoint fetched) {
     snapshot = fetched;
     restartAtSnapshotBase();
     commitIndex = baseIndex;

@@ -33,14 +33,12 @@ final class Applier<R> {
   /** The last task makes a change of role visible to other threads. */
   Applier(
       StateMachine<R> machine,
-      RaftCore core,
-      RaftLog log,
-      Effects effects,
+      RaftCore core, Effects effects,
       Chores chores,
       Runnable publish) {
     this.machine = machine;
     this.core = core;
-    this.log = log;
+    this.log = core.log();
     this.effects = effects;
     this.chores = chores;
     this.publish = publish;

@@ -24,7 +24,11 @@ final class Chores {
     this.afterStep = afterStep;
   }
 
-  boolean isClosed() {
+  Loop loop() {
+return loop;
+}
+
+boolean isClosed() {
     return drained != null;
   }
 

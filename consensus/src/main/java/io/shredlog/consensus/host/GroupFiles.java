@@ -69,7 +69,7 @@ record GroupFiles(Disk disk, GroupId id) {
 
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
   Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
-    var none = new SnapshotPoint(0, new Membership(spec.founders(), List.of()), 0, 0);
+    var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0);
     VoteRecord vote = loadVote(spec, log, diskEra);
     disk.delete(nextSnapshot().path());
     if (!disk.exists(path("void"))) {

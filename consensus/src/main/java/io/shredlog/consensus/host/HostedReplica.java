@@ -48,6 +48,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final RaftCore core;
   private final Applier<R> applier;
   private final Snapshots snapshots;
+ private final LogReads reads;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   private boolean appendQueued;
@@ -67,8 +68,9 @@ final class HostedReplica<R> implements Replica<R> {
     GroupFiles.Found found = files.load(spec, store, diskEra);
     log = new RaftLog(store, effects, found.snapshot(), found.changes());
     core = new RaftCore(env.self(), env.clock(), env.entropy(), log, found.vote(), effects);
-    applier = new Applier<>(machine, core, log, effects, chores, this::publish);
-    snapshots = new Snapshots(env, files, store, log, machine, applier, chores);
+    applier = new Applier<>(machine, core, effects, chores, this::publish);
+    snapshots = new Snapshots(env, files, store, core, machine, applier, chores);
+reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
     publish();
   }
 
@@ -110,22 +112,8 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   CompletableFuture<PeerCalls.Entries> serve(PeerCalls.EntriesRequest request) {
-    return onLoop(
-        () -> {
-          long to = Math.min(request.to(), log.commitIndex());
-          if (request.from() < log.firstIndex() || request.from() > to) {
-            throw Refusal.unavailable("This replica does not have those entries.");
-          }
-          var read = new CompletableFuture<PeerCalls.Entries>();
-          chores.call(
-              env.threads().disk(),
-              () -> new PeerCalls.Entries(store.read(request.from(), to, PeerCalls.PIECE_BYTES)),
-              read::complete,
-              _ ->
-                  read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
-          return read;
-        });
-  }
+ return onLoop(() -> reads.serve(request));
+}
 
   @Override
   public GroupId id() {
@@ -198,8 +186,7 @@ final class HostedReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<List<Entry>> readFromPeer(long from, long to) {
-    var request = new PeerCalls.EntriesRequest(id(), from, to);
-    return readFromAny(status.membership().without(env.self()).all(), request);
+return onLoop(() -> reads.fromPeers(from, to));
   }
 
   @Override
@@ -239,23 +226,6 @@ final class HostedReplica<R> implements Replica<R> {
     return close()
         .thenCompose(_ -> env.threads().disk().run(files::delete))
         .thenRunAsync(() -> {}, loop);
-  }
-
-  private CompletableFuture<List<Entry>> readFromAny(
-      List<NodeId> peers, PeerCalls.EntriesRequest request) {
-    if (peers.isEmpty()) {
-      return CompletableFuture.failedFuture(
-          Refusal.unavailable("No other replica of " + id() + " has the entries to hand."));
-    }
-    return env.rpc()
-        .call(peers.getFirst(), PeerCalls.ENTRIES, request, PeerCalls.TIMEOUT)
-        .handleAsync(
-            (reply, error) ->
-                error == null && !reply.entries().isEmpty()
-                    ? CompletableFuture.completedFuture(reply.entries())
-                    : readFromAny(peers.subList(1, peers.size()), request),
-            loop)
-        .thenCompose(entries -> entries);
   }
 
   /** Proposals wait for the end of the loop's queue, so that those made together share a write. */
@@ -406,19 +376,8 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
-      chores.call(
-          env.threads().disk(),
-          () -> store.read(from, to, maxBytes),
-          loaded,
-          error -> {
-            LOG.warn(
-                "Group {} can't read entry {}, and will try again: {}",
-                id(),
-                from,
-                error.toString());
-            chores.after(DISK_RETRY, () -> loaded.accept(List.of()));
-          });
-    }
+reads.load(from, to, maxBytes, loaded);
+}
 
     @Override
     public void fetchSnapshot(NodeId from) {

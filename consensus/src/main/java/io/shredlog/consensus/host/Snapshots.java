@@ -2,6 +2,7 @@ package io.shredlog.consensus.host;
 
 import io.shredlog.consensus.LogStore;
 import io.shredlog.consensus.StateMachine;
+import io.shredlog.consensus.core.RaftCore;
 import io.shredlog.consensus.core.RaftLog;
 import io.shredlog.consensus.core.SnapshotPoint;
 import io.shredlog.consensus.host.PeerCalls.Piece;
@@ -30,7 +31,8 @@ final class Snapshots {
   private final Env env;
   private final GroupFiles files;
   private final LogStore store;
-  private final RaftLog log;
+  private final RaftCore core;
+private final RaftLog log;
   private final StateMachine<?> machine;
   private final Applier<?> applier;
   private final Chores chores;
@@ -45,15 +47,15 @@ final class Snapshots {
   Snapshots(
       Env env,
       GroupFiles files,
-      LogStore store,
-      RaftLog log,
+      LogStore store, RaftCore core,
       StateMachine<?> machine,
       Applier<?> applier,
       Chores chores) {
     this.env = env;
     this.files = files;
     this.store = store;
-    this.log = log;
+    this.core = core;
+this.log = core.log();
     this.machine = machine;
     this.applier = applier;
     this.chores = chores;
@@ -110,7 +112,7 @@ final class Snapshots {
     if (request.wantsFresh()) {
       throw Refusal.unavailable("A fresh snapshot is being taken. Try again.");
     }
-    SnapshotPoint base = log.pointAt(0);
+    SnapshotPoint base = core.pointAt(0);
     var piece = new CompletableFuture<Piece>();
     chores.call(
         env.threads().disk(),
@@ -138,7 +140,7 @@ final class Snapshots {
     long keepAfter = beingServed.isEmpty() ? log.snapshot().index() : applier.appliedIndex();
     long firstNeeded = Math.min(keepAfter + 1, machine.keepFrom());
     long appliedBytes = applier.appliedBytes();
-    SnapshotPoint point = log.pointAt(applier.appliedIndex());
+    SnapshotPoint point = core.pointAt(applier.appliedIndex());
     StateMachine.Snapshot state = machine.snapshot();
     chores.call(
         env.threads().disk(),
@@ -217,15 +219,20 @@ final class Snapshots {
   private void install(Summary summary) {
     SnapshotPoint point = summary.point();
     busy = false;
-    if (log.holds(point.baseIndex(), point.baseTerm())) {
-      return;
-    }
-    if (point.index() < applier.appliedIndex()) {
-      wantsFresh = true;
-      return;
-    }
-    files.nextSnapshot().replace(files.snapshot());
-    log.install(point);
+    boolean keepsLog = log.holds(point.baseIndex(), point.baseTerm());
+if (point.index() < applier.appliedIndex() + (keepsLog ? 1 : 0)) {
+wantsFresh = true;
+return;
+}
+if (keepsLog && point.index() > Math.min(log.commitIndex(), log.syncedIndex())) {
+return;
+}
+files.nextSnapshot().replace(files.snapshot());
+if (keepsLog) {
+log.snapshotTaken(point); // It leaps over entries that are damaged here.
+} else {
+core.install(point);
+}
     lastBytes = summary.stateBytes();
     appliedBytesAtLast = applier.appliedBytes();
     LOG.info("Group {} installed a snapshot at index {}.", files.id(), point.index());
@@ -235,12 +242,7 @@ final class Snapshots {
   private Piece readPiece(SnapshotPoint base, long position) {
     try (DiskFile file = env.disk().open(files.snapshot().path())) {
       Summary stored = files.snapshot().summary(file);
-      var point =
-          new SnapshotPoint(
-              stored.point().index(),
-              stored.point().membership(),
-              base.baseIndex(),
-              base.baseTerm());
+      SnapshotPoint point = stored.point().withBaseOf(base);
       long start = Math.min(position, stored.stateBytes());
       byte[] bytes =
           SnapshotFile.read(

@@ -1,0 +1,25 @@
+package io.shredlog.simulation;
+
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import io.shredlog.simulator.SimMachine;
+import java.util.function.Consumer;
+
+/** Starts a process as one of its own tasks, so that a fault can strike half way. */
+public final class Boot {
+  private Boot() {}
+
+  public static void start(SimMachine machine, Consumer<Env> main) {
+    Env env = machine.boot();
+    env.threads()
+        .live()
+        .execute(
+            () -> {
+              try {
+                main.accept(env);
+              } catch (DiskFullException _) {
+                machine.kill();
+              }
+            });
+  }
+}

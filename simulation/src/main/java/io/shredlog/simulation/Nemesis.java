@@ -1,0 +1,200 @@
+package io.shredlog.simulation;
+
+import io.shredlog.runtime.NodeId;
+import io.shredlog.simulator.SimDisk;
+import io.shredlog.simulator.SimMachine;
+import io.shredlog.simulator.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes storms of faults, with calms between them.
+ *
+ * <p>It stays within what the product promises to survive: a storm loses synced data on one machine
+ * at most, and an old disk is older than a calm in which its witnesses heard from it. Each run uses
+ * its own subset of the faults, since a fault that is always on hides the others.
+ */
+public final class Nemesis {
+  /** The system under test. */
+  public interface Target {
+    /** Starts the machine's process. */
+    void boot(SimMachine machine);
+
+    /** The machines that it would hurt most to lose, such as leaders. */
+    List<SimMachine> important();
+
+    /** Whether a bit of this file may be flipped. */
+    boolean mayDamage(String path);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
+  private static final Duration WITNESSING = Duration.ofSeconds(3);
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  private final SimWorld world;
+  private final RandomGenerator random;
+  private final Target target;
+  private final Coverage coverage;
+  private final List<SimMachine> machines;
+  private final List<Fault> faults = new ArrayList<>();
+  private final Map<NodeId, SimDisk> images = new TreeMap<>();
+  private final int meanGapMillis;
+  private boolean lostData;
+
+  public Nemesis(SimWorld world, Target target, Set<Fault> allowed, Coverage coverage) {
+    this.world = world;
+    this.random = world.random();
+    this.target = target;
+    this.coverage = coverage;
+    machines = List.copyOf(world.machines());
+    while (faults.isEmpty()) {
+      allowed.stream().sorted().filter(_ -> random.nextBoolean()).forEach(faults::add);
+    }
+    meanGapMillis = pick(List.of(150, 500, 1500));
+  }
+
+  /** Injects faults for that long, and leaves the last of them in place. */
+  public void storm(Duration length) {
+    lostData = false;
+    long end = world.nanos() + length.toNanos();
+    while (world.nanos() < end) {
+      world.runFor(upTo(2 * meanGapMillis));
+      List<SimMachine> important = target.important();
+      inject(pick(faults), pick(important.isEmpty() || random.nextBoolean() ? machines : important));
+      machines.stream().filter(_ -> random.nextInt(3) == 0).forEach(this::revive);
+    }
+  }
+
+  /** Ends every fault, and starts every machine. */
+  public void heal() {
+    LOG.info("{} s: heal", world.nanos() / 1e9);
+    world.network().heal();
+    for (SimMachine machine : machines) {
+      machine.resume();
+      machine.slowDisk(Duration.ofMillis(2));
+      machine.disk().setCapacity(ROOMY_BYTES);
+      machine.disk().cutPowerAtChange(0);
+      machine.expectHalts(false);
+    }
+    // A sync that is set to fail does so within a second, when the disk's count is saved.
+    for (int second = 0; second < 3; second++) {
+      machines.forEach(this::revive);
+      world.runFor(Duration.ofMillis(1100));
+    }
+  }
+
+  /** In a calm, images every disk for a later storm to put back. */
+  public void takeImages() {
+    if (faults.contains(Fault.OLD_DISK)) {
+      machines.forEach(machine -> images.put(machine.id(), machine.disk().copy()));
+      world.runFor(WITNESSING);
+    }
+  }
+
+  private void revive(SimMachine machine) {
+    if (!machine.running()) {
+      LOG.info("{} s: boot {}", world.nanos() / 1e9, machine.id());
+      target.boot(machine);
+    }
+  }
+
+  private void inject(Fault fault, SimMachine machine) {
+    if (fault.losesData() && (lostData || (fault == Fault.OLD_DISK && images.isEmpty()))) {
+      return;
+    }
+    lostData |= fault.losesData();
+    LOG.info("{} s: {} {}", world.nanos() / 1e9, fault, machine.id());
+    coverage.reached("fault: " + fault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    switch (fault) {
+      case KILL -> machine.kill();
+      case POWER_CUT -> machine.cutPower();
+      case POWER_CUT_MID_WRITE -> machine.disk().cutPowerAtChange(1 + random.nextInt(30));
+      case POWER_CUT_EVERYWHERE -> machines.forEach(SimMachine::cutPower);
+      case FAILED_SYNC -> machine.disk().failNextSync();
+      case PAUSE -> {
+        machine.pause();
+        world.after(upTo(pick(List.of(1000, 4000, 12_000))), machine::resume);
+      }
+      case ISOLATE -> mendLater(() -> world.network().isolate(machine.id()));
+      case PARTITION -> mendLater(() -> partition(machine));
+      case ONE_WAY_CUT -> mendLater(() -> cutOneWay(machine));
+      case LOSSY_NETWORK -> world.network().degrade(random.nextDouble(0.2), random.nextDouble(0.2), random.nextDouble(0.3), upTo(pick(List.of(20, 3000))));
+      case HEAL_NETWORK -> world.network().heal();
+      case SLOW_DISK -> machine.slowDisk(upTo(pick(List.of(30, 600))).plusMillis(1));
+      case FULL_DISK -> fill(machine);
+      case CLOCK_DRIFT -> machine.driftClock(0.955 + random.nextDouble(0.09));
+      case CLOCK_JUMP -> machine.jumpWallClock(Duration.ofMinutes(random.nextInt(-120, 120)));
+      case EMPTY_DISK -> machine.replaceDisk(new SimDisk());
+      case OLD_DISK -> machine.replaceDisk(images.getOrDefault(machine.id(), machine.disk()).copy());
+      case FLIPPED_BIT -> flipBit(machine);
+    }
+    if (fault.losesData()) {
+      images.clear();
+    }
+  }
+
+  private void mendLater(Runnable cut) {
+    cut.run();
+    if (random.nextBoolean()) {
+      world.after(upTo(7000), world.network()::heal);
+    }
+  }
+
+  private void partition(SimMachine first) {
+    var side = new ArrayList<NodeId>();
+    var other = new ArrayList<NodeId>();
+    for (SimMachine machine : machines) {
+      (machine.equals(first) || random.nextInt(3) == 0 ? side : other).add(machine.id());
+    }
+    world.network().partition(side, other);
+  }
+
+  private void cutOneWay(SimMachine machine) {
+    boolean deaf = random.nextBoolean();
+    for (SimMachine other : machines) {
+      if (random.nextInt(4) > 0) {
+        world.network().cut((deaf ? other : machine).id(), (deaf ? machine : other).id());
+      }
+    }
+  }
+
+  // A node may stop when its disk is full. It may not answer wrongly, or fail to start afterwards.
+  private void fill(SimMachine machine) {
+    SimDisk disk = machine.disk();
+    machine.expectHalts(true);
+    disk.setCapacity(disk.usedBytes() + random.nextInt(2000));
+    world.after(upTo(5000), () -> disk.setCapacity(ROOMY_BYTES));
+  }
+
+  private void flipBit(SimMachine machine) {
+    var files = machine.disk().contents().entrySet().stream().filter(file -> file.getValue().length > 0 && target.mayDamage(file.getKey())).toList();
+    if (!files.isEmpty()) {
+      var file = pick(files);
+      LOG.info("damaging {}", file.getKey());
+      if (random.nextBoolean()) {
+        machine.cutPower();
+      }
+      if (machine.disk().contents().getOrDefault(file.getKey(), new byte[0]).length >= file.getValue().length) {
+        machine.disk().flipBit(file.getKey(), random.nextLong(8L * file.getValue().length));
+      }
+      // Damage that is found late would add to the next storm's.
+      world.after(upTo(2000), machine::kill);
+    }
+  }
+
+  private Duration upTo(int millis) {
+    return Duration.ofNanos(random.nextLong(millis * 1_000_000L));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
