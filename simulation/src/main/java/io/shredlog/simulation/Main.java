@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores: {@code SCENARIO FIRST_SEED COUNT}. */
 public final class Main {
-  private static final int MAX_FAILURES = 12;
+  private static final int MAX_FAILURES = 100;
   private static final Map<String, Scenario> SCENARIOS = Map.of("raft", RaftScenario::run);
 
   private Main() {}
@@ -25,7 +25,8 @@ public final class Main {
     var coverage = new Coverage();
     Map<Long, Throwable> failures = run(scenario, first, count, coverage);
     coverage.counts().forEach((what, times) -> System.out.printf("%,12d  %s%n", times, what));
-    failures.forEach((seed, failure) -> System.out.println("FAILED seed " + seed + ": " + describe(failure)));
+    failures.forEach(
+        (seed, failure) -> System.out.println("FAILED seed " + seed + ": " + describe(failure)));
     if (count == 1) {
       failures.values().forEach(failure -> failure.printStackTrace(System.out));
     }

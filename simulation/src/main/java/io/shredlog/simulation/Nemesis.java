@@ -68,7 +68,8 @@ public final class Nemesis {
     while (world.nanos() < end) {
       world.runFor(upTo(2 * meanGapMillis));
       List<SimMachine> important = target.important();
-      inject(pick(faults), pick(important.isEmpty() || random.nextBoolean() ? machines : important));
+      inject(
+          pick(faults), pick(important.isEmpty() || random.nextBoolean() ? machines : important));
       machines.stream().filter(_ -> random.nextInt(3) == 0).forEach(this::revive);
     }
   }
@@ -126,14 +127,22 @@ public final class Nemesis {
       case ISOLATE -> mendLater(() -> world.network().isolate(machine.id()));
       case PARTITION -> mendLater(() -> partition(machine));
       case ONE_WAY_CUT -> mendLater(() -> cutOneWay(machine));
-      case LOSSY_NETWORK -> world.network().degrade(random.nextDouble(0.2), random.nextDouble(0.2), random.nextDouble(0.3), upTo(pick(List.of(20, 3000))));
+      case LOSSY_NETWORK ->
+          world
+              .network()
+              .degrade(
+                  random.nextDouble(0.2),
+                  random.nextDouble(0.2),
+                  random.nextDouble(0.3),
+                  upTo(pick(List.of(20, 3000))));
       case HEAL_NETWORK -> world.network().heal();
       case SLOW_DISK -> machine.slowDisk(upTo(pick(List.of(30, 600))).plusMillis(1));
       case FULL_DISK -> fill(machine);
       case CLOCK_DRIFT -> machine.driftClock(0.955 + random.nextDouble(0.09));
       case CLOCK_JUMP -> machine.jumpWallClock(Duration.ofMinutes(random.nextInt(-120, 120)));
       case EMPTY_DISK -> machine.replaceDisk(new SimDisk());
-      case OLD_DISK -> machine.replaceDisk(images.getOrDefault(machine.id(), machine.disk()).copy());
+      case OLD_DISK ->
+          machine.replaceDisk(images.getOrDefault(machine.id(), machine.disk()).copy());
       case FLIPPED_BIT -> flipBit(machine);
     }
     if (fault.losesData()) {
@@ -175,14 +184,18 @@ public final class Nemesis {
   }
 
   private void flipBit(SimMachine machine) {
-    var files = machine.disk().contents().entrySet().stream().filter(file -> file.getValue().length > 0 && target.mayDamage(file.getKey())).toList();
+    var files =
+        machine.disk().contents().entrySet().stream()
+            .filter(file -> file.getValue().length > 0 && target.mayDamage(file.getKey()))
+            .toList();
     if (!files.isEmpty()) {
       var file = pick(files);
       LOG.info("damaging {}", file.getKey());
       if (random.nextBoolean()) {
         machine.cutPower();
       }
-      if (machine.disk().contents().getOrDefault(file.getKey(), new byte[0]).length >= file.getValue().length) {
+      if (machine.disk().contents().getOrDefault(file.getKey(), new byte[0]).length
+          >= file.getValue().length) {
         machine.disk().flipBit(file.getKey(), random.nextLong(8L * file.getValue().length));
       }
       // Damage that is found late would add to the next storm's.

@@ -58,8 +58,8 @@ public final class RaftCore {
     this.log = log;
     this.random = random;
     // Entries and snapshots can reach the disk before the term that they came in.
-long seen = Math.max(log.lastTerm(), log.snapshot().term());
-VoteRecord current = record.term() < seen ? record.inTerm(seen) : record;
+    long seen = Math.max(log.lastTerm(), log.snapshot().term());
+    VoteRecord current = record.term() < seen ? record.inTerm(seen) : record;
     promises = new Promises(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, promises, effects);
     log.onSynced(this::synced);
@@ -74,10 +74,10 @@ VoteRecord current = record.term() < seen ? record.inTerm(seen) : record;
   }
 
   public RaftLog log() {
-return log;
-}
+    return log;
+  }
 
-public long term() {
+  public long term() {
     return promises.term();
   }
 
@@ -108,20 +108,20 @@ public long term() {
   }
 
   /** Where a snapshot taken at this committed index would stand. */
-public SnapshotPoint pointAt(long index) {
-return log.pointAt(index, term());
-}
+  public SnapshotPoint pointAt(long index) {
+    return log.pointAt(index, term());
+  }
 
-/** Replaces the log, which does not hold its base, with a peer's snapshot that is durable. */
-public void install(SnapshotPoint fetched) {
-// An earlier leader could otherwise fill the log under the snapshot with entries that lost.
-if (fetched.term() > term()) {
-enter(fetched.term());
-}
-log.install(fetched);
-}
+  /** Replaces the log, which does not hold its base, with a peer's snapshot that is durable. */
+  public void install(SnapshotPoint fetched) {
+    // An earlier leader could otherwise fill the log under the snapshot with entries that lost.
+    if (fetched.term() > term()) {
+      enter(fetched.term());
+    }
+    log.install(fetched);
+  }
 
-/** Entries up to the index are applied, so memory need hold them only for peers. */
+  /** Entries up to the index are applied, so memory need hold them only for peers. */
   public void applied(long index) {
     log.release(role instanceof Leader leader ? Math.min(index, leader.sentIndex()) : index);
   }

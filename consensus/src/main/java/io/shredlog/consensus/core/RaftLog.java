@@ -33,7 +33,9 @@ public final class RaftLog {
   private boolean syncing;
   private Runnable onSynced = () -> {};
 
-  /** Takes up a store that has just been opened, finishing any interrupted install of a snapshot. */
+  /**
+   * Takes up a store that has just been opened, finishing any interrupted install of a snapshot.
+   */
   public RaftLog(
       LogStore store, Effects effects, SnapshotPoint snapshot, List<MembershipChange> changes) {
     this.store = store;
@@ -75,7 +77,8 @@ public final class RaftLog {
     return snapshot;
   }
 
-  SnapshotPoint pointAt(long index, long term) { return new SnapshotPoint(index, term, membershipAt(index), baseIndex, baseTerm);
+  SnapshotPoint pointAt(long index, long term) {
+    return new SnapshotPoint(index, term, membershipAt(index), baseIndex, baseTerm);
   }
 
   /** Whether the log has that entry, or had it before compaction. */

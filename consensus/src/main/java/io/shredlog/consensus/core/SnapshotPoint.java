@@ -9,8 +9,10 @@ import io.shredlog.consensus.Membership;
  * @param term no entry that it covers is of a later term
  * @param baseIndex the entry just before the log that goes with it; at most {@code index}
  */
-public record SnapshotPoint(long index, long term, Membership membership, long baseIndex, long baseTerm) {
-/** This snapshot, to go with the other's log. */
-public SnapshotPoint withBaseOf(SnapshotPoint other) {
-return new SnapshotPoint(index, term, membership, other.baseIndex, other.baseTerm);
-}}
+public record SnapshotPoint(
+    long index, long term, Membership membership, long baseIndex, long baseTerm) {
+  /** This snapshot, to go with the other's log. */
+  public SnapshotPoint withBaseOf(SnapshotPoint other) {
+    return new SnapshotPoint(index, term, membership, other.baseIndex, other.baseTerm);
+  }
+}

@@ -32,10 +32,7 @@ final class Applier<R> {
 
   /** The last task makes a change of role visible to other threads. */
   Applier(
-      StateMachine<R> machine,
-      RaftCore core, Effects effects,
-      Chores chores,
-      Runnable publish) {
+      StateMachine<R> machine, RaftCore core, Effects effects, Chores chores, Runnable publish) {
     this.machine = machine;
     this.core = core;
     this.log = core.log();

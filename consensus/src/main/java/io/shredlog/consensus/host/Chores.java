@@ -25,10 +25,10 @@ final class Chores {
   }
 
   Loop loop() {
-return loop;
-}
+    return loop;
+  }
 
-boolean isClosed() {
+  boolean isClosed() {
     return drained != null;
   }
 

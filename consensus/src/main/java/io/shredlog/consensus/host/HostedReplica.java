@@ -48,7 +48,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final RaftCore core;
   private final Applier<R> applier;
   private final Snapshots snapshots;
- private final LogReads reads;
+  private final LogReads reads;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   private boolean appendQueued;
@@ -70,7 +70,7 @@ final class HostedReplica<R> implements Replica<R> {
     core = new RaftCore(env.self(), env.clock(), env.entropy(), log, found.vote(), effects);
     applier = new Applier<>(machine, core, effects, chores, this::publish);
     snapshots = new Snapshots(env, files, store, core, machine, applier, chores);
-reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
+    reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
     publish();
   }
 
@@ -112,8 +112,8 @@ reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
   }
 
   CompletableFuture<PeerCalls.Entries> serve(PeerCalls.EntriesRequest request) {
- return onLoop(() -> reads.serve(request));
-}
+    return onLoop(() -> reads.serve(request));
+  }
 
   @Override
   public GroupId id() {
@@ -186,7 +186,7 @@ reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
 
   @Override
   public CompletableFuture<List<Entry>> readFromPeer(long from, long to) {
-return onLoop(() -> reads.fromPeers(from, to));
+    return onLoop(() -> reads.fromPeers(from, to));
   }
 
   @Override
@@ -376,8 +376,8 @@ return onLoop(() -> reads.fromPeers(from, to));
 
     @Override
     public void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
-reads.load(from, to, maxBytes, loaded);
-}
+      reads.load(from, to, maxBytes, loaded);
+    }
 
     @Override
     public void fetchSnapshot(NodeId from) {

@@ -46,8 +46,10 @@ final class LogReads {
         () -> store.read(from, to, maxBytes),
         loaded,
         error -> {
-          LOG.warn("Group {} can't read entry {}, and asks its peers: {}", id, from, error.toString());
-          chores.when(fromPeers(from, to), entries -> borrowed(entries, loaded), _ -> stuck(loaded));
+          LOG.warn(
+              "Group {} can't read entry {}, and asks its peers: {}", id, from, error.toString());
+          chores.when(
+              fromPeers(from, to), entries -> borrowed(entries, loaded), _ -> stuck(loaded));
         });
   }
 
@@ -92,7 +94,8 @@ final class LogReads {
 
   private CompletableFuture<List<Entry>> ask(List<NodeId> peers, EntriesRequest request) {
     if (peers.isEmpty()) {
-      return CompletableFuture.failedFuture(Refusal.unavailable("No other replica of " + id + " has the entries to hand."));
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable("No other replica of " + id + " has the entries to hand."));
     }
     return env.rpc()
         .call(peers.getFirst(), PeerCalls.ENTRIES, request, PeerCalls.TIMEOUT)

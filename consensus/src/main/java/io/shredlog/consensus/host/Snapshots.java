@@ -32,7 +32,7 @@ final class Snapshots {
   private final GroupFiles files;
   private final LogStore store;
   private final RaftCore core;
-private final RaftLog log;
+  private final RaftLog log;
   private final StateMachine<?> machine;
   private final Applier<?> applier;
   private final Chores chores;
@@ -47,7 +47,8 @@ private final RaftLog log;
   Snapshots(
       Env env,
       GroupFiles files,
-      LogStore store, RaftCore core,
+      LogStore store,
+      RaftCore core,
       StateMachine<?> machine,
       Applier<?> applier,
       Chores chores) {
@@ -55,7 +56,7 @@ private final RaftLog log;
     this.files = files;
     this.store = store;
     this.core = core;
-this.log = core.log();
+    this.log = core.log();
     this.machine = machine;
     this.applier = applier;
     this.chores = chores;
@@ -220,19 +221,19 @@ this.log = core.log();
     SnapshotPoint point = summary.point();
     busy = false;
     boolean keepsLog = log.holds(point.baseIndex(), point.baseTerm());
-if (point.index() < applier.appliedIndex() + (keepsLog ? 1 : 0)) {
-wantsFresh = true;
-return;
-}
-if (keepsLog && point.index() > Math.min(log.commitIndex(), log.syncedIndex())) {
-return;
-}
-files.nextSnapshot().replace(files.snapshot());
-if (keepsLog) {
-log.snapshotTaken(point); // It leaps over entries that are damaged here.
-} else {
-core.install(point);
-}
+    if (point.index() < applier.appliedIndex() + (keepsLog ? 1 : 0)) {
+      wantsFresh = true;
+      return;
+    }
+    if (keepsLog && point.index() > Math.min(log.commitIndex(), log.syncedIndex())) {
+      return;
+    }
+    files.nextSnapshot().replace(files.snapshot());
+    if (keepsLog) {
+      log.snapshotTaken(point); // It leaps over entries that are damaged here.
+    } else {
+      core.install(point);
+    }
     lastBytes = summary.stateBytes();
     appliedBytesAtLast = applier.appliedBytes();
     LOG.info("Group {} installed a snapshot at index {}.", files.id(), point.index());

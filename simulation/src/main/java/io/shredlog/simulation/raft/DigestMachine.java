@@ -30,8 +30,6 @@ final class DigestMachine implements StateMachine<Long> {
     return ByteBuffer.wrap(entry.payload()).getLong();
   }
 
-  
-
   @Override
   public Long apply(Entry entry) {
     index = entry.index();

@@ -51,12 +51,15 @@ final class History {
     long command = now.command();
     violations.require(commands.add(command), () -> "a command was applied twice");
     violations.require(!refused.contains(command), () -> "a refused command was applied");
-    violations.require(commands.contains(predecessors.getOrDefault(command, command)), () -> "a leader skipped a proposal");
+    violations.require(
+        commands.contains(predecessors.getOrDefault(command, command)),
+        () -> "a leader skipped a proposal");
   }
 
   void holds(long index, long command) {
     Applied known = applied.get(index);
-    violations.require(known != null && known.command() == command, () -> "a kept log differs at index " + index);
+    violations.require(
+        known != null && known.command() == command, () -> "a kept log differs at index " + index);
   }
 
   void restored(long index, long digest) {

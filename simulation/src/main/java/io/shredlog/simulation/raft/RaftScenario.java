@@ -21,6 +21,7 @@ import io.shredlog.simulation.Nemesis;
 import io.shredlog.simulation.Violations;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
+import io.shredlog.storage.Layout;
 import io.shredlog.storage.SegmentLog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -42,17 +43,24 @@ public final class RaftScenario implements Nemesis.Target {
   private static final int STORMS = 3;
   private static final int LEAST_VOTERS = 3;
 
+  private record SmallSegments(@Override boolean indexed) implements Layout {
+    @Override
+    public long segmentBytes() {
+      return 6 << 10;
+    }
+  }
+
   /** One life of a node's replica. */
   private static final class Member {
     final Replica<Long> replica;
-    
+
     final LogStore log;
     long lastTerm;
     long lastCommand;
 
     Member(Replica<Long> replica, LogStore log) {
       this.replica = replica;
-      
+
       this.log = log;
     }
   }
@@ -130,9 +138,10 @@ public final class RaftScenario implements Nemesis.Target {
         bootstrap && founders.contains(node)
             ? GroupSpec.bootstrap(GROUP, founders, machine)
             : GroupSpec.of(GROUP, founders, founded && founders.contains(node), machine);
-    LogStore log = SegmentLog.open(env, GROUP.logFolder());
+    LogStore log = SegmentLog.open(env, GROUP.logFolder(), new SmallSegments(keepsLog));
     members.put(node, new Member(host.open(spec.withLog(log)), log));
-    host.diskWasRolledBack().thenAccept(old -> coverage.reached(old ? "old disk found out" : "disk vouched for"));
+    host.diskWasRolledBack()
+        .thenAccept(old -> coverage.reached(old ? "old disk found out" : "disk vouched for"));
   }
 
   private void act() {
@@ -141,7 +150,9 @@ public final class RaftScenario implements Nemesis.Target {
       Member member = member(node);
       ReplicaStatus status = member.replica.status();
       if (member.replica.hasLeaderLease()) {
-        violations.require(status.term() >= history.lastTerm(), () -> "node " + node + " kept its lease when deposed");
+        violations.require(
+            status.term() >= history.lastTerm(),
+            () -> "node " + node + " kept its lease when deposed");
       }
       if (status.leading() || random.nextInt(50) == 0) {
         for (int burst = random.nextInt(4); burst > 0; burst--) {
@@ -167,7 +178,9 @@ public final class RaftScenario implements Nemesis.Target {
       member.lastCommand = command;
     }
     byte[] bytes = ByteBuffer.allocate(Long.BYTES + random.nextInt(200)).putLong(command).array();
-    member.replica.propose(term, bytes)
+    member
+        .replica
+        .propose(term, bytes)
         .whenComplete(
             (result, error) -> {
               if (error == null) {
@@ -183,7 +196,10 @@ public final class RaftScenario implements Nemesis.Target {
 
   private void read(Replica<Long> replica) {
     long committed = history.lastIndex();
-    replica.confirmLeadership().thenAccept(index -> violations.require(index >= committed, () -> "a confirmed read was stale"));
+    replica
+        .confirmLeadership()
+        .thenAccept(
+            index -> violations.require(index >= committed, () -> "a confirmed read was stale"));
   }
 
   private void reshape(Replica<Long> replica, Membership now) {
@@ -221,8 +237,16 @@ public final class RaftScenario implements Nemesis.Target {
   private boolean caughtUp(long index) {
     return important().stream()
         .map(leader -> status(leader.id()).membership().all())
-        .anyMatch(all -> running().containsAll(all) && all.stream().map(this::status)
-            .allMatch(status -> status.standing() == Standing.SOUND && status.appliedIndex() >= index && status.commitIndex() >= index));
+        .anyMatch(
+            all ->
+                running().containsAll(all)
+                    && all.stream()
+                        .map(this::status)
+                        .allMatch(
+                            status ->
+                                status.standing() == Standing.SOUND
+                                    && status.appliedIndex() >= index
+                                    && status.commitIndex() >= index));
   }
 
   /** A partition serves whatever its log holds below the applied index. */
