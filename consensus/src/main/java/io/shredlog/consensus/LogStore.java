@@ -77,6 +77,15 @@ public interface LogStore extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether opening found bad bytes after {@link #lastIndex} that could be either a torn write or
+   * damage to synced entries. Only a file that stops short of a frame's end is surely torn. As with
+   * damage, the bytes stay until {@code truncateFrom(lastIndex() + 1)}.
+   */
+  default boolean endsInDoubt() {
+    return false;
+  }
+
   @Override
   void close();
 }

@@ -4,7 +4,7 @@ package io.shredlog.consensus;
 public enum Standing {
   /** It remembers everything, so its votes and acknowledgements count. */
   SOUND,
-  /** No witness has said. It counts only in an election that every voter joins. */
+  /** It may have forgotten. It counts only in an election that every voter joins. */
   UNPROVEN,
   /** It is empty, old or damaged. It counts again once it has caught up from a confirmed leader. */
   BEHIND

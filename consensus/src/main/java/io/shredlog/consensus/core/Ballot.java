@@ -59,7 +59,8 @@ final class Ballot implements Role {
   }
 
   boolean won() {
-    return count(Standing.SOUND) >= members.quorum() || unanimous();
+    boolean sound = context.promises().standing() == Standing.SOUND;
+    return unanimous() || (sound && count(Standing.SOUND) >= members.quorum());
   }
 
   /** The voters, if all of them voted. Their votes then prove the term as a confirmation would. */

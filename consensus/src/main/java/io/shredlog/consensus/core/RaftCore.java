@@ -281,9 +281,8 @@ public final class RaftCore {
   private void campaign(Purpose purpose) {
     resign();
     postponeCampaign();
-    boolean eligible =
-        standing() != Standing.BEHIND && log.membership().voters().contains(context.self());
-    if (!eligible) {
+    if (!log.membership().voters().contains(context.self())
+        || log.lastIndex() < log.snapshot().index()) {
       return;
     }
     if (purpose != Purpose.POLL) {
@@ -311,9 +310,7 @@ public final class RaftCore {
       campaign(Purpose.ELECTION);
       return;
     }
-    if (standing() != Standing.SOUND && ballot.unanimousVoters().isEmpty()) {
-      return;
-    }
+
     lead(Entry.Kind.TERM_START, new byte[0], ballot.unanimousVoters());
   }
 

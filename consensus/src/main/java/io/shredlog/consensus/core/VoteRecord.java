@@ -21,6 +21,11 @@ public record VoteRecord(
     return new VoteRecord(term, votedFor, changed, era, everVoted);
   }
 
+  /** For a log that may have lost its last entries. */
+  public VoteRecord inDoubt() {
+    return new VoteRecord(term, votedFor, Standing.UNPROVEN, diskEra, true);
+  }
+
   VoteRecord inTerm(long later) {
     return new VoteRecord(later, null, standing, diskEra, everVoted);
   }

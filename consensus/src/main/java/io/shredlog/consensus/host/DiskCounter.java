@@ -55,6 +55,7 @@ final class DiskCounter {
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.witnesses = witnesses.stream().filter(node -> !node.equals(env.self())).toList();
+    env.disk().syncFolder("");
     var known = ID.read(env.disk(), ID_PATH);
     if (known.isPresent()) {
       id = known.get();

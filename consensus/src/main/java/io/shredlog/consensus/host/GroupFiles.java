@@ -70,6 +70,10 @@ record GroupFiles(Disk disk, GroupId id) {
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
   Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
     var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0);
+    // A killed process may have left a rename that a power cut could still undo.
+    if (disk.exists(id.folder())) {
+      disk.syncFolder(id.folder());
+    }
     VoteRecord vote = loadVote(spec, log, diskEra);
     disk.delete(nextSnapshot().path());
     if (!disk.exists(path("void"))) {
@@ -79,8 +83,11 @@ record GroupFiles(Disk disk, GroupId id) {
         if (log.endsInDamage()) {
           requirePeers(spec, new DamagedException(id.logFolder()));
           vote = giveUp(vote);
-          log.truncateFrom(log.lastIndex() + 1);
+        } else if (log.endsInDoubt() && vote.standing() == Standing.SOUND) {
+          vote = vote.inDoubt();
+          save(vote);
         }
+        log.truncateFrom(log.lastIndex() + 1);
         return new Found(vote, changes, snapshot);
       } catch (DamagedException damage) {
         requirePeers(spec, damage);

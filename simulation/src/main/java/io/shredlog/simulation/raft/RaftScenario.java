@@ -43,7 +43,7 @@ public final class RaftScenario implements Nemesis.Target {
   private static final int STORMS = 3;
   private static final int LEAST_VOTERS = 3;
 
-  private record SmallSegments(@Override boolean indexed) implements Layout {
+  private record SmallSegments(boolean indexed) implements Layout {
     @Override
     public long segmentBytes() {
       return 6 << 10;
