@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leading whether this replica is between {@link StateMachine#becameLeader} and {@link
  *     StateMachine#becameFollower}; only {@link Replica#hasLeaderLease} shows that it still leads
  * @param membership the latest in the log, committed or not
+ * @param lastTerm the term of the last entry; of two logs, the later term and then index is ahead
  * @param peers on a leader, every other member; elsewhere empty
  */
 public record ReplicaStatus(
@@ -21,6 +22,7 @@ public record ReplicaStatus(
     Membership membership,
     long firstIndex,
     long lastIndex,
+    long lastTerm,
     long commitIndex,
     long appliedIndex,
     List<Peer> peers) {

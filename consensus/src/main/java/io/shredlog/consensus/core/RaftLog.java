@@ -117,7 +117,7 @@ public final class RaftLog {
     return index == baseIndex ? baseTerm : store.term(index);
   }
 
-  long lastTerm() {
+  public long lastTerm() {
     return term(lastIndex());
   }
 

@@ -289,6 +289,7 @@ final class HostedReplica<R> implements Replica<R> {
             log.membership(),
             log.firstIndex(),
             log.lastIndex(),
+            log.lastTerm(),
             log.commitIndex(),
             applier.appliedIndex(),
             leader == null ? List.of() : leader.peers());

@@ -1,0 +1,127 @@
+package io.shredlog.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.shredlog.consensus.GroupSpec.Origin;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.simulator.SimDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 1 and 2 acknowledge a line that node 3 misses. Then node 1 stops, and node 2 forgets. */
+class ForgetfulDiskTest {
+  private final TestGroup group = TestGroup.founded(1);
+  private SimDisk oldImage;
+
+  @BeforeEach
+  void acknowledgeWithoutNodeThree() {
+    group.commit("old");
+    group.runSeconds(1);
+    oldImage = group.machine(2).disk().copy();
+    group.isolate(3);
+    group.commit("acknowledged");
+    group.runSeconds(2);
+    group.world.await(group.replica(2).snapshotNow());
+    group.machine(1).kill();
+    group.machine(2).kill();
+    group.world.network().heal();
+  }
+
+  @Test
+  void oldDiskDoesNotElectStaleReplica() {
+    group.restartOn(2, oldImage, Origin.FOUNDER);
+
+    assertThat(group.world.await(group.host(2).diskWasRolledBack())).isTrue();
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
+  void oldDiskStaysBehindAfterAnotherRestart() {
+    group.machine(2).replaceDisk(oldImage);
+    group.startHost(2);
+    group.runSeconds(10);
+    group.restartOn(2, group.machine(2).disk(), Origin.FOUNDER);
+
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
+  void oldDiskWithNoWitnessDoesNotElectStaleReplica() {
+    group.machine(TestGroup.WITNESS).kill();
+    group.restartOn(2, oldImage, Origin.FOUNDER);
+    group.runSeconds(20);
+    assertThat(group.leader()).isEmpty();
+
+    group.start(1, Origin.FOUNDER);
+    group.awaitLines(3, "old", "acknowledged");
+  }
+
+  @Test
+  void emptyDiskDoesNotElectStaleReplica() {
+    group.restartOn(2, new SimDisk(), Origin.JOINER);
+
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
+  void deletedReplicaDoesNotReturnAsFounder() {
+    group.world.await(group.startHost(2).delete(TestGroup.ID));
+    group.open(2, Origin.FOUNDER);
+
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
+  void damagedSnapshotDoesNotElectStaleReplica() {
+    group.machine(2).disk().flipBit(TestGroup.ID.folder() + "/snapshot", 3);
+    group.start(2, Origin.FOUNDER);
+
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
+  void intactDiskIsAnOrdinaryVoter() {
+    group.start(2, Origin.FOUNDER);
+
+    group.awaitLines(3, "old", "acknowledged");
+  }
+
+  @Test
+  void twoEmptyDisksWaitForTheOperatorWhoAcceptsTheLoss() {
+    SimDisk survivor = group.machine(1).disk();
+    IntStream.of(1, 2).forEach(node -> group.restartOn(node, new SimDisk(), Origin.BOOTSTRAP));
+    group.runSeconds(20);
+    assertThat(group.leader()).isEmpty();
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> group.world.await(group.replica(2).recoverAlone()))
+        .withMessageContaining("no usable log");
+
+    group.world.await(group.replica(3).recoverAlone());
+    group.commit("new");
+    group.awaitLines(2, "old", "new");
+    assertThat(group.replica(3).status().membership().voters()).isEqualTo(List.of(new NodeId(3)));
+
+    group.machine(1).expectHalts(true);
+    group.restartOn(1, survivor, Origin.FOUNDER);
+    group.world.runUntil("the superseded replica stops", () -> !group.machine(1).running());
+    group.start(1, Origin.FOUNDER);
+    group.awaitLines(1, "old", "new");
+  }
+
+  private void expectNoLeaderUntilNodeOneReturns() {
+    group.runSeconds(20);
+    assertThat(group.leader()).isEmpty();
+
+    group.start(1, Origin.FOUNDER);
+    group.awaitSound(2);
+    group.runSeconds(1);
+    group.machine(1).kill();
+    group.commit("new");
+    group.awaitLines(2, "old", "acknowledged", "new");
+    group.awaitLines(3, "old", "acknowledged", "new");
+  }
+}
