@@ -1,5 +1,8 @@
 package io.shredlog.kafka;
 
+import io.shredlog.runtime.Futures;
+import io.shredlog.kafka.groups.GroupGate;
+import io.shredlog.kafka.groups.OffsetBook;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.kafka.events.FetchApi;
@@ -45,13 +48,15 @@ public final class KafkaService implements AutoCloseable {
     }
     var guard = new Guard(node.metadata());
     var coordinator = new Coordinator(node);
+    var offsets = new OffsetBook(node, coordinator);
+    var gate = new GroupGate(coordinator, guard, Futures::done);
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
     shared.addAll(new TopicAdminApi(node, guard).apis());
     shared.addAll(new FetchApi(partitions, node.metadata(), guard).apis());
-    shared.addAll(new MembershipApi(node, coordinator, guard).apis());
-    shared.addAll(new OffsetsApi(node, coordinator, guard).apis());
-    shared.addAll(new GroupAdminApi(coordinator, guard).apis());
+    shared.addAll(new MembershipApi(node, gate).apis());
+    shared.addAll(new OffsetsApi(node, gate, offsets).apis());
+    shared.addAll(new GroupAdminApi(gate).apis());
     Supplier<List<Api<?>>> forOneConnection =
         () -> {
           List<Api<?>> apis = new ArrayList<>(shared);

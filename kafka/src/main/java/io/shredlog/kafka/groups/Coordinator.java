@@ -1,6 +1,11 @@
 package io.shredlog.kafka.groups;
 
 import com.yammer.metrics.core.MetricsRegistry;
+import java.util.Collection;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -47,6 +52,7 @@ public final class Coordinator implements AutoCloseable {
           "offsets.retention.minutes", Integer.MAX_VALUE);
 
   private final ShardLogs logs = new ShardLogs();
+  private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
   private final GroupCoordinator kafka;
   private final Timer watch;
 
@@ -104,6 +110,12 @@ public final class Coordinator implements AutoCloseable {
     return logs.leads(shardOf(group));
   }
 
+  /** As {@link GroupShard#read}, for a shard that this node leads. */
+  <T> CompletableFuture<T> readShard(int number, Function<Collection<Row>, T> reader) {
+    GroupShard shard = led.get(number);
+    return shard == null ? CompletableFuture.failedFuture(Refusal.notLeader(null)) : shard.read(reader);
+  }
+
   private synchronized void showTopics(Image image) {
     long version = image.versionOf(StreamInfo.TABLE);
     if (closed || version <= topicsVersion) {
@@ -152,10 +164,11 @@ public final class Coordinator implements AutoCloseable {
     }
 
     @Override
-    public void take(Tenure tenure) {
+    public void take(GroupShard state, Tenure tenure) {
       synchronized (Coordinator.this) {
         if (!closed) {
-          logs.elect(shard, tenure);
+          led.put(shard, state);
+logs.elect(shard, tenure);
           kafka.onElection(shard, ++elections);
         }
       }
@@ -164,7 +177,8 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public void leave() {
       synchronized (Coordinator.this) {
-        logs.resign(shard);
+        led.remove(shard);
+logs.resign(shard);
         if (!closed) {
           kafka.onResignation(shard, OptionalInt.empty());
         }

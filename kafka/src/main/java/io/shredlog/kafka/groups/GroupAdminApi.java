@@ -30,9 +30,9 @@ public final class GroupAdminApi {
   private final GroupGate gate;
   private final GroupCoordinator kafka;
 
-  public GroupAdminApi(Coordinator coordinator, Guard guard) {
-    this.gate = new GroupGate(coordinator, guard);
-    this.kafka = coordinator.kafka();
+  public GroupAdminApi(GroupGate gate) {
+    this.gate = gate;
+    this.kafka = gate.coordinator().kafka();
   }
 
   public List<Api<?>> apis() {

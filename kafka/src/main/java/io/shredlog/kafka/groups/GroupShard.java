@@ -1,5 +1,8 @@
 package io.shredlog.kafka.groups;
 
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupShard implements StateMachine<Nothing> {
   /** Told, on the shard's loop, when this replica starts and stops leading. */
   interface Office {
-    void take(Tenure tenure);
+    void take(GroupShard shard, Tenure tenure);
 
     void leave();
   }
@@ -70,7 +73,7 @@ final class GroupShard implements StateMachine<Nothing> {
   public void becameLeader(long term) {
     tenure =
         new Tenure(Objects.requireNonNull(replica), term, List.copyOf(rows.values()), this::renew);
-    office.take(tenure);
+    office.take(this, tenure);
   }
 
   @Override
@@ -80,6 +83,12 @@ final class GroupShard implements StateMachine<Nothing> {
       tenure = null;
       office.leave();
     }
+  }
+
+  /** Looks at the rows, on the shard's loop, once they hold every acknowledged write. */
+  <T> CompletableFuture<T> read(Function<Collection<Row>, T> reader) {
+    Replica<Nothing> own = Objects.requireNonNull(replica);
+    return own.confirmLeadership().thenApplyAsync(_ -> reader.apply(rows.values()), own.loop());
   }
 
   /** Replaces a tenure within its term. Everything that it proposed has been applied. */

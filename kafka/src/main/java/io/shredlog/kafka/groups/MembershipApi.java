@@ -3,6 +3,7 @@ package io.shredlog.kafka.groups;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
+import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
@@ -35,10 +36,10 @@ public final class MembershipApi {
   private final GroupGate gate;
   private final GroupCoordinator kafka;
 
-  public MembershipApi(NodeContext node, Coordinator coordinator, Guard guard) {
+  public MembershipApi(NodeContext node, GroupGate gate) {
     this.node = node;
-    this.gate = new GroupGate(coordinator, guard);
-    this.kafka = coordinator.kafka();
+    this.gate = gate;
+    this.kafka = gate.coordinator().kafka();
   }
 
   public List<Api<?>> apis() {
@@ -108,8 +109,7 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            kafka
-                .joinGroup(request, data, NO_CACHING)
+            arrive(data.memberId().isEmpty()).thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
   }
 
@@ -145,6 +145,10 @@ public final class MembershipApi {
     if (topics != null && !topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
       return completedFuture(request.refuse(Errors.TOPIC_AUTHORIZATION_FAILED));
     }
-    return gate.pass(request, data.groupId(), () -> kafka.consumerGroupHeartbeat(request, data));
+    return gate.pass(request, data.groupId(), () -> arrive(data.memberEpoch() == 0).thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data)));
+  }
+
+  private CompletableFuture<?> arrive(boolean newMember) {
+    return newMember ? gate.arrival().get() : Futures.done();
   }
 }

@@ -37,13 +37,15 @@ public final class OffsetsApi {
   private final NodeContext node;
   private final Guard guard;
   private final GroupGate gate;
+  private final OffsetBook book;
   private final GroupCoordinator kafka;
 
-  public OffsetsApi(NodeContext node, Coordinator coordinator, Guard guard) {
+  public OffsetsApi(NodeContext node, GroupGate gate, OffsetBook book) {
     this.node = node;
-    this.guard = guard;
-    this.gate = new GroupGate(coordinator, guard);
-    this.kafka = coordinator.kafka();
+    this.guard = gate.guard();
+this.book = book;
+    this.gate = gate;
+    this.kafka = gate.coordinator().kafka();
   }
 
   public List<Api<?>> apis() {
@@ -64,8 +66,7 @@ public final class OffsetsApi {
           if (allowed.topics().isEmpty()) {
             return CompletableFuture.completedFuture(response.build().data());
           }
-          return kafka
-              .commitOffsets(request, allowed, NO_CACHING)
+          return book.commitOwn(data.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
               .thenApply(committed -> response.merge(committed).build().data());
         });
   }
@@ -86,9 +87,7 @@ public final class OffsetsApi {
         } else if (!Topics.hasPartition(image, name, index)) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.UNKNOWN_TOPIC_OR_PARTITION);
         } else {
-          // The Java client ignores metadata older than a committed epoch, and a restored or
-          // imported stream's terms start again.
-          kept.partitions().add(partition.setCommittedLeaderEpoch(-1));
+          kept.partitions().add(partition.setCommittedLeaderEpoch(OffsetBook.OWN));
         }
       }
       if (!kept.partitions().isEmpty()) {
@@ -123,17 +122,17 @@ public final class OffsetsApi {
         request,
         group.groupId(),
         () ->
-            kafka
-                .fetchOffsets(request, group, request.body().requireStable())
-                .thenApply(found -> hideForbidden(request, group.topics() == null, found)),
+            gate.arrival().get().thenCompose(_ -> kafka.fetchOffsets(request, group, request.body().requireStable()))
+                .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
 
-  private OffsetFetchResponseGroup hideForbidden(
+  private OffsetFetchResponseGroup forClient(
       Request<?> request, boolean askedForAll, OffsetFetchResponseGroup found) {
     var topics = new ArrayList<>(found.topics());
     topics.removeIf(topic -> askedForAll && !guard.maySee(request, topic.name()));
     for (var topic : topics) {
+      topic.partitions().forEach(partition -> partition.setCommittedLeaderEpoch(OffsetBook.OWN));
       if (!guard.maySee(request, topic.name())) {
         for (var partition : topic.partitions()) {
           partition

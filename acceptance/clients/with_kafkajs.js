@@ -1,0 +1,37 @@
+// Usage: (produce CODEC | consume) TOPIC. Events are lines, and settings are in the environment.
+const fs = require('node:fs')
+const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
+
+const { BOOTSTRAP, NAME, PASSWORD, AUTHORITY } = process.env
+const kafka = new Kafka({
+  brokers: BOOTSTRAP.split(','),
+  clientId: NAME,
+  logLevel: logLevel.WARN,
+  logCreator: () => ({ log }) => console.error(JSON.stringify(log)),
+  ...(PASSWORD && {
+    ssl: { ca: [fs.readFileSync(AUTHORITY, 'utf8')] },
+    sasl: { mechanism: 'scram-sha-256', username: NAME, password: PASSWORD },
+  }),
+})
+
+async function produce(codec, topic) {
+  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
+  await producer.connect()
+  const lines = fs.readFileSync(0, 'utf8').split('\n').filter(Boolean)
+  const messages = lines.map(line => line.split('\t')).map(([key, value]) => ({ key, value }))
+  const compression = { none: CompressionTypes.None, gzip: CompressionTypes.GZIP }[codec]
+  await producer.send({ topic, messages, compression })
+  await producer.disconnect()
+}
+
+async function consume(topic) {
+  const consumer = kafka.consumer({ groupId: NAME, maxWaitTimeInMs: 200 })
+  process.on('SIGTERM', () => consumer.disconnect())
+  await consumer.connect()
+  await consumer.subscribe({ topic, fromBeginning: true })
+  await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
+}
+
+const [action, ...rest] = process.argv.slice(2)
+const actions = { produce, consume }
+actions[action](...rest)

@@ -1,0 +1,171 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Other people's clients, in their own processes, against a real cluster. */
+class StockClientsTest {
+  private static LocalCluster cluster;
+
+  private final Orders orders = new Orders();
+  private final List<Program> programs = new ArrayList<>();
+
+  @BeforeAll
+  static void start() {
+    cluster = Clusters.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void killPrograms() {
+    programs.forEach(Program::close);
+  }
+
+  @Test
+  void everyClientWritesAndReadsThroughAWholeMigration() {
+    Path policy = Orders.policyIn(cluster.scratch());
+    cluster.shredlog().run("stream", "create", "orders", "--partitions", 3, "--plaintext");
+    Map<StockClient, Program> readers = startReaders("orders");
+    writeWithEveryClient("orders", true);
+    readers.values().forEach(reader -> reader.awaitLines(orders.count()));
+
+    migrate("readers", "--policy", policy, "--all", "open", "--yes");
+    writeWithEveryClient("orders", false);
+    migrate("writers", "--yes");
+    writeWithEveryClient("orders", true);
+    migrate("backfill");
+    migrate("cutover", "--all");
+    writeWithEveryClient("orders", false);
+    readers.values().forEach(reader -> reader.awaitLines(orders.count()));
+    readers.values().forEach(Program::stop);
+    int readBeforeSleeping = orders.count();
+    migrate("retire", "--yes");
+    writeWithEveryClient("orders", false);
+
+    startReaders("orders")
+        .forEach(
+            (client, woken) -> {
+              woken.awaitLines(orders.count() - readBeforeSleeping);
+              var read = new ArrayList<>(readers.get(client).lines());
+              read.addAll(woken.stop());
+              orders.assertAllIn(client.id(), read);
+            });
+    assertEveryClientReadsItAllFromTheStart();
+    assertThat(new DiskScan(Orders.CANARY).all(cluster.folder())).isEmpty();
+  }
+
+  @Test
+  void aFilteredConsumerOfEveryClientGetsPastLongRunsOfUnwantedEvents() {
+    Path policy = Orders.policyIn(cluster.scratch());
+    cluster.shredlog().run("stream", "create", "mixed", "--partitions", 1, "--policy", policy);
+    List<String> lines = new ArrayList<>();
+    List<String> refunds = new ArrayList<>();
+    for (int run = 0; run < 3; run++) {
+      lines.addAll(orders.next("w", 20_000));
+      refunds.add(Orders.refund("w", run));
+      lines.add("w\t" + refunds.getLast());
+    }
+    lines.addAll(orders.next("w", 100));
+    track(StockClient.KCAT.produce(Account.on(cluster, "w"), "mixed", "lz4", lines)).succeed();
+    Map<StockClient, Program> readers = new EnumMap<>(StockClient.class);
+    for (StockClient client : StockClient.values()) {
+      String name = "refunds-" + client.id();
+      cluster
+          .shredlog()
+          .run("consumer", "set", name, "--stream", "mixed", "--reads", "sealed", "--types", "refund");
+      readers.put(client, track(client.consume(Account.on(cluster, name), "mixed")));
+    }
+    readers.values().forEach(reader -> reader.awaitLines(refunds.size()));
+
+    refunds.add(Orders.refund("w", 3));
+    List<String> late = List.of("w\t" + refunds.getLast());
+    track(StockClient.KCAT.produce(Account.on(cluster, "w"), "mixed", "none", late)).succeed();
+
+    readers.forEach(
+        (client, reader) ->
+            assertThat(reader.awaitLines(refunds.size())).as(client.id()).isEqualTo(refunds));
+  }
+
+  @Test
+  void kafkasAdminToolsManageTopicsAndGroups() {
+    tool("TopicCommand", "--create --topic tools --partitions 2 --config retention.ms=86400000");
+    assertThat(tool("TopicCommand", "--describe --topic tools"))
+        .contains("PartitionCount: 2", "ReplicationFactor: 3", "retention.ms=86400000");
+    Account account = Account.on(cluster, "tools-reader");
+    List<String> lines = List.of("k\tone", "k\ttwo", "k\tthree");
+    track(StockClient.KCAT.produce(account, "tools", "none", lines)).succeed();
+    Program reader = track(StockClient.KCAT.consume(account, "tools"));
+    reader.awaitLines(3);
+    reader.stop();
+
+    String groups = "consumer.group.ConsumerGroupCommand";
+    assertThat(tool(groups, "--list")).contains("tools-reader");
+    assertThat(tool(groups, "--describe --group tools-reader")).containsPattern("tools +\\d +3 +3 +0");
+    tool(groups, "--group tools-reader --topic tools --reset-offsets --to-earliest --execute");
+    assertThat(track(StockClient.KCAT.consume(account, "tools")).awaitLines(3))
+        .containsExactly("one", "two", "three");
+
+    tool("TopicCommand", "--delete --topic tools");
+    assertThat(tool("TopicCommand", "--list")).doesNotContain("tools");
+  }
+
+  private void assertEveryClientReadsItAllFromTheStart() {
+    for (StockClient client : StockClient.values()) {
+      Program reader = track(client.consume(Account.on(cluster, "new-" + client.id()), "orders"));
+      orders.assertAllIn(client.id(), reader.awaitLines(orders.count()));
+      reader.close();
+    }
+  }
+
+  private Map<StockClient, Program> startReaders(String topic) {
+    Map<StockClient, Program> readers = new EnumMap<>(StockClient.class);
+    for (StockClient client : StockClient.values()) {
+      readers.put(client, track(client.consume(Account.on(cluster, client.id()), topic)));
+    }
+    return readers;
+  }
+
+  private void writeWithEveryClient(String topic, boolean everyCodec) {
+    List<Program> writers = new ArrayList<>();
+    for (StockClient client : StockClient.values()) {
+      for (String codec : client.codecs().stream().limit(everyCodec ? 5 : 1).toList()) {
+        String writer = client.id() + "-" + codec;
+        List<String> lines = orders.next(writer, 100);
+        writers.add(track(client.produce(Account.on(cluster, writer), topic, codec, lines)));
+      }
+    }
+    writers.forEach(Program::succeed);
+  }
+
+  private static void migrate(String step, Object... options) {
+    var words = new ArrayList<Object>(List.of("migrate", step, "orders"));
+    words.addAll(List.of(options));
+    cluster.shredlog().run(words.toArray());
+  }
+
+  private static String tool(String name, String arguments) {
+    return Program.tool(
+        cluster.scratch(), name, "--bootstrap-server " + cluster.bootstrap() + " " + arguments);
+  }
+
+  private Program track(Program program) {
+    programs.add(program);
+    return program;
+  }
+}
