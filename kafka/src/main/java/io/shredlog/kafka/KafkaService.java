@@ -1,15 +1,14 @@
 package io.shredlog.kafka;
 
-import io.shredlog.runtime.Futures;
-import io.shredlog.kafka.groups.GroupGate;
-import io.shredlog.kafka.groups.OffsetBook;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
 import io.shredlog.kafka.groups.Coordinator;
 import io.shredlog.kafka.groups.GroupAdminApi;
+import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.MembershipApi;
+import io.shredlog.kafka.groups.OffsetBook;
 import io.shredlog.kafka.groups.OffsetsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
@@ -17,6 +16,7 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.KafkaServer;
 import io.shredlog.kafka.wire.Limits;
 import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Futures;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

@@ -48,10 +48,14 @@ record Account(Path scratch, String bootstrap, String name, String password, Pat
     if (password != null) {
       settings.putAll(
           Map.of(
-              "security.protocol", "SASL_SSL",
-              "ssl.truststore.type", "PEM",
-              "ssl.truststore.location", authority.toString(),
-              "sasl.mechanism", "SCRAM-SHA-256",
+              "security.protocol",
+              "SASL_SSL",
+              "ssl.truststore.type",
+              "PEM",
+              "ssl.truststore.location",
+              authority.toString(),
+              "sasl.mechanism",
+              "SCRAM-SHA-256",
               "sasl.jaas.config",
               "org.apache.kafka.common.security.scram.ScramLoginModule required"
                   + " username=\"%s\" password=\"%s\";".formatted(name, password)));

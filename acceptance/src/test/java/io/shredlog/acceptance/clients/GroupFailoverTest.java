@@ -81,7 +81,8 @@ class GroupFailoverTest {
     }
 
     private void run(String protocol) {
-      try (var consumer = account.consumer("group.protocol=" + protocol, "request.timeout.ms=5000")) {
+      try (var consumer =
+          account.consumer("group.protocol=" + protocol, "request.timeout.ms=5000")) {
         consumer.subscribe(List.of(PARTITION.topic()));
         Program.await(
             () -> consumer.poll(Polls.BRIEFLY).isEmpty() && !consumer.assignment().isEmpty(),

@@ -58,11 +58,13 @@ class JavaClientTest {
     var compacted = topic("compacted", 1).configs(Map.of("cleanup.policy", "compact"));
 
     assertRefused(compacted, InvalidConfigurationException.class);
-    assertRefused(topic("odd", 1).configs(Map.of("flush.ms", "1")), InvalidConfigurationException.class);
+    assertRefused(
+        topic("odd", 1).configs(Map.of("flush.ms", "1")), InvalidConfigurationException.class);
     assertRefused(new NewTopic("wide", 1, (short) 5), InvalidReplicationFactorException.class);
     assertRefused(topic("../escape", 1), InvalidTopicException.class);
     assertRefused(topic("taken", 1), TopicExistsException.class);
-    assertThatThrownBy(admin.createPartitions(Map.of("taken", NewPartitions.increaseTo(2))).all()::get)
+    assertThatThrownBy(
+            admin.createPartitions(Map.of("taken", NewPartitions.increaseTo(2))).all()::get)
         .hasCauseInstanceOf(UnsupportedVersionException.class);
     try (var producer = account.producer("transactional.id=t")) {
       assertThatThrownBy(producer::initTransactions)
@@ -108,7 +110,8 @@ class JavaClientTest {
       producer.send(new ProducerRecord<>("large", "small"));
     }
 
-    try (var consumer = account.consumer("fetch.max.bytes=1000", "max.partition.fetch.bytes=1000")) {
+    try (var consumer =
+        account.consumer("fetch.max.bytes=1000", "max.partition.fetch.bytes=1000")) {
       consumer.assign(List.of(partition));
       assertThat(Polls.values(consumer, 2).equals(List.of(large, "small"))).isTrue();
     }
@@ -139,12 +142,16 @@ class JavaClientTest {
   void aRecreatedStreamHasANewIdAndNoCommittedOffsets() throws Exception {
     TopicPartition partition = create("again", 1);
     Uuid id = admin.describeTopics(List.of("again")).allTopicNames().get().get("again").topicId();
-    admin.alterConsumerGroupOffsets("again", Map.of(partition, new OffsetAndMetadata(7))).all().get();
+    admin
+        .alterConsumerGroupOffsets("again", Map.of(partition, new OffsetAndMetadata(7)))
+        .all()
+        .get();
     var byId = TopicCollection.ofTopicIds(List.of(id));
     assertThat(admin.describeTopics(byId).allTopicIds().get().get(id).name()).isEqualTo("again");
 
     admin.deleteTopics(byId).all().get();
-    assertThat(admin.createTopics(List.of(topic("again", 1))).topicId("again").get()).isNotEqualTo(id);
+    assertThat(admin.createTopics(List.of(topic("again", 1))).topicId("again").get())
+        .isNotEqualTo(id);
 
     try (var consumer = account.consumer("group.id=again")) {
       assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
@@ -170,7 +177,8 @@ class JavaClientTest {
           () -> first.assignment() + " and " + second.assignment());
 
       assertThat(first.assignment()).doesNotContainAnyElementsOf(second.assignment());
-      assertThat(admin.describeConsumerGroups(List.of(name)).all().get().get(name).members()).hasSize(2);
+      assertThat(admin.describeConsumerGroups(List.of(name)).all().get().get(name).members())
+          .hasSize(2);
       first.commitSync();
     }
 

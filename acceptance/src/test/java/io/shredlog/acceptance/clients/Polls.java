@@ -13,7 +13,8 @@ final class Polls {
   private Polls() {}
 
   /** Polls until at least that many records have come. */
-  static List<ConsumerRecord<String, String>> records(Consumer<String, String> consumer, int count) {
+  static List<ConsumerRecord<String, String>> records(
+      Consumer<String, String> consumer, int count) {
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
     Program.await(
         () -> {

@@ -56,7 +56,8 @@ enum StockClient {
         switch (this) {
           case JAVA_CLASSIC -> consoleConsumer(account, topic, "classic");
           case JAVA_KIP_848 -> consoleConsumer(account, topic, "consumer");
-          case KCAT -> kcat(account, "-uq", "-Xauto.offset.reset=earliest", "-G", account.name(), topic);
+          case KCAT ->
+              kcat(account, "-uq", "-Xauto.offset.reset=earliest", "-G", account.name(), topic);
           case CONFLUENT_KAFKA, KAFKA_PYTHON, KAFKAJS -> script("consume", topic);
           case CONNECT_SINK -> connect(account, topic);
         };
@@ -79,7 +80,8 @@ enum StockClient {
 
   private static List<String> kcat(Account account, String... arguments) {
     var command =
-        new ArrayList<>(List.of("kcat", "-b", account.bootstrap(), "-Xclient.id=" + account.name()));
+        new ArrayList<>(
+            List.of("kcat", "-b", account.bootstrap(), "-Xclient.id=" + account.name()));
     if (account.password() != null) {
       command.addAll(
           List.of(
@@ -110,7 +112,9 @@ enum StockClient {
             "key.converter=org.apache.kafka.connect.storage.StringConverter",
             "value.converter=org.apache.kafka.connect.storage.StringConverter",
             "offset.storage.file.filename=" + account.scratch().resolve("connect.offsets"));
-    account.java("group.id=" + account.name()).forEach((key, value) -> worker.put("consumer." + key, value));
+    account
+        .java("group.id=" + account.name())
+        .forEach((key, value) -> worker.put("consumer." + key, value));
     var sink = new Properties();
     sink.putAll(Map.of("name", account.name(), "connector.class", "PrintingSink", "topics", topic));
     return Program.kafka(

@@ -88,7 +88,16 @@ class StockClientsTest {
       String name = "refunds-" + client.id();
       cluster
           .shredlog()
-          .run("consumer", "set", name, "--stream", "mixed", "--reads", "sealed", "--types", "refund");
+          .run(
+              "consumer",
+              "set",
+              name,
+              "--stream",
+              "mixed",
+              "--reads",
+              "sealed",
+              "--types",
+              "refund");
       readers.put(client, track(client.consume(Account.on(cluster, name), "mixed")));
     }
     readers.values().forEach(reader -> reader.awaitLines(refunds.size()));
@@ -116,7 +125,8 @@ class StockClientsTest {
 
     String groups = "consumer.group.ConsumerGroupCommand";
     assertThat(tool(groups, "--list")).contains("tools-reader");
-    assertThat(tool(groups, "--describe --group tools-reader")).containsPattern("tools +\\d +3 +3 +0");
+    assertThat(tool(groups, "--describe --group tools-reader"))
+        .containsPattern("tools +\\d +3 +3 +0");
     tool(groups, "--group tools-reader --topic tools --reset-offsets --to-earliest --execute");
     assertThat(track(StockClient.KCAT.consume(account, "tools")).awaitLines(3))
         .containsExactly("one", "two", "three");

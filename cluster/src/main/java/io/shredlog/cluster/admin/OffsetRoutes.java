@@ -13,12 +13,14 @@ public final class OffsetRoutes {
 
   /** The streams must exist, and the groups must have no members. It can safely be repeated. */
   public static final Route<Offsets, Nothing> SET =
-      Route.action("offsets/set", "Set committed offsets", Grant.ADMIN, Offsets.class, Nothing.class);
+      Route.action(
+          "offsets/set", "Set committed offsets", Grant.ADMIN, Offsets.class, Nothing.class);
 
   private OffsetRoutes() {}
 
   /** Where a group will resume in one partition, and the text that it committed with that. */
-  public record Committed(String group, String stream, int partition, long offset, String metadata) {}
+  public record Committed(
+      String group, String stream, int partition, long offset, String metadata) {}
 
   /** Some groups' offsets. */
   public record Offsets(List<Committed> offsets) {}

@@ -108,7 +108,8 @@ public final class FetchApi {
         .fetch(fetch)
         .thenApply(
             answer ->
-                new Reply.Perishable(() -> reply(data, answer.release(), otherwise), () -> true));
+                new Reply.Perishable(
+                    () -> reply(data, answer.release(), otherwise), answer::stillValid));
   }
 
   /** Lists the request's partitions, in its order. Those with no part get the error. */

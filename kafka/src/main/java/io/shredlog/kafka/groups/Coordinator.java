@@ -1,11 +1,6 @@
 package io.shredlog.kafka.groups;
 
 import com.yammer.metrics.core.MetricsRegistry;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import io.shredlog.runtime.Refusal;
-import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -13,13 +8,18 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.Replica;
 import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.groups.GroupRecords.Row;
+import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionRecord;
@@ -113,7 +113,9 @@ public final class Coordinator implements AutoCloseable {
   /** As {@link GroupShard#read}, for a shard that this node leads. */
   <T> CompletableFuture<T> readShard(int number, Function<Collection<Row>, T> reader) {
     GroupShard shard = led.get(number);
-    return shard == null ? CompletableFuture.failedFuture(Refusal.notLeader(null)) : shard.read(reader);
+    return shard == null
+        ? CompletableFuture.failedFuture(Refusal.notLeader(null))
+        : shard.read(reader);
   }
 
   private synchronized void showTopics(Image image) {
@@ -168,7 +170,7 @@ public final class Coordinator implements AutoCloseable {
       synchronized (Coordinator.this) {
         if (!closed) {
           led.put(shard, state);
-logs.elect(shard, tenure);
+          logs.elect(shard, tenure);
           kafka.onElection(shard, ++elections);
         }
       }
@@ -178,7 +180,7 @@ logs.elect(shard, tenure);
     public void leave() {
       synchronized (Coordinator.this) {
         led.remove(shard);
-logs.resign(shard);
+        logs.resign(shard);
         if (!closed) {
           kafka.onResignation(shard, OptionalInt.empty());
         }

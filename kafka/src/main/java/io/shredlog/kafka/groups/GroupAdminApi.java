@@ -2,7 +2,6 @@ package io.shredlog.kafka.groups;
 
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
-import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.runtime.Futures;

@@ -14,7 +14,8 @@ import org.apache.kafka.common.protocol.Errors;
  * @param arrival awaited before a consumer joins or asks for its offsets, so that one which has
  *     just left an import's source finds its last commit here. It never fails.
  */
-public record GroupGate(Coordinator coordinator, Guard guard, Supplier<CompletableFuture<?>> arrival) {
+public record GroupGate(
+    Coordinator coordinator, Guard guard, Supplier<CompletableFuture<?>> arrival) {
 
   /** Makes the call if the sender may use the group and this node answers for it. */
   <T> CompletableFuture<T> pass(

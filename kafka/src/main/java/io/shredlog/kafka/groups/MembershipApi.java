@@ -3,15 +3,14 @@ package io.shredlog.kafka.groups;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
-import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.consensus.GroupId;
-import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
+import io.shredlog.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +108,8 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            arrive(data.memberId().isEmpty()).thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
+            arrive(data.memberId().isEmpty())
+                .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
   }
 
@@ -145,7 +145,12 @@ public final class MembershipApi {
     if (topics != null && !topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
       return completedFuture(request.refuse(Errors.TOPIC_AUTHORIZATION_FAILED));
     }
-    return gate.pass(request, data.groupId(), () -> arrive(data.memberEpoch() == 0).thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data)));
+    return gate.pass(
+        request,
+        data.groupId(),
+        () ->
+            arrive(data.memberEpoch() == 0)
+                .thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data)));
   }
 
   private CompletableFuture<?> arrive(boolean newMember) {

@@ -142,7 +142,8 @@ public final class OffsetBook {
             IntStream.range(0, node.settings().groupShards())
                 .mapToObj(n -> node.leaders().call(GroupKind.GROUP_SHARD.group(n), LIST, n))
                 .toList())
-        .thenApply(all -> all.stream().flatMap(s -> s.offsets().stream()).toArray(Committed[]::new));
+        .thenApply(
+            all -> all.stream().flatMap(s -> s.offsets().stream()).toArray(Committed[]::new));
   }
 
   private CompletableFuture<Offsets> listHere(int shard) {
@@ -160,7 +161,8 @@ public final class OffsetBook {
         .forEach(
             (shard, some) ->
                 calls.add(
-                    node.leaders().call(GroupKind.GROUP_SHARD.group(shard), SET, new Offsets(some))));
+                    node.leaders()
+                        .call(GroupKind.GROUP_SHARD.group(shard), SET, new Offsets(some))));
     return Futures.all(calls).thenApply(_ -> NOTHING);
   }
 
@@ -195,7 +197,8 @@ public final class OffsetBook {
     for (Committed offset : offsets) {
       StreamInfo stream = StreamInfo.require(image, offset.stream());
       if (!Topics.hasPartition(image, stream.name(), offset.partition())) {
-        throw Refusal.invalid("'" + stream.name() + "' has no partition " + offset.partition() + ".");
+        throw Refusal.invalid(
+            "'" + stream.name() + "' has no partition " + offset.partition() + ".");
       }
       var partition =
           new OffsetCommitRequestPartition()
@@ -238,7 +241,8 @@ public final class OffsetBook {
         StreamInfo stream = image.get(StreamInfo.TABLE, key.topic());
         if (stream != null && Topics.idOf(stream).equals(value.topicId())) {
           var committed =
-              new Committed(key.group(), key.topic(), key.partition(), value.offset(), value.metadata());
+              new Committed(
+                  key.group(), key.topic(), key.partition(), value.offset(), value.metadata());
           offsets.add(new Stored(committed, value.leaderEpoch() != COPIED));
         }
       }

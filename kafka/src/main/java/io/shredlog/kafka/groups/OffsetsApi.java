@@ -43,7 +43,7 @@ public final class OffsetsApi {
   public OffsetsApi(NodeContext node, GroupGate gate, OffsetBook book) {
     this.node = node;
     this.guard = gate.guard();
-this.book = book;
+    this.book = book;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
   }
@@ -66,7 +66,8 @@ this.book = book;
           if (allowed.topics().isEmpty()) {
             return CompletableFuture.completedFuture(response.build().data());
           }
-          return book.commitOwn(data.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
+          return book.commitOwn(
+                  data.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
               .thenApply(committed -> response.merge(committed).build().data());
         });
   }
@@ -122,7 +123,10 @@ this.book = book;
         request,
         group.groupId(),
         () ->
-            gate.arrival().get().thenCompose(_ -> kafka.fetchOffsets(request, group, request.body().requireStable()))
+            gate.arrival()
+                .get()
+                .thenCompose(
+                    _ -> kafka.fetchOffsets(request, group, request.body().requireStable()))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
