@@ -88,6 +88,7 @@ final class Leadership<R> {
   }
 
   CompletableFuture<Void> transferTo(NodeId voter) {
+    appendHeld();
     leader.transferTo(voter);
     transfers.add(new CompletableFuture<>());
     return transfers.getLast();
