@@ -25,7 +25,7 @@ final class DemoCommand implements Callable<Integer> {
       gates = new Demo(Site.of(cluster), options::say).run(options.seed);
     }
     if (options.json) {
-      return options.conclude(new Report(gates).with("seed", options.seed));
+      return new Report(gates).with("seed", options.seed).print(options.json);
     }
     List<String> missed = gates.missed();
     options.say(missed.isEmpty() ? "Every check passed." : "FAILED: " + String.join(", ", missed));

@@ -15,7 +15,7 @@ public final class Main {
   @Command(
       name = "bench",
       description = "Measures and checks a cluster.",
-      subcommands = {MainJobCommand.class, PromisesCommand.class})
+      subcommands = {MainJobCommand.class, PromisesCommand.class, PeerCommand.class})
   static final class Bench {}
 
   private Main() {}

@@ -31,6 +31,6 @@ final class PromisesCommand implements Callable<Integer> {
   public Integer call() {
     Workload workload =
         Workload.SMALL.withBackfillOf(Math.max(1, rounds) * faults.size() * SECONDS_PER_FAULT);
-    return options.conclude(options.checkPromises(workload, List.of(), faults, rounds, rounds));
+    return options.checkPromises(workload, List.of(), faults, rounds, rounds).print(options.json);
   }
 }

@@ -1,4 +1,5 @@
 package io.shredlog.benchmark;
+import io.shredlog.benchmark.operator.Folders;
 
 import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.job.Quayside;
@@ -56,24 +57,10 @@ final class RunOptions {
   }
 
   LocalCluster startCluster(long diskBytesNeeded, List<String> wrapper) {
-    var folder = new File(System.getProperty("java.io.tmpdir"));
-    if (folder.getUsableSpace() < diskBytesNeeded) {
-      throw new RunFailed(
-          "This run needs %.1f GB in %s, which has %.1f GB free. Free some, or set TMPDIR."
-              .formatted(diskBytesNeeded / 1e9, folder, folder.getUsableSpace() / 1e9));
-    }
+    Folders.requireFreeSpace(diskBytesNeeded);
     say("Starting three log nodes and four keepers (seed " + seed + ")");
     System.setProperty("shredlog.keep", Boolean.toString(keep));
     return LocalCluster.start(Shredlog.ownLauncher(), wrapper);
   }
 
-  /** Prints the report, its JSON last, and returns the exit code. */
-  int conclude(Report report) {
-    if (!json) {
-      System.out.println();
-      System.out.println(report.table());
-    }
-    System.out.println(report.json());
-    return report.gates().missed().isEmpty() ? 0 : 1;
-  }
 }

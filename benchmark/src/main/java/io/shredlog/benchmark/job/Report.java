@@ -18,18 +18,20 @@ public final class Report {
     return this;
   }
 
-  public Gates gates() {
-    return gates;
+  /** Prints the report, with a line of JSON last, and returns the exit code. */
+  public int print(boolean onlyJson) {
+    if (!onlyJson) { System.out.println(); System.out.println(table()); }
+    System.out.println(json());
+    return gates.missed().isEmpty() ? 0 : 1;
   }
 
-  /** One line. */
-  public String json() {
+  private String json() {
     var all = new LinkedHashMap<>(figures);
     all.put("gates", gates.byName());
     return JsonMapper.shared().writeValueAsString(all);
   }
 
-  public String table() {
+  private String table() {
     var text = new StringBuilder();
     figures.forEach((name, value) -> text.append("  %-32s %s%n".formatted(name, value)));
     gates
