@@ -1,0 +1,32 @@
+package io.shredlog.migration.api;
+
+/**
+ * A difference between the streams, in one entity type of one range of offsets.
+ *
+ * @param firstOffset the first event of that type that differs
+ */
+public record Mismatch(
+    int partition, String entityType, long firstOffset, long oldCount, long newCount, Cause cause) {
+
+  /** How the first event differs. */
+  public enum Cause {
+    MISSING("is missing from the new stream"),
+    EXTRA("is only in the new stream"),
+    CHANGED("differs between the streams"),
+    UNOPENABLE("does not open"),
+    NO_KEY("starts a range that needs a key which the registry does not have"),
+    ERASED_KEY_LIVES("starts a range in which an erased person's key can still be unwrapped");
+
+    private final String text;
+
+    Cause(String text) {
+      this.text = text;
+    }
+  }
+
+  /** One sentence for an operator. */
+  public String message() {
+    return "The %s event at offset %d of partition %d %s (old count %d, new count %d)."
+        .formatted(entityType, firstOffset, partition, cause.text, oldCount, newCount);
+  }
+}
