@@ -1,0 +1,169 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.TypeTally;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * The replicated state of one generation's history in one partition. Immutable.
+ *
+ * <p>Invariant: the ranges tile the offsets from {@code start} to {@code marker}, so one that is
+ * missing can never pass for a gap. Within a round, a range's file never changes once named.
+ *
+ * @param round rises when an operator has ranges redone; work from other rounds is ignored
+ * @param tallies the sum over the verified ranges
+ */
+public record Build(
+    int generation,
+    int round,
+    long start,
+    long marker,
+    long span,
+    List<Range> ranges,
+    List<TypeTally> tallies,
+    Tail tail) {
+
+  /** The audit of the events from the marker on. It does not go past a mismatch. */
+  public record Tail(long verifiedTo, List<TypeTally> tallies, List<Mismatch> mismatches) {}
+
+  /** A build with nothing sealed yet. */
+  public static Build of(Note.Planned plan) {
+    int count = Math.toIntExact(Math.ceilDiv(plan.marker() - plan.start(), plan.span()));
+    return new Build(
+        plan.generation(),
+        plan.round(),
+        plan.start(),
+        plan.marker(),
+        plan.span(),
+        Collections.nCopies(count, Range.UNSEALED),
+        List.of(),
+        new Tail(plan.marker(), List.of(), List.of()));
+  }
+
+  /** The first offset of a range. */
+  public long from(int index) {
+    return start + index * span;
+  }
+
+  /** The offset after a range's last. */
+  public long to(int index) {
+    return Math.min(marker, from(index) + span);
+  }
+
+  /** The range that holds an offset from {@code start} up to {@code marker}. */
+  public int indexOf(long offset) {
+    return (int) ((offset - start) / span);
+  }
+
+  /** Every file that is named, in offset order. */
+  public Stream<RangeRef> files() {
+    return ranges.stream().map(Range::file).filter(Objects::nonNull);
+  }
+
+  /** Every mismatch that stands. */
+  public List<Mismatch> mismatches() {
+    return Stream.concat(
+            ranges.stream().flatMap(range -> range.mismatches().stream()),
+            tail.mismatches().stream())
+        .toList();
+  }
+
+  /** The state after a note of this generation. */
+  public Build apply(Note note) {
+    boolean current = note.round() == round;
+    return switch (note) {
+      case Note.NewRound next when next.round() > round -> begin(next);
+      case Note.Sealed sealed when current -> seal(sealed);
+      case Note.Blocked blocked when current -> block(blocked);
+      case Note.Audited audited when current -> audit(audited);
+      case Note.TailAudited audited when current -> auditTail(audited);
+      case Note.Planned _,
+          Note.NewRound _,
+          Note.Sealed _,
+          Note.Blocked _,
+          Note.Audited _,
+          Note.TailAudited _ ->
+          this;
+    };
+  }
+
+  /**
+   * Whether a file can never be named, even by notes that this replica has yet to apply. A file
+   * that is waiting for its note has been counted toward a majority, and must stay.
+   */
+  boolean disowns(RangeRef.Name name) {
+    if (name.index() >= ranges.size()) {
+      return true;
+    }
+    RangeRef named = ranges.get(name.index()).file();
+    if (named != null && named.fileName().equals(name.rangeFile())) {
+      return false;
+    }
+    return name.round() < round || (named != null && name.round() == round);
+  }
+
+  private Build begin(Note.NewRound next) {
+    List<Range> kept =
+        next.discardAll()
+            ? Collections.nCopies(ranges.size(), Range.UNSEALED)
+            : ranges.stream().map(r -> r.mismatches().isEmpty() ? r : r.reopened()).toList();
+    return new Build(
+        generation,
+        next.round(),
+        start,
+        marker,
+        span,
+        kept,
+        next.discardAll() ? List.of() : tallies,
+        new Tail(tail.verifiedTo(), tail.tallies(), List.of()));
+  }
+
+  private Build seal(Note.Sealed note) {
+    int index = note.file().index();
+    Range range = ranges.get(index);
+    return range.file() != null
+        ? this
+        : with(index, range.sealed(note.file(), note.by(), note.quarantined()), List.of());
+  }
+
+  private Build block(Note.Blocked note) {
+    Range range = ranges.get(note.index());
+    return range.awaitsSealing(note.policyVersion())
+        ? with(note.index(), range.blocked(note.policyVersion(), note.findings()), List.of())
+        : this;
+  }
+
+  private Build audit(Note.Audited note) {
+    Range range = ranges.get(note.index());
+    if (range.file() == null || !range.mismatches().isEmpty()) {
+      return this;
+    }
+    boolean counts = note.mismatches().isEmpty() && !range.tallied();
+    return with(note.index(), range.audited(note.mismatches()), counts ? note.tallies() : List.of());
+  }
+
+  private Build auditTail(Note.TailAudited note) {
+    if (note.from() != tail.verifiedTo() || !tail.mismatches().isEmpty()) {
+      return this;
+    }
+    Tail next =
+        note.mismatches().isEmpty()
+            ? new Tail(note.to(), sum(tail.tallies(), note.tallies()), List.of())
+            : new Tail(note.from(), tail.tallies(), note.mismatches());
+    return new Build(generation, round, start, marker, span, ranges, tallies, next);
+  }
+
+  private Build with(int index, Range range, List<TypeTally> added) {
+    var changed = new ArrayList<>(ranges);
+    changed.set(index, range);
+    return new Build(generation, round, start, marker, span, changed, sum(tallies, added), tail);
+  }
+
+  private static List<TypeTally> sum(List<TypeTally> some, List<TypeTally> more) {
+    return TypeTally.sum(Stream.concat(some.stream(), more.stream()).toList());
+  }
+}

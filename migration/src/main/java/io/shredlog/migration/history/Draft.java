@@ -1,0 +1,64 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import java.nio.ByteBuffer;
+
+/** A temporary file that is being appended to. Closing deletes it, unless it was kept. */
+public final class Draft implements AutoCloseable {
+  // A large sync would stall the log's own syncs on the same disk.
+  private static final long SYNC_STEP_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final String path;
+  private final DiskFile file;
+  private long size;
+  private long synced;
+  private boolean closed;
+
+  Draft(Disk disk, String path) {
+    this.disk = disk;
+    this.path = path;
+    this.file = disk.create(path);
+  }
+
+  public void append(ByteBuffer bytes) {
+    int length = bytes.remaining();
+    file.write(size, bytes);
+    size += length;
+  }
+
+  /** Whether enough has been written that it should be synced before more is. */
+  public boolean syncIsDue() {
+    return size - synced >= SYNC_STEP_BYTES;
+  }
+
+  public void sync() {
+    file.sync();
+    synced = size;
+  }
+
+  long size() {
+    return size;
+  }
+
+  String path() {
+    return path;
+  }
+
+  /** Gives the file its lasting name. Syncs nothing. */
+  void keepAs(String target) {
+    disk.rename(path, target);
+    closed = true;
+    file.close();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      file.close();
+      disk.delete(path);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.consensus.GroupId;
+import io.shredlog.log.Partition;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Refusal;
+import java.util.Comparator;
+import java.util.List;
+
+/** The histories of this node's replicas. Thread-safe. */
+public record Histories(Partitions partitions) {
+  /** Every one, in a fixed order. */
+  public List<History> all() {
+    return partitions.hosted().stream()
+        .map(Partition::history)
+        .map(History.class::cast)
+        .sorted(Comparator.comparing(History::group))
+        .toList();
+  }
+
+  /** Those of one stream. */
+  public List<History> of(String streamId) {
+    return all().stream().filter(history -> streamId.equals(history.streamId())).toList();
+  }
+
+  /** A group's history, or a refusal that sends the caller to another replica. */
+  public History require(GroupId group) {
+    for (Partition partition : partitions.hosted()) {
+      if (partition.replica().id().equals(group)) {
+        return (History) partition.history();
+      }
+    }
+    throw Refusal.notLeader(null);
+  }
+}

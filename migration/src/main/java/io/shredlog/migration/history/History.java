@@ -1,0 +1,173 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionHistory;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.StoredPage;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.StoredFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's new stream below the marker: what its log names, and the files themselves. */
+public final class History implements PartitionHistory {
+  private record Builds(List<Build> builds) {}
+
+  private static final StoredFormat<Builds> SNAPSHOT =
+      new StoredFormat<>("MHIS", 1, Codec.cbor(Builds.class));
+  private static final Duration DAMAGE_ALARM_LASTS = Duration.ofMinutes(10);
+
+  private final NodeContext node;
+  private final Partition partition;
+  private final Runnable onChange;
+  private @Nullable Shelf shelf;
+
+  // Replaced on the replica's loop, and read from anywhere.
+  private volatile List<Build> builds = List.of();
+  private volatile boolean closed;
+
+  /** {@code onChange} runs on the replica's loop after each change, and must be quick. */
+  public History(NodeContext node, Partition partition, Runnable onChange) {
+    this.node = node;
+    this.partition = partition;
+    this.onChange = onChange;
+  }
+
+  public Partition partition() {
+    return partition;
+  }
+
+  public GroupId group() {
+    return partition.replica().id();
+  }
+
+  /** The stream's id, unless the stream has been deleted. */
+  public @Nullable String streamId() {
+    Placement placement = Placement.find(node.metadata().image(), group());
+    return placement == null ? null : placement.streamId();
+  }
+
+  /** The replica's files. */
+  public synchronized Shelf shelf() {
+    if (shelf == null) {
+      shelf = new Shelf(node.env(), partition.folder() + "/ranges", this::raiseDamage);
+    }
+    return shelf;
+  }
+
+  /** A generation's state, once it is planned and until it is retired. */
+  public @Nullable Build build(int generation) {
+    return builds.stream().filter(b -> b.generation() == generation).findAny().orElse(null);
+  }
+
+  /** Every file that this replica should have. */
+  public Stream<RangeRef> namedFiles() {
+    long start = partition.state().startOffset();
+    return builds.stream().flatMap(Build::files).filter(file -> file.to() > start);
+  }
+
+  /** Deletes the files that the log has passed by. Blocks on the disk. */
+  void sweep() {
+    PartitionState state = partition.state();
+    boolean migrating = state.oldestGeneration() < state.generation();
+    shelf().sweep(name -> isUnneeded(name, state), migrating || builds.isEmpty());
+  }
+
+  private boolean isUnneeded(RangeRef.Name name, PartitionState state) {
+    Build build = build(name.generation());
+    return name.generation() < state.oldestGeneration()
+        || (build != null && (build.disowns(name) || build.to(name.index()) <= state.startOffset()));
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void apply(byte[] bytes) {
+    Note note = Note.FORMAT.decode("A migration note", bytes);
+    if (note instanceof Note.Planned plan && build(plan.generation()) == null) {
+      builds = Stream.concat(builds.stream(), Stream.of(Build.of(plan))).toList();
+    } else {
+      builds =
+          builds.stream().map(b -> b.generation() == note.generation() ? b.apply(note) : b).toList();
+    }
+    onChange.run();
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return SNAPSHOT.encode(new Builds(builds));
+  }
+
+  @Override
+  public void restore(byte[] snapshot) {
+    builds = SNAPSHOT.decode("A migration snapshot", snapshot).builds();
+  }
+
+  @Override
+  public void changed(PartitionState state) {
+    builds = builds.stream().filter(b -> b.generation() >= state.oldestGeneration()).toList();
+    onChange.run();
+  }
+
+  @Override
+  public CompletableFuture<StoredPage> read(int generation, long offset, int maxBytes) {
+    return node.env().threads().disk().submit(() -> page(generation, offset, maxBytes));
+  }
+
+  private StoredPage page(int generation, long offset, int maxBytes) {
+    Build build = build(generation);
+    if (build != null && offset < build.start()) {
+      return new StoredPage(List.of(), build.start());
+    }
+    RangeRef file = build == null ? null : build.ranges().get(build.indexOf(offset)).file();
+    if (file == null) {
+      throw Refusal.unavailable("That part of the new stream is not sealed yet. Try again.");
+    }
+    return shelf().page(file, offset, maxBytes);
+  }
+
+  @Override
+  public long offsetNear(int generation, long timestamp) {
+    Build build = build(generation);
+    if (build == null) {
+      return partition.state().startOffset();
+    }
+    for (int index = 0; index < build.ranges().size(); index++) {
+      RangeRef file = build.ranges().get(index).file();
+      if (file == null || file.maxTimestamp() >= timestamp) {
+        return build.from(index);
+      }
+    }
+    return build.marker();
+  }
+
+  @Override
+  public boolean isComplete() {
+    return namedFiles().allMatch(shelf()::has);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    shelf().close();
+  }
+
+  private void raiseDamage(String fileName) {
+    String where = partition.id() + " on " + node.self().name();
+    String message =
+        "A file of the new stream (%s, %s) was damaged or missing. It is being fetched from a peer; check the disk."
+            .formatted(where, fileName);
+    Alarm alarm = Alarm.of("damaged-range", message).onStream(partition.id().stream());
+    node.alarms().raise(alarm.about(where), DAMAGE_ALARM_LASTS);
+  }
+}

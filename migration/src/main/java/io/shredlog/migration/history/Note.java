@@ -1,0 +1,60 @@
+package io.shredlog.migration.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.migration.api.FindingGroup;
+import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.TypeTally;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.StoredFormat;
+import java.util.List;
+
+/**
+ * An entry of a partition's log that changes its history. Applying one twice, or too late, changes
+ * nothing. None holds anything from an event's content.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Note {
+  StoredFormat<Note> FORMAT = new StoredFormat<>("MNOT", 1, Codec.cbor(Note.class));
+
+  int generation();
+
+  /** The round that the work was done in. */
+  int round();
+
+  /** Cuts the offsets below the marker into ranges of {@code span} offsets. */
+  record Planned(int generation, int round, long start, long marker, long span) implements Note {}
+
+  /** Begins a round, which redoes whatever has a mismatch, or everything. */
+  record NewRound(int generation, int round, boolean discardAll) implements Note {}
+
+  /** The holders, a majority, have synced this file. The first for a range wins. */
+  record Sealed(
+      int generation,
+      int round,
+      RangeRef file,
+      NodeId by,
+      List<NodeId> holders,
+      List<FindingGroup> quarantined)
+      implements Note {}
+
+  /** That version of the policy cannot attribute every event of the range. */
+  record Blocked(
+      int generation, int round, int index, int policyVersion, List<FindingGroup> findings)
+      implements Note {}
+
+  /** The auditor's verdict on a range. A mismatch stands whatever is said before or after. */
+  record Audited(
+      int generation, int round, int index, List<TypeTally> tallies, List<Mismatch> mismatches)
+      implements Note {}
+
+  /** The auditor's verdict on offsets from the marker on. */
+  record TailAudited(
+      int generation,
+      int round,
+      long from,
+      long to,
+      List<TypeTally> tallies,
+      List<Mismatch> mismatches)
+      implements Note {}
+}

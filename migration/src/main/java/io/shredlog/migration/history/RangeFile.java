@@ -1,0 +1,151 @@
+package io.shredlog.migration.history;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shredlog.log.StoredBatch;
+import io.shredlog.log.StoredPage;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.sealing.Form;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads a range file: a header, blocks of sealed Kafka batches, an index of the blocks, and their
+ * count. The digest in the partition's log vouches for the index, and the index for each block, so
+ * nothing is returned that the log did not name. Anything else is a {@link DamagedException}.
+ */
+public final class RangeFile implements AutoCloseable {
+  static final int HEADER_BYTES = 8;
+
+  /** An index entry: the offset after the block's last, its length, and its CRC-32C. */
+  static final int ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  private static final int VERSION = 1;
+
+  private final DiskFile file;
+  private final RangeRef ref;
+  private final ByteBuffer index;
+
+  private RangeFile(DiskFile file, RangeRef ref) {
+    this.file = file;
+    this.ref = ref;
+    long room = ref.bytes() - HEADER_BYTES - Integer.BYTES;
+    require(file.size() == ref.bytes() && read(0, HEADER_BYTES).equals(header()));
+    long indexBytes = (long) read(ref.bytes() - Integer.BYTES, Integer.BYTES).getInt() * ENTRY_BYTES;
+    require(indexBytes >= 0 && indexBytes <= room);
+    index = read(HEADER_BYTES + room - indexBytes, (int) indexBytes);
+    require(digest(ref.from(), ref.to(), index).equals(ref.digest()));
+  }
+
+  /** Opens the file at a path, which must be the one that the reference names. */
+  public static RangeFile open(Disk disk, String path, RangeRef ref) {
+    DiskFile file = disk.open(path);
+    try {
+      return new RangeFile(file, ref);
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** The blocks from the one that holds an offset, up to about that many bytes. */
+  public StoredPage page(long offset, int maxBytes) {
+    int first = 0;
+    long position = HEADER_BYTES;
+    while (first < blocks() && endOffset(first) <= offset) {
+      position += length(first++);
+    }
+    int end = first;
+    int bytes = 0;
+    while (end < blocks() && (end == first || bytes + length(end) <= maxBytes)) {
+      bytes += length(end++);
+    }
+    ByteBuffer content = read(position, bytes);
+    var batches = new ArrayList<StoredBatch>();
+    for (int block = first; block < end; block++) {
+      int blockEnd = content.position() + length(block);
+      check(block, content.slice(content.position(), length(block)));
+      while (content.position() < blockEnd) {
+        int size = BatchHeader.size(content);
+        batches.add(new StoredBatch(content.slice(content.position(), size), Form.SEALED));
+        content.position(content.position() + size);
+      }
+    }
+    return new StoredPage(batches, end == blocks() ? ref.to() : endOffset(end - 1));
+  }
+
+  /** Reads every block back, and checks it. */
+  public void checkAll() {
+    ByteBuffer buffer = ByteBuffer.allocate(0);
+    long position = HEADER_BYTES;
+    for (int block = 0; block < blocks(); block++) {
+      if (buffer.capacity() < length(block)) {
+        buffer = ByteBuffer.allocate(length(block) + length(block) / 4);
+      }
+      file.read(position, buffer.clear().limit(length(block)));
+      check(block, buffer.flip());
+      position += length(block);
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  static ByteBuffer header() {
+    return ByteBuffer.allocate(HEADER_BYTES).put("MRNG".getBytes(US_ASCII)).putInt(VERSION).flip();
+  }
+
+  static int checksum(ByteBuffer block) {
+    var crc = new CRC32C();
+    crc.update(block.duplicate());
+    return (int) crc.getValue();
+  }
+
+  static String digest(long from, long to, ByteBuffer index) {
+    try {
+      var sha = MessageDigest.getInstance("SHA-256");
+      sha.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(from).putLong(to).flip());
+      sha.update(index.duplicate());
+      return HexFormat.of().formatHex(sha.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private int blocks() {
+    return index.limit() / ENTRY_BYTES;
+  }
+
+  private long endOffset(int block) {
+    return index.getLong(block * ENTRY_BYTES);
+  }
+
+  private int length(int block) {
+    return index.getInt(block * ENTRY_BYTES + Long.BYTES);
+  }
+
+  private void check(int block, ByteBuffer content) {
+    require(checksum(content) == index.getInt(block * ENTRY_BYTES + Long.BYTES + Integer.BYTES));
+  }
+
+  private ByteBuffer read(long position, int bytes) {
+    var buffer = ByteBuffer.allocate(bytes);
+    file.read(position, buffer);
+    return buffer.flip();
+  }
+
+  private void require(boolean sound) {
+    if (!sound) {
+      throw new DamagedException(ref.fileName());
+    }
+  }
+}

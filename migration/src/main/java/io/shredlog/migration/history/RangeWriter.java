@@ -1,0 +1,55 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.Bytes;
+import java.nio.ByteBuffer;
+
+/** Writes a {@link RangeFile} into a draft. Used by one thread at a time. */
+public final class RangeWriter {
+  private final Draft draft;
+  private final Bytes index = new Bytes();
+  private long events;
+  private long maxTimestamp = Long.MIN_VALUE;
+
+  public RangeWriter(Draft draft) {
+    this.draft = draft;
+    draft.append(RangeFile.header());
+  }
+
+  /** Appends sealed batches, whose offsets follow all before them, as one block each. */
+  public void append(ByteBuffer batches) {
+    for (ByteBuffer rest = batches.duplicate(); rest.hasRemaining(); ) {
+      int size = BatchHeader.size(rest);
+      events += BatchHeader.count(rest);
+      maxTimestamp = Math.max(maxTimestamp, BatchHeader.maxTimestamp(rest));
+      index.put(
+          ByteBuffer.allocate(RangeFile.ENTRY_BYTES)
+              .putLong(BatchHeader.lastOffset(rest) + 1)
+              .putInt(size)
+              .putInt(RangeFile.checksum(rest.slice(rest.position(), size)))
+              .array());
+      rest.position(rest.position() + size);
+    }
+    draft.append(batches);
+  }
+
+  /** Ends the file, as that range of the build. */
+  public RangeRef finish(Build build, int range, int policyVersion) {
+    long from = build.from(range);
+    long to = build.to(range);
+    draft.append(index.buffer());
+    int blocks = index.size() / RangeFile.ENTRY_BYTES;
+    draft.append(ByteBuffer.allocate(Integer.BYTES).putInt(blocks).flip());
+    return new RangeRef(
+        build.generation(),
+        range,
+        build.round(),
+        from,
+        to,
+        RangeFile.digest(from, to, index.buffer()),
+        draft.size(),
+        events,
+        maxTimestamp,
+        policyVersion);
+  }
+}

@@ -1,0 +1,192 @@
+package io.shredlog.migration.history;
+
+import io.shredlog.log.StoredPage;
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * One replica's range files. A file has its name only once it is whole, checked and synced. Calls
+ * block on the disk, except {@link #has} and {@link #nanosSinceReadBack}. Thread-safe.
+ */
+public final class Shelf {
+  private static final String KEY_IDS = ".ids";
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final Env env;
+  private final Disk disk;
+  private final String folder;
+  private final Consumer<String> onLoss;
+  private final String draftPrefix;
+  private final AtomicLong drafts = new AtomicLong();
+
+  /** The files that are here, each with when it was last read back whole. */
+  private final Map<String, Long> readBackAt = new ConcurrentHashMap<>();
+
+  /** The files that are here but damaged. Each stays until a sound copy replaces it. */
+  private final Set<String> damaged = new HashSet<>();
+
+  private volatile boolean closed;
+
+  /** {@code onLoss} is told the name of each file that turns out damaged or missing. */
+  public Shelf(Env env, String folder, Consumer<String> onLoss) {
+    this.env = env;
+    this.disk = env.disk();
+    this.folder = folder;
+    this.onLoss = onLoss;
+    this.draftPrefix = "draft-" + env.entropy().hex(6) + "-";
+  }
+
+  /** Starts a temporary file. One that a crash leaves behind goes in the next sweep. */
+  public Draft draft() {
+    if (closed) {
+      throw Refusal.unavailable("The replica is closing. Try another.");
+    }
+    return new Draft(disk, path(draftPrefix + drafts.incrementAndGet() + ".tmp"));
+  }
+
+  /** Checks that a draft is the file named, and durably gives it that name. */
+  public void install(Draft draft, RangeRef ref) {
+    draft.sync();
+    try (RangeFile file = RangeFile.open(disk, draft.path(), ref)) {
+      file.checkAll();
+    }
+    draft.keepAs(path(ref.fileName()));
+    disk.syncFolder(folder);
+    synchronized (this) {
+      damaged.remove(ref.fileName());
+      readBackAt.put(ref.fileName(), env.clock().nanos());
+    }
+  }
+
+  /** Keeps a range's key ids beside it. They can be worked out again, so they are not synced. */
+  public void keepKeyIds(Draft draft, RangeRef ref) {
+    draft.keepAs(path(ref.fileName() + KEY_IDS));
+  }
+
+  /** What {@link #keepKeyIds} kept, if it is here. It may be cut short or damaged. */
+  public Optional<DiskFile> openKeyIds(RangeRef ref) {
+    String path = path(ref.fileName() + KEY_IDS);
+    return disk.exists(path) ? Optional.of(disk.open(path)) : Optional.empty();
+  }
+
+  public boolean has(RangeRef ref) {
+    return readBackAt.containsKey(ref.fileName());
+  }
+
+  /** How long ago this process last read the whole file and found it sound. */
+  public long nanosSinceReadBack(RangeRef ref) {
+    long at = readBackAt.getOrDefault(ref.fileName(), NEVER);
+    return at == NEVER ? Long.MAX_VALUE : env.clock().nanos() - at;
+  }
+
+  /** Some of a file's batches, or an unavailable refusal if it is missing or damaged. */
+  public StoredPage page(RangeRef ref, long offset, int maxBytes) {
+    return reading(ref, file -> file.page(offset, maxBytes));
+  }
+
+  /** Checks a whole file, with the same refusal. */
+  public void readBack(RangeRef ref) {
+    reading(
+        ref,
+        file -> {
+          file.checkAll();
+          return Optional.ofNullable(readBackAt.replace(ref.fileName(), env.clock().nanos()));
+        });
+  }
+
+  /** Raw bytes of a file, for a peer that will check them. */
+  byte[] bytes(RangeRef ref, long position, int maxBytes) {
+    try (DiskFile file = disk.open(path(ref.fileName()))) {
+      byte[] bytes = new byte[(int) Math.min(maxBytes, ref.bytes() - position)];
+      file.read(position, ByteBuffer.wrap(bytes));
+      return bytes;
+    } catch (UncheckedIOException e) {
+      throw lacking();
+    }
+  }
+
+  /** Learns which files are here, and deletes dead drafts and the files that nobody needs. */
+  synchronized void sweep(Predicate<RangeRef.Name> unneeded, boolean keyIdsNeeded) {
+    List<String> listed = disk.list(folder);
+    var present = new HashSet<>(listed);
+    if (!listed.isEmpty() && readBackAt.isEmpty()) {
+      // A crash may have come between a rename and its sync, and these files will be vouched for.
+      disk.syncFolder(folder);
+    }
+    for (String known : readBackAt.keySet().stream().sorted().toList()) {
+      if (!present.contains(known)) {
+        lose(known);
+      }
+    }
+    for (String fileName : listed) {
+      RangeRef.Name name = RangeRef.Name.parse(fileName).orElse(null);
+      boolean keep =
+          name == null
+              ? fileName.startsWith(draftPrefix)
+              : !unneeded.test(name) && (keyIdsNeeded || !fileName.endsWith(KEY_IDS));
+      if (!keep) {
+        readBackAt.remove(fileName);
+        damaged.remove(fileName);
+        disk.delete(path(fileName));
+      } else if (name != null && name.rangeFile().equals(fileName) && !damaged.contains(fileName)) {
+        readBackAt.putIfAbsent(fileName, NEVER);
+      }
+    }
+  }
+
+  /** Durably deletes every file of the generations before this one. */
+  public void deleteBefore(int generation) {
+    sweep(name -> name.generation() < generation, true);
+    if (disk.exists(folder)) {
+      disk.syncFolder(folder);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private <T> T reading(RangeRef ref, Function<RangeFile, T> read) {
+    if (!disk.exists(path(ref.fileName()))) {
+      throw lacking();
+    }
+    try (RangeFile file = RangeFile.open(disk, path(ref.fileName()), ref)) {
+      return read.apply(file);
+    } catch (DamagedException e) {
+      synchronized (this) {
+        damaged.add(ref.fileName());
+        lose(ref.fileName());
+      }
+      throw lacking();
+    }
+  }
+
+  private void lose(String fileName) {
+    if (readBackAt.remove(fileName) != null && !closed) {
+      onLoss.accept(fileName);
+    }
+  }
+
+  private static Refusal lacking() {
+    return Refusal.unavailable("This replica lacks a file of the new stream. It is fetching it.");
+  }
+
+  private String path(String fileName) {
+    return folder + "/" + fileName;
+  }
+}
