@@ -1,6 +1,8 @@
 package io.shredlog.migration.api;
 
+import io.shredlog.sealing.Finding;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.List;
 
 /**
@@ -19,6 +21,19 @@ public record FindingGroup(
     long events,
     long firstOffset,
     String message) {
+
+  /** The group of one finding. */
+  public static FindingGroup of(int partition, Finding finding) {
+    return new FindingGroup(
+        partition,
+        finding.entityType(),
+        finding.reason().name().toLowerCase(Locale.ROOT).replace('_', '-'),
+        finding.path(),
+        finding.quarantined(),
+        1,
+        finding.offset(),
+        finding.message());
+  }
 
   /** One group for each partition and reason, in order of first appearance. */
   public static List<FindingGroup> merge(List<FindingGroup> groups) {

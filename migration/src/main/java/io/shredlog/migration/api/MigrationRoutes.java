@@ -2,7 +2,7 @@ package io.shredlog.migration.api;
 
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.Route;
+import io.shredlog.cluster.admin.Route;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -14,8 +14,7 @@ public record Mismatch(
     EXTRA("is only in the new stream"),
     CHANGED("differs between the streams"),
     UNOPENABLE("does not open"),
-    NO_KEY("starts a range that needs a key which the registry does not have"),
-    ERASED_KEY_LIVES("starts a range in which an erased person's key can still be unwrapped");
+    NO_KEY("starts a range that needs a key which the registry does not have");
 
     private final String text;
 

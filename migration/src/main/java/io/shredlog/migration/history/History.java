@@ -14,6 +14,7 @@ import io.shredlog.runtime.StoredFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class History implements PartitionHistory {
 
   private final NodeContext node;
   private final Partition partition;
-  private final Runnable onChange;
+  private final Consumer<History> onChange;
   private @Nullable Shelf shelf;
 
   // Replaced on the replica's loop, and read from anywhere.
@@ -35,7 +36,7 @@ public final class History implements PartitionHistory {
   private volatile boolean closed;
 
   /** {@code onChange} runs on the replica's loop after each change, and must be quick. */
-  public History(NodeContext node, Partition partition, Runnable onChange) {
+  public History(NodeContext node, Partition partition, Consumer<History> onChange) {
     this.node = node;
     this.partition = partition;
     this.onChange = onChange;
@@ -100,7 +101,7 @@ public final class History implements PartitionHistory {
       builds =
           builds.stream().map(b -> b.generation() == note.generation() ? b.apply(note) : b).toList();
     }
-    onChange.run();
+    onChange.accept(this);
   }
 
   @Override
@@ -116,7 +117,7 @@ public final class History implements PartitionHistory {
   @Override
   public void changed(PartitionState state) {
     builds = builds.stream().filter(b -> b.generation() >= state.oldestGeneration()).toList();
-    onChange.run();
+    onChange.accept(this);
   }
 
   @Override

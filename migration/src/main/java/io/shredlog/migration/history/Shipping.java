@@ -114,13 +114,13 @@ public final class Shipping {
   }
 
   private CompletableFuture<Void> pull(History history, RangeRef file, List<NodeId> sources) {
-    if (history.shelf().has(file)) {
-      return Futures.done();
-    }
     var key = new FileOf(history.group(), file);
     CompletableFuture<Void> pull = pulls.get(key);
     if (pull != null) {
       return pull;
+    }
+    if (history.shelf().has(file)) {
+      return Futures.done();
     }
     if (queued.size() >= MAX_QUEUED) {
       throw Refusal.unavailable("This node is busy fetching files. Try again.");

@@ -1,0 +1,114 @@
+package io.shredlog.migration.audit;
+
+import io.shredlog.log.Partition;
+import io.shredlog.log.View;
+import io.shredlog.migration.api.Mismatch.Cause;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.sealing.Policy;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over both streams, in step by offset. Its steps run one after another. */
+final class Comparison {
+  /** The offsets to compare, between a generation and the one before it. */
+  record Extent(Partition partition, int generation, long from, long to) {}
+
+  /** Room for a page of each side. */
+  record Scratch(EventBatch oldEvents, EventBatch newEvents) {
+    Scratch() {
+      this(new EventBatch(), new EventBatch());
+    }
+  }
+
+  private final Extent extent;
+  private final Side old;
+  private final Side fresh;
+  private final Tallies tallies = new Tallies();
+
+  Comparison(Extent extent, Scratch scratch) {
+    this.extent = extent;
+    this.old = new Side(extent, new View(extent.generation - 1, true, true), scratch.oldEvents);
+    this.fresh = new Side(extent, new View(extent.generation, true, true), scratch.newEvents);
+  }
+
+  CompletableFuture<Auditor.Verdict> run(Env env) {
+    return Repeat.on(env.threads().bulk(), this::step)
+        .thenApply(_ -> tallies.verdict(extent.partition.id().index(), env.entropy()));
+  }
+
+  private CompletableFuture<Boolean> step() {
+    while (!old.needsPage() && !fresh.needsPage()) {
+      long offset = Math.min(old.offset(), fresh.offset());
+      if (offset == Side.END) {
+        return Repeat.STOP;
+      }
+      Cause difference = differenceAt(offset);
+      if (difference != null && (old.isOvertaken() || fresh.isOvertaken())) {
+        old.rewindTo(offset);
+        fresh.rewindTo(offset);
+      } else {
+        take(offset, difference);
+      }
+    }
+    return (old.needsPage() ? old : fresh).readPage().thenApply(_ -> true);
+  }
+
+  private @Nullable Cause differenceAt(long offset) {
+    if (old.offset() != offset) {
+      return Cause.EXTRA;
+    }
+    if (fresh.offset() != offset) {
+      return Cause.MISSING;
+    }
+    if (old.isUnopenable() || fresh.isUnopenable()) {
+      return Cause.UNOPENABLE;
+    }
+    return sameContent(old.events(), old.event(), fresh.events(), fresh.event()) && sameType()
+        ? null
+        : Cause.CHANGED;
+  }
+
+  private static boolean sameContent(EventBatch a, int i, EventBatch b, int j) {
+    return a.timestamp(i) == b.timestamp(j)
+        && Arrays.equals(
+            a.bytes(),
+            a.bodyStart(i),
+            a.bodyStart(i) + a.bodyLength(i),
+            b.bytes(),
+            b.bodyStart(j),
+            b.bodyStart(j) + b.bodyLength(j));
+  }
+
+  /** Filters go by the type. Only a later policy, or an amendment, may rightly give another. */
+  private boolean sameType() {
+    return old.type().equals(fresh.type())
+        || extent.generation > 1
+        || fresh.type().equals(Policy.UNKNOWN_TYPE);
+  }
+
+  private void take(long offset, @Nullable Cause difference) {
+    String type = (old.offset() == offset ? old : fresh).type();
+    if (difference != null) {
+      tallies.of(type).differs(offset, difference);
+    }
+    if (fresh.offset() == offset) {
+      if (!fresh.isUnopenable()) {
+        String storedAs = difference == null ? type : fresh.type();
+        tallies.of(storedAs).addNew(fresh.events(), fresh.event());
+        if (difference != null) {
+          tallies.of(storedAs).differs(offset, Cause.EXTRA);
+        }
+      }
+      fresh.advance();
+    }
+    if (old.offset() == offset) {
+      if (!old.isUnopenable()) {
+        tallies.of(type).addOld(old.events(), old.event());
+      }
+      old.advance();
+    }
+  }
+}

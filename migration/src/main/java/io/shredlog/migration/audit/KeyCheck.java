@@ -1,0 +1,147 @@
+package io.shredlog.migration.audit;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.StoredPage;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.KeyIdFile;
+import io.shredlog.migration.history.RangeRef;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Opening;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Asks the key shards, past all caches and with tombstones aside, about everyone in a range. Before
+ * the plaintext goes, each living person must have a key, and no erased person may.
+ */
+public final class KeyCheck {
+  private static final int IDS_PER_QUESTION = 16_384;
+  private static final int PAGE_BYTES = 448 << 10;
+
+  /** A node and a shard learn of a tombstone at slightly different times. */
+  private static final Duration SETTLING = Duration.ofMillis(100);
+
+  private static final int SETTLING_TRIES = 100;
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final Keys keys;
+  private final Workers bulk;
+
+  public KeyCheck(NodeContext node, Loop loop, Keys keys) {
+    this.node = node;
+    this.loop = loop;
+    this.keys = keys;
+    this.bulk = node.env().threads().bulk();
+  }
+
+  /**
+   * Whether every living person in the file has a key. It raises an alarm, and fails as
+   * unavailable, for as long as an erased person's key can be unwrapped.
+   */
+  public CompletableFuture<Boolean> everyKeyExists(History history, RangeRef file) {
+    return bulk.compose(
+        () -> {
+          DiskFile kept = history.shelf().openKeyIds(file).orElse(null);
+          if (kept == null) {
+            return confirmAll(history, envelopes(history, file));
+          }
+          return confirmAll(history, new KeyIdFile(kept)::readInto)
+              .whenComplete((_, _) -> kept.close())
+              .exceptionallyCompose(
+                  error ->
+                      Futures.cause(error) instanceof DamagedException
+                          ? confirmAll(history, envelopes(history, file))
+                          : CompletableFuture.failedFuture(error));
+        });
+  }
+
+  /** Adds the key ids of the file's next page to a batch, and says whether there was one. */
+  private static Predicate<KeyBatch> envelopes(History history, RangeRef file) {
+    var events = new EventBatch();
+    var opening = new Opening();
+    long[] next = {file.from()};
+    return people -> {
+      if (next[0] >= file.to()) {
+        return false;
+      }
+      StoredPage page = history.shelf().page(file, next[0], PAGE_BYTES);
+      page.batches().forEach(b -> opening.collect(events.clear().read(b.bytes()), people));
+      next[0] = page.endOffset();
+      return true;
+    };
+  }
+
+  private CompletableFuture<Boolean> confirmAll(History history, Predicate<KeyBatch> addMore) {
+    var people = new KeyBatch();
+    boolean[] sound = {true};
+    return Repeat.on(
+            bulk,
+            () -> {
+              people.clear();
+              boolean more = true;
+              while (more && people.size() < IDS_PER_QUESTION) {
+                more = addMore.test(people);
+              }
+              boolean again = more;
+              return confirm(history, people, SETTLING_TRIES)
+                  .thenApply(
+                      exist -> {
+                        sound[0] = exist;
+                        return exist && again;
+                      });
+            })
+        .thenApply(_ -> sound[0]);
+  }
+
+  private CompletableFuture<Boolean> confirm(History history, KeyBatch people, int triesLeft) {
+    return keys.confirm(people)
+        .thenComposeAsync(
+            answers -> {
+              var unsettled = new KeyBatch();
+              boolean lost = false;
+              for (int entry = 0; entry < people.size(); entry++) {
+                boolean erased = keys.erasedAt(people.hi(entry), people.lo(entry)) != 0;
+                if (erased == (answers[entry] == KeyInspector.HAS_KEY)) {
+                  unsettled.add(people.hi(entry), people.lo(entry));
+                  lost |= !erased;
+                }
+              }
+              if (unsettled.size() == 0) {
+                return CompletableFuture.completedFuture(true);
+              }
+              if (triesLeft > 0) {
+                return loop.sleep(SETTLING)
+                    .thenCompose(_ -> confirm(history, unsettled, triesLeft - 1));
+              }
+              // Without a lease, this node may simply not have heard of their erasure.
+              if (lost && keys.leased()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              throw unsettled(history, lost);
+            },
+            bulk);
+  }
+
+  private Refusal unsettled(History history, boolean lost) {
+    if (!lost) {
+      String message =
+          "An erased person's key can still be unwrapped, so retirement waits. Check that the key shards can reach the keepers.";
+      node.alarms()
+          .raise(Alarm.of("erased-key-lives", message).onStream(history.partition().id().stream()));
+    }
+    return Refusal.unavailable("The key shards and the ledger do not agree yet.");
+  }
+}

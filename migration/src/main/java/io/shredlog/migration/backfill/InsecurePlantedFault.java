@@ -1,0 +1,102 @@
+package io.shredlog.migration.backfill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Disk;
+import io.shredlog.sealing.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the backfill go wrong on purpose, to show that the auditor notices. It acts only while the
+ * node's data folder has a file named {@value #FILE} that names the stream, as in {@code orders
+ * drop refund}. No command, setting or request can turn it on.
+ */
+public final class InsecurePlantedFault {
+  public static final String FILE = "INSECURE-plant-fault";
+
+  private static final Logger LOG = LoggerFactory.getLogger(InsecurePlantedFault.class);
+
+  /** What happens to the first event of the type in each range. */
+  private enum Kind {
+    DROP,
+    /** Its timestamp is changed. */
+    CHANGE,
+    /** It also takes the place of a neighbour. */
+    REPEAT,
+    /** It changes places with a neighbour. */
+    REORDER,
+    /** A bit of its value is flipped. */
+    CORRUPT
+  }
+
+  private final Kind kind;
+  private final String entityType;
+  private boolean planted;
+
+  private InsecurePlantedFault(Kind kind, String entityType) {
+    this.kind = kind;
+    this.entityType = entityType;
+  }
+
+  /** The fault that the file asks for in that stream, if any. */
+  static @Nullable InsecurePlantedFault read(Disk disk, String stream) {
+    if (!disk.exists(FILE)) {
+      return null;
+    }
+    String[] words = new String(disk.read(FILE), UTF_8).strip().split("\\s+", 3);
+    if (words.length < 3 || !words[0].equals(stream)) {
+      return null;
+    }
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind.name().equalsIgnoreCase(words[1]))
+        .map(kind -> new InsecurePlantedFault(kind, words[2]))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The sealed events, with the fault in them if it is yet to be planted and can be. */
+  EventBatch plant(Plan plan, EventBatch sealed) {
+    for (int at = 0; !planted && at < sealed.count() && sealed.count() > 1; at++) {
+      if (plan.type(at).equals(entityType)) {
+        planted = true;
+        LOG.warn("Planting a fault at offset {}, because {} exists", sealed.offset(at), FILE);
+        return EventBatch.of(spoil(sealed.events(), at));
+      }
+    }
+    return sealed;
+  }
+
+  private List<Event> spoil(List<Event> sound, int at) {
+    var events = new ArrayList<>(sound);
+    int beside = at + 1 < events.size() ? at + 1 : at - 1;
+    Event victim = events.get(at);
+    Event neighbour = events.get(beside);
+    switch (kind) {
+      case DROP -> events.remove(at);
+      case CHANGE -> events.set(at, moved(victim, victim.offset(), victim.timestamp() + 1));
+      case REPEAT -> events.set(beside, moved(victim, neighbour.offset(), victim.timestamp()));
+      case REORDER -> {
+        events.set(at, moved(neighbour, victim.offset(), neighbour.timestamp()));
+        events.set(beside, moved(victim, neighbour.offset(), victim.timestamp()));
+      }
+      case CORRUPT -> {
+        byte[] value = victim.value();
+        if (value != null && value.length > 0) {
+          value[value.length - 1] ^= 1;
+        }
+      }
+    }
+    return events;
+  }
+
+  private static Event moved(Event event, long offset, long timestamp) {
+    return new Event(offset, timestamp, event.key(), event.value(), event.headers());
+  }
+}

@@ -1,0 +1,86 @@
+package io.shredlog.migration.backfill;
+
+import io.shredlog.log.Partition;
+import io.shredlog.log.StoredBatch;
+import io.shredlog.log.StoredPage;
+import io.shredlog.log.View;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A range of the old stream's events, in plaintext. Used by one thread at a time. */
+final class OldEvents {
+  private static final int PAGE_BYTES = 896 << 10;
+
+  private final Partition partition;
+  private final int generation;
+  private final long from;
+  private final long to;
+  private final ArrayDeque<StoredBatch> batches = new ArrayDeque<>();
+  private long next;
+
+  OldEvents(Partition partition, int generation, long from, long to) {
+    this.partition = partition;
+    this.generation = generation;
+    this.from = from;
+    this.to = to;
+    this.next = from;
+  }
+
+  /** Whether there is something to {@link #decode}. */
+  boolean hasBatch() {
+    return !batches.isEmpty();
+  }
+
+  /** Reads a page, which may be empty. Gives false at the end of the range. */
+  CompletableFuture<Boolean> readMore() {
+    if (next >= to) {
+      return Repeat.STOP;
+    }
+    return page()
+        .thenApply(
+            page -> {
+              page.batches().stream().filter(b -> b.baseOffset() < to).forEach(batches::add);
+              next = page.endOffset();
+              return true;
+            });
+  }
+
+  /** Decodes about that many bytes of events, all of the form that it returns. */
+  Form decode(EventBatch into, int bytes, EventBatch spare) {
+    Form form = batches.element().form();
+    while (hasBatch() && batches.element().form() == form && into.sizeBytes() < bytes) {
+      StoredBatch batch = batches.remove();
+      if (batch.baseOffset() >= from && batch.endOffset() <= to) {
+        into.read(batch.bytes().duplicate());
+        continue;
+      }
+      spare.clear().read(batch.bytes().duplicate());
+      for (int event = 0; event < spare.count(); event++) {
+        if (spare.offset(event) >= from && spare.offset(event) < to) {
+          into.add(spare, event);
+        }
+      }
+    }
+    return form;
+  }
+
+  private CompletableFuture<StoredPage> page() {
+    if (generation == 0) {
+      return partition.readStored(0, next, PAGE_BYTES);
+    }
+    // A later migration starts from sealed events, so it reads them as an open consumer would.
+    return partition
+        .read(new View(generation, true, true), next, to, PAGE_BYTES)
+        .thenApply(
+            page ->
+                new StoredPage(
+                    page.batch().hasRemaining()
+                        ? List.of(new StoredBatch(page.batch(), Form.MASKED))
+                        : List.of(),
+                    page.endOffset()));
+  }
+}

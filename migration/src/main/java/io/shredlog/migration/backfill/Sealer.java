@@ -1,0 +1,200 @@
+package io.shredlog.migration.backfill;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.migration.api.FindingGroup;
+import io.shredlog.migration.flow.Pool;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.migration.history.Build;
+import io.shredlog.migration.history.Draft;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.KeyIdFile;
+import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.history.RangeWriter;
+import io.shredlog.migration.model.Rules;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.sealing.Finding;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Plan;
+import io.shredlog.sealing.StreamRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals one range of the old stream into a file on this replica. It works in steps of a few
+ * thousand events, which share one key look-up. Only sealed events reach the disk.
+ */
+public final class Sealer {
+  /** Small enough to stay in a core's cache from decoding to scanning, and again from sealing. */
+  private static final int PART_BYTES = 128 << 10;
+
+  private static final int STEP_BYTES = 2 << 20;
+  private static final int MAX_PARTS = 32;
+
+  /** The sealed file, or none if some of the findings are not quarantined. */
+  public record Outcome(@Nullable RangeRef file, List<FindingGroup> findings) {}
+
+  private record Part(EventBatch events, Plan plan) {}
+
+  private static final class Scratch {
+    final List<Part> parts = new ArrayList<>();
+    final KeyBatch people = new KeyBatch();
+    final EventBatch spare = new EventBatch();
+    final BatchWriter batches = new BatchWriter(Compression.ZSTD);
+
+    Part part(int number) {
+      if (number == parts.size()) {
+        parts.add(new Part(new EventBatch(), new Plan()));
+      }
+      return parts.get(number);
+    }
+  }
+
+  private final NodeContext node;
+  private final Env env;
+  private final Keys keys;
+  private final Pool<Scratch> scratches = new Pool<>(Scratch::new);
+
+  public Sealer(NodeContext node, Keys keys) {
+    this.node = node;
+    this.env = node.env();
+    this.keys = keys;
+  }
+
+  /** Seals a range. The file is then synced on this replica, and on no other. */
+  public CompletableFuture<Outcome> seal(
+      History history, String streamId, Build build, int index, AttachedPolicy policy) {
+    return scratches.lend(
+        scratch ->
+            env.threads()
+                .bulk()
+                .compose(() -> new Run(history, streamId, build, index, policy, scratch).start()));
+  }
+
+  /** Lets go of the buffers. */
+  public void rest() {
+    scratches.empty();
+  }
+
+  /** The sealing of one range. Its steps run one after another, on any worker. */
+  private final class Run {
+    private final History history;
+    private final Build build;
+    private final int index;
+    private final int policyVersion;
+    private final Scratch scratch;
+    private final StreamRules rules;
+    private final OldEvents source;
+    private final @Nullable InsecurePlantedFault fault;
+    private final Draft draft;
+    private final Draft keyIds;
+    private final RangeWriter writer;
+    private List<FindingGroup> findings = List.of();
+    private boolean blocked;
+
+    Run(
+        History history,
+        String streamId,
+        Build build,
+        int index,
+        AttachedPolicy policy,
+        Scratch scratch) {
+      this.history = history;
+      this.build = build;
+      this.index = index;
+      this.policyVersion = policy.version();
+      this.scratch = scratch;
+      this.rules = Rules.of(keys, streamId, policy);
+      this.source =
+          new OldEvents(
+              history.partition(), build.generation() - 1, build.from(index), build.to(index));
+      this.fault = InsecurePlantedFault.read(env.disk(), history.partition().id().stream());
+      this.draft = history.shelf().draft();
+      this.keyIds = history.shelf().draft();
+      this.writer = new RangeWriter(draft);
+      scratch.batches.clear();
+    }
+
+    CompletableFuture<Outcome> start() {
+      return Repeat.on(env.threads().bulk(), this::step)
+          .thenApplyAsync(_ -> finish(), env.threads().disk())
+          .whenCompleteAsync(
+              (_, _) -> {
+                scratch.people.clear();
+                draft.close();
+                keyIds.close();
+              },
+              env.threads().disk());
+    }
+
+    private CompletableFuture<Boolean> step() {
+      if (!source.hasBatch()) {
+        return source.readMore();
+      }
+      int parts = scan();
+      if (blocked) {
+        // The rest is still read, so that one amendment can answer every finding.
+        return Repeat.AGAIN;
+      }
+      return keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK)
+          .thenRunAsync(() -> write(parts), env.threads().bulk())
+          .thenCompose(_ -> draft.syncIsDue() ? env.threads().disk().run(draft::sync) : Futures.done())
+          .thenApply(_ -> true);
+    }
+
+    private int scan() {
+      scratch.people.clear();
+      int parts = 0;
+      for (int bytes = 0; source.hasBatch() && bytes < STEP_BYTES && parts < MAX_PARTS; parts++) {
+        Part part = scratch.part(parts);
+        var form = source.decode(part.events.clear(), PART_BYTES, scratch.spare);
+        part.plan.scan(rules, part.events, form, scratch.people);
+        record(part.plan.findings());
+        blocked |= !part.plan.sealable();
+        bytes += part.events.sizeBytes();
+      }
+      return parts;
+    }
+
+    private void record(List<Finding> found) {
+      if (!found.isEmpty()) {
+        var all = new ArrayList<>(findings);
+        found.forEach(one -> all.add(FindingGroup.of(history.partition().id().index(), one)));
+        findings = FindingGroup.merge(all);
+      }
+    }
+
+    private void write(int parts) {
+      BatchWriter batches = scratch.batches;
+      for (Part part : scratch.parts.subList(0, parts)) {
+        EventBatch sealed = scratch.spare.clear();
+        part.plan.seal(env.entropy(), sealed);
+        batches.addAll(fault == null ? sealed : fault.plant(part.plan, sealed));
+        if (batches.openBytes() >= PART_BYTES) {
+          batches.endBatch();
+        }
+      }
+      writer.append(batches.buffer());
+      batches.clear();
+      KeyIdFile.append(keyIds, scratch.people);
+    }
+
+    private Outcome finish() {
+      if (blocked) {
+        return new Outcome(null, findings);
+      }
+      RangeRef file = writer.finish(build, index, policyVersion);
+      history.shelf().install(draft, file);
+      KeyIdFile.end(keyIds);
+      history.shelf().keepKeyIds(keyIds, file);
+      return new Outcome(file, findings);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.shredlog.migration.model;
+
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.runtime.NodeId;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Where a stream's replicas are placed. */
+public final class Hosts {
+  private Hosts() {}
+
+  /** The nodes that are to hold any of its replicas. */
+  public static List<NodeId> of(Rows rows, StreamInfo stream) {
+    return placements(rows, stream).flatMap(p -> p.replicas().stream()).distinct().sorted().toList();
+  }
+
+  /** The same, with those that are still handing one over. */
+  public static List<NodeId> withLeaving(Rows rows, StreamInfo stream) {
+    return placements(rows, stream).flatMap(p -> p.hosts().stream()).distinct().sorted().toList();
+  }
+
+  /** The stream's groups that a node hosts. */
+  public static List<GroupId> groupsOn(Rows rows, StreamInfo stream, NodeId node) {
+    return placements(rows, stream)
+        .filter(placement -> placement.hosts().contains(node))
+        .map(Placement::group)
+        .toList();
+  }
+
+  private static Stream<Placement> placements(Rows rows, StreamInfo stream) {
+    return stream.groups().stream().map(g -> Placement.find(rows, g)).filter(Objects::nonNull);
+  }
+}

@@ -1,0 +1,103 @@
+package io.shredlog.migration.model;
+
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the controller has ordered for a stream's latest migration. Each partition's leader brings
+ * its own log into line with it, so every step resumes after any crash.
+ *
+ * @param generation the generation being made
+ * @param copies the old stream's copies as they stood when deletion began
+ * @param journal what has happened, oldest first
+ */
+public record Migration(
+    String streamId,
+    int generation,
+    Stage stage,
+    Orders orders,
+    List<PlaintextCopy> copies,
+    List<Entry> journal) {
+
+  /** By stream id. */
+  public static final Table<Migration> TABLE = new Table<>("migrations", Migration.class);
+
+  private static final int MAX_JOURNAL_ENTRIES = 100;
+
+  /**
+   * What the operator has said of the backfill.
+   *
+   * @param maxRate events a second over the whole cluster, or 0 for no limit
+   * @param round rises each time that ranges are to be redone
+   * @param discardBefore ranges from before this round are void, whether or not they match
+   */
+  public record Orders(boolean paused, long maxRate, int round, int discardBefore) {
+    public Orders pausing(boolean pause) {
+      return new Orders(pause, maxRate, round, discardBefore);
+    }
+
+    public Orders limitedTo(long rate) {
+      return new Orders(paused, rate, round, discardBefore);
+    }
+
+    /** Has whatever mismatched before that round redone. */
+    public Orders redoing(int newRound) {
+      return new Orders(paused, maxRate, Math.max(round, newRound), discardBefore);
+    }
+
+    /** Has everything from before that round redone. */
+    public Orders discarding(int newRound) {
+      return new Orders(false, 0, Math.max(round, newRound), Math.max(discardBefore, newRound));
+    }
+  }
+
+  /** One line of the journal. */
+  public record Entry(long epochMillis, String by, String what) {}
+
+  /** A migration at its first stage. */
+  public static Migration begin(String streamId, int generation) {
+    var orders = new Orders(false, 0, 0, 0);
+    return new Migration(streamId, generation, Stage.ATTACHING, orders, List.of(), List.of());
+  }
+
+  public static @Nullable Migration find(Rows rows, @Nullable String streamId) {
+    return streamId == null ? null : rows.get(TABLE, streamId);
+  }
+
+  /** Whether ranges are to be sealed now. */
+  public boolean backfilling() {
+    return stage == Stage.BACKFILLING && !orders.paused;
+  }
+
+  /** Whether both streams exist, and so can be compared. */
+  public boolean auditable() {
+    return stage.isWithin(Stage.MARKED, Stage.CHECKING);
+  }
+
+  public Migration at(Stage newStage) {
+    return new Migration(streamId, generation, newStage, orders, copies, journal);
+  }
+
+  public Migration under(Orders newOrders) {
+    return new Migration(streamId, generation, stage, newOrders, copies, journal);
+  }
+
+  public Migration deleting(List<PlaintextCopy> oldCopies) {
+    return new Migration(streamId, generation, Stage.DELETING, orders, oldCopies, journal);
+  }
+
+  /** With one more line in its journal. A full journal keeps its beginning and its end. */
+  public Migration noting(Entry entry) {
+    int half = MAX_JOURNAL_ENTRIES / 2;
+    Stream<Entry> kept =
+        journal.size() < MAX_JOURNAL_ENTRIES
+            ? journal.stream()
+            : Stream.concat(journal.stream().limit(half), journal.stream().skip(half + 1L));
+    return new Migration(
+        streamId, generation, stage, orders, copies, Stream.concat(kept, Stream.of(entry)).toList());
+  }
+}

@@ -1,0 +1,26 @@
+package io.shredlog.migration.model;
+
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import org.jspecify.annotations.Nullable;
+
+/** The policy that each of a stream's partitions is to attach, unless it has the founding one. */
+public record OrderedPolicy(String streamId, AttachedPolicy policy) {
+  /** By stream id. */
+  public static final Table<OrderedPolicy> TABLE = new Table<>("policies", OrderedPolicy.class);
+
+  public static @Nullable OrderedPolicy find(Rows rows, @Nullable String streamId) {
+    return streamId == null ? null : rows.get(TABLE, streamId);
+  }
+
+  /** The version of the stream's newest policy, or 0 if it has none. */
+  public static int versionOf(Rows rows, StreamInfo stream) {
+    OrderedPolicy ordered = find(rows, stream.id());
+    if (ordered != null) {
+      return ordered.policy.version();
+    }
+    return stream.foundingPolicy() == null ? 0 : 1;
+  }
+}

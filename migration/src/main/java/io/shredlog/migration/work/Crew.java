@@ -1,0 +1,213 @@
+package io.shredlog.migration.work;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.migration.history.Histories;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replica's side of the work. Whenever this node has room, it asks the leader of one of its
+ * partitions for a task, so a fast node does more than a slow one. Runs on the loop.
+ */
+public final class Crew {
+  private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration RENEWAL_PERIOD = Desk.CLAIM_LASTS.dividedBy(4);
+  private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REST = Duration.ofSeconds(1);
+
+  /** This node's part in one partition's migration. */
+  private static final class Post {
+    final History history;
+    final String streamId;
+    final List<Task> tasks = new ArrayList<>();
+    boolean asking;
+
+    /** Whether something has happened that may have made work, since it last asked. */
+    boolean stirred = true;
+
+    long restUntilNanos;
+    long failedUntilNanos;
+
+    Post(History history, String streamId, long nanos) {
+      this.history = history;
+      this.streamId = streamId;
+      this.restUntilNanos = nanos;
+      this.failedUntilNanos = nanos;
+    }
+  }
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final Histories histories;
+  private final Jobs jobs;
+  private final Throttle throttle;
+  private final Map<GroupId, Post> posts = new TreeMap<>();
+  private final Map<String, RateLimit> limits = new HashMap<>();
+  private int busy;
+  private int turn;
+  private long ordersVersion;
+
+  public Crew(NodeContext node, Loop loop, Histories histories, Jobs jobs, Throttle throttle) {
+    this.node = node;
+    this.loop = loop;
+    this.histories = histories;
+    this.jobs = jobs;
+    this.throttle = throttle;
+  }
+
+  public void start() {
+    node.metadata().watch(loop, _ -> review());
+    loop.every(TICK, this::review);
+    loop.every(RENEWAL_PERIOD, () -> posts.values().forEach(this::renew));
+  }
+
+  /** A history has applied a note, which may have made work. */
+  public void changed(History history) {
+    Post post = posts.get(history.group());
+    if (post != null) {
+      post.stirred = true;
+      seekWork();
+    }
+  }
+
+  private void review() {
+    var image = node.metadata().image();
+    posts.values().removeIf(post -> post.history.isClosed() || !isActive(image, post.streamId));
+    if (image.all(Migration.TABLE).stream().anyMatch(Migration::auditable)) {
+      for (History history : histories.all()) {
+        String streamId = history.streamId();
+        if (streamId != null && isActive(image, streamId)) {
+          posts.computeIfAbsent(history.group(), _ -> new Post(history, streamId, now()));
+        }
+      }
+    }
+    if (ordersVersion != image.versionOf(Migration.TABLE)) {
+      ordersVersion = image.versionOf(Migration.TABLE);
+      // The leaders may learn of new orders a moment later than this node.
+      posts.values().forEach(post -> post.stirred = true);
+      loop.after(TICK, () -> posts.values().forEach(post -> post.stirred = true));
+    }
+    if (posts.isEmpty()) {
+      limits.clear();
+      jobs.rest();
+    }
+    seekWork();
+  }
+
+  private static boolean isActive(Rows rows, String streamId) {
+    Migration migration = Migration.find(rows, streamId);
+    return migration != null && migration.auditable();
+  }
+
+  private void seekWork() {
+    List<Post> all = List.copyOf(posts.values());
+    long now = now();
+    for (int looked = 0; looked < all.size() && busy < throttle.slots(); looked++) {
+      turn = (turn + 1) % all.size();
+      Post post = all.get(turn);
+      NodeId leader = post.history.partition().replica().status().leader();
+      boolean due = post.stirred || now - post.restUntilNanos >= 0;
+      if (leader != null && !post.asking && due && now - post.failedUntilNanos >= 0) {
+        ask(post, leader);
+      }
+    }
+  }
+
+  private void ask(Post post, NodeId leader) {
+    boolean maySeal = sealers(post.streamId) < limit(post.streamId).mostSealers();
+    busy++;
+    post.asking = true;
+    post.stirred = false;
+    var claim = new Task.Claim(post.history.group(), maySeal);
+    loop.when(
+        node.env().rpc().call(leader, Task.CLAIM, claim, CLAIM_TIMEOUT),
+        offer -> answered(post, offer.task(), maySeal ? REST : TICK),
+        _ -> answered(post, null, REST));
+  }
+
+  /** The ranges of a stream that this node is sealing, or may be about to. */
+  private long sealers(String streamId) {
+    long count = 0;
+    for (Post post : posts.values()) {
+      if (post.streamId.equals(streamId)) {
+        count += post.asking ? 1 : 0;
+        count += post.tasks.stream().filter(task -> task.kind() == Task.Kind.SEAL).count();
+      }
+    }
+    return count;
+  }
+
+  private void answered(Post post, @Nullable Task task, Duration rest) {
+    post.asking = false;
+    if (task == null) {
+      busy--;
+      post.restUntilNanos = now() + rest.toNanos();
+    } else {
+      post.stirred = true;
+      post.tasks.add(task);
+      loop.when(perform(post, task), _ -> ended(post, task), error -> failed(post, task, error));
+    }
+    seekWork();
+  }
+
+  private CompletableFuture<?> perform(Post post, Task task) {
+    GroupId group = post.history.group();
+    return jobs.perform(post.history, post.streamId, task, limit(post.streamId))
+        .thenCompose(
+            note ->
+                node.leaders()
+                    .call(group, Task.FINISH, new Task.Result(group, task, note.orElse(null))));
+  }
+
+  private void failed(Post post, Task task, Throwable error) {
+    if (Futures.cause(error) instanceof Refusal refusal) {
+      LOG.info("{} of {} will be done again: {}", task, post.history.group(), refusal.getMessage());
+    } else if (!post.history.isClosed()) {
+      LOG.warn("{} of {} failed", task, post.history.group(), error);
+      jobs.raiseFailure(post.history, error);
+    }
+    // Once the claim has lapsed, another replica gets the first chance at it.
+    post.failedUntilNanos = now() + REST.toNanos();
+    ended(post, task);
+  }
+
+  private void ended(Post post, Task task) {
+    post.tasks.remove(task);
+    post.stirred = true;
+    busy--;
+    seekWork();
+  }
+
+  private void renew(Post post) {
+    NodeId leader = post.history.partition().replica().status().leader();
+    if (leader != null && !post.tasks.isEmpty()) {
+      var holding = new Task.Holding(post.history.group(), List.copyOf(post.tasks));
+      node.env().rpc().send(leader, Task.RENEW, holding);
+    }
+  }
+
+  private RateLimit limit(String streamId) {
+    return limits.computeIfAbsent(streamId, _ -> new RateLimit(node, loop, streamId));
+  }
+
+  private long now() {
+    return node.env().clock().nanos();
+  }
+}

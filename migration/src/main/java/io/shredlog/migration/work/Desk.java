@@ -1,0 +1,184 @@
+package io.shredlog.migration.work;
+
+import io.shredlog.migration.history.Build;
+import io.shredlog.migration.history.Range;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.runtime.NodeId;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which replica does what next, for one round of one partition, while this node leads. */
+final class Desk {
+  static final Duration CLAIM_LASTS = Duration.ofSeconds(4);
+
+  /** Sealing waits while the audit is further behind, so a mismatch is never old when found. */
+  private static final Duration MAX_AUDIT_LAG = Duration.ofSeconds(30);
+
+  private static final Duration TAIL_PERIOD = Duration.ofSeconds(10);
+  private static final Duration SEALER_PATIENCE = Duration.ofSeconds(2);
+
+  /** What the leader's replica has applied, and when. */
+  record Facts(
+      Migration migration, Build build, int policyVersion, long endOffset, int voters, long nanos) {}
+
+  private record Slot(Task.Kind kind, int index) {}
+
+  private final int generation;
+  private final int round;
+  private final long openedAtNanos;
+  private final Map<Slot, Long> claimedUntil = new HashMap<>();
+  private final Map<Integer, Long> unauditedSince = new HashMap<>();
+  private final Map<NodeId, Long> lastHeard = new HashMap<>();
+  private final BitSet keysConfirmed = new BitSet();
+  private long tailDueAtNanos;
+  private @Nullable Long checkingSince;
+
+  Desk(Build build, long nanos) {
+    this.generation = build.generation();
+    this.round = build.round();
+    this.openedAtNanos = nanos;
+    this.tailDueAtNanos = nanos + TAIL_PERIOD.toNanos();
+  }
+
+  boolean serves(Build build) {
+    return build.generation() == generation && build.round() == round;
+  }
+
+  /** Claims the next task for a replica. Audits come first. */
+  @Nullable Task claim(NodeId worker, boolean maySeal, Facts facts) {
+    lastHeard.put(worker, facts.nanos);
+    claimedUntil.values().removeIf(until -> until - facts.nanos < 0);
+    Task task = audit(worker, facts);
+    if (task == null) {
+      task = confirmation(worker, facts);
+    }
+    if (task == null) {
+      task = tail(facts);
+    }
+    if (task == null && maySeal) {
+      task = sealing(facts);
+    }
+    if (task != null) {
+      renew(worker, task, facts.nanos);
+    }
+    return task;
+  }
+
+  void renew(NodeId worker, Task task, long nanos) {
+    lastHeard.put(worker, nanos);
+    if (isCurrent(task)) {
+      claimedUntil.put(new Slot(task.kind(), task.index()), nanos + CLAIM_LASTS.toNanos());
+    }
+  }
+
+  /** The task's note, if it has one, is applied. */
+  void finished(Task task) {
+    if (isCurrent(task)) {
+      claimedUntil.remove(new Slot(task.kind(), task.index()));
+      if (task.kind() == Task.Kind.CONFIRM_KEYS) {
+        keysConfirmed.set(task.index());
+      }
+    }
+  }
+
+  /** Confirmations hold for one attempt at retirement, so they are forgotten outside one. */
+  void observe(Migration migration, long nanos) {
+    if (migration.stage() != Stage.CHECKING) {
+      keysConfirmed.clear();
+      checkingSince = null;
+    } else if (checkingSince == null) {
+      checkingSince = nanos;
+    }
+  }
+
+  int rangesUnconfirmed(Build build) {
+    return build.ranges().size() - keysConfirmed.cardinality();
+  }
+
+  private @Nullable Task audit(NodeId worker, Facts facts) {
+    unauditedSince.keySet().removeIf(index -> !facts.build.ranges().get(index).awaitsAudit());
+    Task found = null;
+    for (int index = 0; index < facts.build.ranges().size(); index++) {
+      Range range = facts.build.ranges().get(index);
+      if (range.awaitsAudit()) {
+        unauditedSince.putIfAbsent(index, facts.nanos);
+        boolean independent = !worker.equals(range.sealedBy()) || facts.voters == 1;
+        if (found == null && independent && isFree(Task.Kind.AUDIT, index)) {
+          found = task(Task.Kind.AUDIT, index, facts);
+        }
+      }
+    }
+    return found;
+  }
+
+  private @Nullable Task sealing(Facts facts) {
+    long oldest = facts.nanos - MAX_AUDIT_LAG.toNanos();
+    if (!facts.migration.backfilling()
+        || unauditedSince.values().stream().anyMatch(since -> since - oldest < 0)) {
+      return null;
+    }
+    for (int index = 0; index < facts.build.ranges().size(); index++) {
+      if (facts.build.ranges().get(index).awaitsSealing(facts.policyVersion)
+          && isFree(Task.Kind.SEAL, index)) {
+        return task(Task.Kind.SEAL, index, facts);
+      }
+    }
+    return null;
+  }
+
+  /** A range's sealer has its key ids at hand, so it is preferred while it is about. */
+  private @Nullable Task confirmation(NodeId worker, Facts facts) {
+    observe(facts.migration, facts.nanos);
+    if (checkingSince == null) {
+      return null;
+    }
+    for (int index = 0; index < facts.build.ranges().size(); index++) {
+      Range range = facts.build.ranges().get(index);
+      long heard = Math.max(checkingSince, lastHeard.getOrDefault(range.sealedBy(), openedAtNanos));
+      if (range.verified()
+          && !keysConfirmed.get(index)
+          && isFree(Task.Kind.CONFIRM_KEYS, index)
+          && (worker.equals(range.sealedBy()) || facts.nanos - heard > SEALER_PATIENCE.toNanos())) {
+        return task(Task.Kind.CONFIRM_KEYS, index, facts);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Task tail(Facts facts) {
+    Build.Tail tail = facts.build.tail();
+    if (facts.nanos - tailDueAtNanos < 0
+        || tail.verifiedTo() >= facts.endOffset
+        || !tail.mismatches().isEmpty()
+        || !isFree(Task.Kind.AUDIT_TAIL, -1)) {
+      return null;
+    }
+    tailDueAtNanos = facts.nanos + TAIL_PERIOD.toNanos();
+    return new Task(
+        Task.Kind.AUDIT_TAIL,
+        generation,
+        round,
+        -1,
+        tail.verifiedTo(),
+        facts.endOffset,
+        facts.policyVersion);
+  }
+
+  private Task task(Task.Kind kind, int index, Facts facts) {
+    Build build = facts.build;
+    return new Task(
+        kind, generation, round, index, build.from(index), build.to(index), facts.policyVersion);
+  }
+
+  private boolean isFree(Task.Kind kind, int index) {
+    return !claimedUntil.containsKey(new Slot(kind, index));
+  }
+
+  private boolean isCurrent(Task task) {
+    return task.generation() == generation && task.round() == round;
+  }
+}

@@ -1,0 +1,183 @@
+package io.shredlog.migration.work;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.audit.Auditor;
+import io.shredlog.migration.audit.KeyCheck;
+import io.shredlog.migration.backfill.Sealer;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.migration.history.Build;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.Note;
+import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.history.Shipping;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Does a task on this replica, and gives the note that records its result. */
+public final class Jobs {
+  private static final Duration CATCH_UP = Duration.ofSeconds(2);
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final Shipping shipping;
+  private final Sealer sealer;
+  private final Auditor auditor;
+  private final KeyCheck keyCheck;
+
+  public Jobs(NodeContext node, Loop loop, Keys keys, Shipping shipping) {
+    this.node = node;
+    this.loop = loop;
+    this.shipping = shipping;
+    this.sealer = new Sealer(node, keys);
+    this.auditor = new Auditor(node.env(), loop);
+    this.keyCheck = new KeyCheck(node, loop, keys);
+  }
+
+  CompletableFuture<Optional<Note>> perform(
+      History history, String streamId, Task task, RateLimit limit) {
+    return Repeat.until(loop, CATCH_UP, () -> isReady(history, task), "This replica is behind.")
+        .thenCompose(
+            _ ->
+                switch (task.kind()) {
+                  case SEAL -> seal(history, streamId, task, limit).thenApply(Optional::of);
+                  case AUDIT -> audit(history, task).thenApply(Optional::of);
+                  case AUDIT_TAIL -> auditTail(history, task).thenApply(Optional::of);
+                  case CONFIRM_KEYS -> confirmKeys(history, task);
+                });
+  }
+
+  /** Lets go of the buffers, for there is no migration now. */
+  void rest() {
+    sealer.rest();
+    auditor.rest();
+  }
+
+  void raiseFailure(History history, Throwable error) {
+    String cause =
+        Futures.cause(error) instanceof DiskFullException
+            ? "Its disk is full. Free some space."
+            : Refusal.of(error).getMessage();
+    String name = node.self().name();
+    node.alarms()
+        .raise(
+            Alarm.of("migration-stalled", name + " cannot do its part of the migration. " + cause)
+                .onStream(history.partition().id().stream())
+                .about(name));
+  }
+
+  /** Whether this replica has applied all that the leader had when it gave the task. */
+  private static boolean isReady(History history, Task task) {
+    Build build = history.build(task.generation());
+    if (build == null
+        || build.round() != task.round()
+        || Foreman.policyVersion(history.partition().state()) < task.policyVersion()) {
+      return false;
+    }
+    return switch (task.kind()) {
+      case SEAL -> true;
+      case AUDIT, CONFIRM_KEYS -> build.ranges().get(task.index()).file() != null;
+      case AUDIT_TAIL -> history.partition().state().endOffset() >= task.to();
+    };
+  }
+
+  private CompletableFuture<Note> seal(
+      History history, String streamId, Task task, RateLimit limit) {
+    AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
+    return sealer
+        .seal(history, streamId, build(history, task), task.index(), policy)
+        .thenCompose(
+            outcome -> {
+              RangeRef file = outcome.file();
+              if (file == null) {
+                return CompletableFuture.completedFuture(
+                    new Note.Blocked(
+                        task.generation(),
+                        task.round(),
+                        task.index(),
+                        policy.version(),
+                        outcome.findings()));
+              }
+              return loop.compose(() -> limit.admit(file.events()))
+                  .thenCombine(
+                      shipping.spread(history, file),
+                      (_, holders) ->
+                          new Note.Sealed(
+                              task.generation(),
+                              task.round(),
+                              file,
+                              node.env().self(),
+                              holders,
+                              outcome.findings()));
+            });
+  }
+
+  private CompletableFuture<Note> audit(History history, Task task) {
+    return shipping
+        .obtain(history, file(history, task))
+        .thenCompose(_ -> auditor.audit(history.partition(), task.generation(), task.from(), task.to()))
+        .thenApply(
+            verdict ->
+                new Note.Audited(
+                    task.generation(),
+                    task.round(),
+                    task.index(),
+                    verdict.tallies(),
+                    verdict.mismatches()));
+  }
+
+  private CompletableFuture<Note> auditTail(History history, Task task) {
+    return auditor
+        .audit(history.partition(), task.generation(), task.from(), task.to())
+        .thenApply(
+            verdict ->
+                new Note.TailAudited(
+                    task.generation(),
+                    task.round(),
+                    task.from(),
+                    task.to(),
+                    verdict.tallies(),
+                    verdict.mismatches()));
+  }
+
+  private CompletableFuture<Optional<Note>> confirmKeys(History history, Task task) {
+    RangeRef file = file(history, task);
+    var lost =
+        new Mismatch(
+            history.partition().id().index(),
+            Policy.UNKNOWN_TYPE,
+            file.from(),
+            file.events(),
+            file.events(),
+            Mismatch.Cause.NO_KEY);
+    Note failed =
+        new Note.Audited(task.generation(), task.round(), task.index(), List.of(), List.of(lost));
+    return shipping
+        .obtain(history, file)
+        .thenCompose(_ -> keyCheck.everyKeyExists(history, file))
+        .thenApply(exists -> exists ? Optional.empty() : Optional.of(failed));
+  }
+
+  private static Build build(History history, Task task) {
+    Build build = history.build(task.generation());
+    if (build == null || build.round() != task.round()) {
+      throw Refusal.conflict("The migration has moved on.");
+    }
+    return build;
+  }
+
+  private static RangeRef file(History history, Task task) {
+    return Objects.requireNonNull(build(history, task).ranges().get(task.index()).file());
+  }
+}

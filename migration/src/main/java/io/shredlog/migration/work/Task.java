@@ -1,0 +1,46 @@
+package io.shredlog.migration.work;
+
+import io.shredlog.consensus.GroupId;
+import io.shredlog.migration.history.Note;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Nothing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece of work that a partition's leader gives to one of its replicas. Doing one twice wastes
+ * time and harms nothing, so claims are soft state.
+ *
+ * @param index the range's number, or -1 for the tail
+ * @param policyVersion the least version of the policy to work under
+ */
+record Task(
+    Kind kind, int generation, int round, int index, long from, long to, int policyVersion) {
+
+  static final Method<Claim, Offer> CLAIM =
+      Method.of("migration.claim", Method.Lane.LIVE, Claim.class, Offer.class);
+  static final Method<Holding, Nothing> RENEW =
+      Method.of("migration.renew", Method.Lane.LIVE, Holding.class, Nothing.class);
+  static final Method<Result, Nothing> FINISH =
+      Method.of("migration.finish", Method.Lane.LIVE, Result.class, Nothing.class);
+
+  /** What to do with the offsets. */
+  enum Kind {
+    SEAL,
+    AUDIT,
+    AUDIT_TAIL,
+    CONFIRM_KEYS
+  }
+
+  /** Asks for work. */
+  record Claim(GroupId group, boolean maySeal) {}
+
+  /** The work, if there is any. */
+  record Offer(@Nullable Task task) {}
+
+  /** Says that the sender is still at these tasks. */
+  record Holding(GroupId group, List<Task> tasks) {}
+
+  /** Ends a task. Confirming keys has no note unless it finds one missing. */
+  record Result(GroupId group, Task task, @Nullable Note note) {}
+}
