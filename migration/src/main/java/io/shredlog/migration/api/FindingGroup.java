@@ -2,8 +2,8 @@ package io.shredlog.migration.api;
 
 import io.shredlog.sealing.Finding;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Events of one partition that the policy cannot attribute, all for one reason. It holds nothing of

@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * either has the tombstone or stops reading, so a difference that outlasts one is real.
  */
 public final class Auditor {
-  private static final List<Duration> WAITS = List.of(Duration.ofMillis(200), Duration.ofSeconds(6));
+  private static final List<Duration> WAITS =
+      List.of(Duration.ofMillis(200), Duration.ofSeconds(6));
 
   /** The tallies of every type, and the types that differ. */
   public record Verdict(List<TypeTally> tallies, List<Mismatch> mismatches) {}

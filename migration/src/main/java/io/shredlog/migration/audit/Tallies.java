@@ -67,10 +67,15 @@ final class Tallies {
             (type, t) -> {
               tallies.add(
                   new TypeTally(
-                      type, t.oldCount, t.newCount, keyed(mac, t.oldChain), keyed(mac, t.newChain)));
+                      type,
+                      t.oldCount,
+                      t.newCount,
+                      keyed(mac, t.oldChain),
+                      keyed(mac, t.newChain)));
               if (t.cause != null) {
                 mismatches.add(
-                    new Mismatch(partition, type, t.firstDifference, t.oldCount, t.newCount, t.cause));
+                    new Mismatch(
+                        partition, type, t.firstDifference, t.oldCount, t.newCount, t.cause));
               }
             });
     return new Auditor.Verdict(tallies, mismatches);

@@ -145,7 +145,8 @@ public final class Sealer {
       }
       return keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK)
           .thenRunAsync(() -> write(parts), env.threads().bulk())
-          .thenCompose(_ -> draft.syncIsDue() ? env.threads().disk().run(draft::sync) : Futures.done())
+          .thenCompose(
+              _ -> draft.syncIsDue() ? env.threads().disk().run(draft::sync) : Futures.done())
           .thenApply(_ -> true);
     }
 

@@ -51,7 +51,8 @@ public final class Repeat {
   public static <T> CompletableFuture<Void> forEach(
       Workers workers, List<T> items, Function<T, CompletableFuture<?>> action) {
     var rest = items.iterator();
-    return on(workers, () -> rest.hasNext() ? action.apply(rest.next()).thenApply(_ -> true) : STOP);
+    return on(
+        workers, () -> rest.hasNext() ? action.apply(rest.next()).thenApply(_ -> true) : STOP);
   }
 
   /** Waits for a condition, or fails as unavailable with the message. */

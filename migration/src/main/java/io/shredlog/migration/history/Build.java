@@ -143,7 +143,8 @@ public record Build(
       return this;
     }
     boolean counts = note.mismatches().isEmpty() && !range.tallied();
-    return with(note.index(), range.audited(note.mismatches()), counts ? note.tallies() : List.of());
+    return with(
+        note.index(), range.audited(note.mismatches()), counts ? note.tallies() : List.of());
   }
 
   private Build auditTail(Note.TailAudited note) {

@@ -76,7 +76,7 @@ public final class History implements PartitionHistory {
   }
 
   /** Deletes the files that the log has passed by. Blocks on the disk. */
-  void sweep() {
+  public void sweep() {
     PartitionState state = partition.state();
     boolean migrating = state.oldestGeneration() < state.generation();
     shelf().sweep(name -> isUnneeded(name, state), migrating || builds.isEmpty());
@@ -85,7 +85,8 @@ public final class History implements PartitionHistory {
   private boolean isUnneeded(RangeRef.Name name, PartitionState state) {
     Build build = build(name.generation());
     return name.generation() < state.oldestGeneration()
-        || (build != null && (build.disowns(name) || build.to(name.index()) <= state.startOffset()));
+        || (build != null
+            && (build.disowns(name) || build.to(name.index()) <= state.startOffset()));
   }
 
   public boolean isClosed() {
@@ -99,7 +100,9 @@ public final class History implements PartitionHistory {
       builds = Stream.concat(builds.stream(), Stream.of(Build.of(plan))).toList();
     } else {
       builds =
-          builds.stream().map(b -> b.generation() == note.generation() ? b.apply(note) : b).toList();
+          builds.stream()
+              .map(b -> b.generation() == note.generation() ? b.apply(note) : b)
+              .toList();
     }
     onChange.accept(this);
   }

@@ -49,7 +49,8 @@ public final class KeyIdFile {
     if (length == END && position == file.size()) {
       return false;
     }
-    for (var ids = ByteBuffer.wrap(FRAME.decode(NAME, read(length).array())); ids.hasRemaining(); ) {
+    for (var ids = ByteBuffer.wrap(FRAME.decode(NAME, read(length).array()));
+        ids.hasRemaining(); ) {
       people.add(ids.getLong(), ids.getLong());
     }
     return true;

@@ -95,7 +95,8 @@ public final class Patrol {
   private CompletableFuture<Void> readBack() {
     List<Held> all = held();
     long totalBytes = all.stream().mapToLong(held -> held.file.bytes()).sum();
-    long perTick = Math.max(USUAL_BYTES_PER_SECOND, 2 * totalBytes / LONGEST_PERIOD.dividedBy(TICK));
+    long perTick =
+        Math.max(USUAL_BYTES_PER_SECOND, 2 * totalBytes / LONGEST_PERIOD.dividedBy(TICK));
     allowanceBytes = Math.min(perTick, allowanceBytes + perTick);
     var due = new ArrayList<Held>();
     all.sort(Comparator.comparingLong(Held::unreadNanos).reversed());

@@ -42,7 +42,8 @@ public record Range(
   }
 
   Range audited(List<Mismatch> found) {
-    return new Range(file, sealedBy, 0, findings, found.isEmpty(), tallied || found.isEmpty(), found);
+    return new Range(
+        file, sealedBy, 0, findings, found.isEmpty(), tallied || found.isEmpty(), found);
   }
 
   Range reopened() {

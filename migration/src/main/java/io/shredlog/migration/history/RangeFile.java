@@ -4,16 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.StoredPage;
+import io.shredlog.migration.flow.Sha256;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.sealing.Form;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /**
@@ -38,7 +36,8 @@ public final class RangeFile implements AutoCloseable {
     this.ref = ref;
     long room = ref.bytes() - HEADER_BYTES - Integer.BYTES;
     require(file.size() == ref.bytes() && read(0, HEADER_BYTES).equals(header()));
-    long indexBytes = (long) read(ref.bytes() - Integer.BYTES, Integer.BYTES).getInt() * ENTRY_BYTES;
+    long indexBytes =
+        (long) read(ref.bytes() - Integer.BYTES, Integer.BYTES).getInt() * ENTRY_BYTES;
     require(indexBytes >= 0 && indexBytes <= room);
     index = read(HEADER_BYTES + room - indexBytes, (int) indexBytes);
     require(digest(ref.from(), ref.to(), index).equals(ref.digest()));
@@ -111,14 +110,7 @@ public final class RangeFile implements AutoCloseable {
   }
 
   static String digest(long from, long to, ByteBuffer index) {
-    try {
-      var sha = MessageDigest.getInstance("SHA-256");
-      sha.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(from).putLong(to).flip());
-      sha.update(index.duplicate());
-      return HexFormat.of().formatHex(sha.digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return Sha256.hex(ByteBuffer.allocate(2 * Long.BYTES).putLong(from).putLong(to).flip(), index);
   }
 
   private int blocks() {

@@ -15,7 +15,11 @@ public final class Hosts {
 
   /** The nodes that are to hold any of its replicas. */
   public static List<NodeId> of(Rows rows, StreamInfo stream) {
-    return placements(rows, stream).flatMap(p -> p.replicas().stream()).distinct().sorted().toList();
+    return placements(rows, stream)
+        .flatMap(p -> p.replicas().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The same, with those that are still handing one over. */
@@ -27,6 +31,14 @@ public final class Hosts {
   public static List<GroupId> groupsOn(Rows rows, StreamInfo stream, NodeId node) {
     return placements(rows, stream)
         .filter(placement -> placement.hosts().contains(node))
+        .map(Placement::group)
+        .toList();
+  }
+
+  /** Those of them that it is to keep. */
+  public static List<GroupId> replicasOn(Rows rows, StreamInfo stream, NodeId node) {
+    return placements(rows, stream)
+        .filter(placement -> placement.replicas().contains(node))
         .map(Placement::group)
         .toList();
   }

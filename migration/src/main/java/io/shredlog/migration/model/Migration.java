@@ -98,6 +98,11 @@ public record Migration(
             ? journal.stream()
             : Stream.concat(journal.stream().limit(half), journal.stream().skip(half + 1L));
     return new Migration(
-        streamId, generation, stage, orders, copies, Stream.concat(kept, Stream.of(entry)).toList());
+        streamId,
+        generation,
+        stage,
+        orders,
+        copies,
+        Stream.concat(kept, Stream.of(entry)).toList());
   }
 }

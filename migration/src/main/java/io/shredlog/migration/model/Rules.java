@@ -11,6 +11,8 @@ public final class Rules {
 
   public static StreamRules of(Keys keys, String streamId, AttachedPolicy policy) {
     return new StreamRules(
-        Policy.parse(policy.text()), keys.hasher(), keys.hasher().quarantine(streamId, 0));
+        Policy.parse(policy.text()),
+        keys.hasher(),
+        keys.hasher().quarantine(streamId, policy.generation()));
   }
 }

@@ -23,7 +23,12 @@ final class Desk {
 
   /** What the leader's replica has applied, and when. */
   record Facts(
-      Migration migration, Build build, int policyVersion, long endOffset, int voters, long nanos) {}
+      Migration migration,
+      Build build,
+      int policyVersion,
+      long endOffset,
+      int voters,
+      long nanos) {}
 
   private record Slot(Task.Kind kind, int index) {}
 

@@ -75,7 +75,12 @@ public final class Foreman {
     PartitionState state = history.partition().state();
     var facts =
         new Desk.Facts(
-            migration, build, policyVersion(state), state.endOffset(), members.voters().size(), now());
+            migration,
+            build,
+            policyVersion(state),
+            state.endOffset(),
+            members.voters().size(),
+            now());
     return new Task.Offer(desk(history, build).claim(worker, claim.maySeal(), facts));
   }
 

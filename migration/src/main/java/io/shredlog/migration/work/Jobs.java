@@ -126,7 +126,8 @@ public final class Jobs {
   private CompletableFuture<Note> audit(History history, Task task) {
     return shipping
         .obtain(history, file(history, task))
-        .thenCompose(_ -> auditor.audit(history.partition(), task.generation(), task.from(), task.to()))
+        .thenCompose(
+            _ -> auditor.audit(history.partition(), task.generation(), task.from(), task.to()))
         .thenApply(
             verdict ->
                 new Note.Audited(

@@ -10,7 +10,6 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's share of the operator's limit on one stream's backfill. Runs on the loop. */

@@ -1,0 +1,90 @@
+package io.shredlog.migration;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Role;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.PartitionHistory;
+import io.shredlog.log.Partitions;
+import io.shredlog.migration.control.Coordinator;
+import io.shredlog.migration.control.MigrationAdmin;
+import io.shredlog.migration.history.Histories;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.Patrol;
+import io.shredlog.migration.history.Shipping;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.retire.Deletions;
+import io.shredlog.migration.retire.Readiness;
+import io.shredlog.migration.scrub.Scrubber;
+import io.shredlog.migration.work.Crew;
+import io.shredlog.migration.work.Foreman;
+import io.shredlog.migration.work.Jobs;
+import io.shredlog.migration.work.Reconciler;
+import io.shredlog.migration.work.Throttle;
+import io.shredlog.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a node's part in migrations. */
+public final class MigrationService {
+  private final NodeContext node;
+  private final Keys keys;
+  private final Loop loop;
+
+  /** Belongs to the loop. Replicas open, and apply notes, before there is one. */
+  private @Nullable Crew crew;
+
+  private MigrationService(NodeContext node, Keys keys) {
+    this.node = node;
+    this.keys = keys;
+    this.loop = node.env().threads().sharedLoop();
+  }
+
+  /** For a log node. Give {@link #histories} to the log, and then {@link #start} with it. */
+  public static MigrationService create(NodeContext node, Keys keys) {
+    return new MigrationService(node, keys);
+  }
+
+  /** For a controller that is not also a log node. */
+  public static void coordinate(NodeContext node) {
+    new Coordinator(node, node.env().threads().sharedLoop()).start();
+  }
+
+  /** Makes each replica's history. */
+  public PartitionHistory.Factory histories() {
+    return partition -> new History(node, partition, this::changed);
+  }
+
+  /** Starts the workers, and serves the admin operations. */
+  public void start(Partitions partitions) {
+    var histories = new Histories(partitions);
+    var shipping = new Shipping(node.env(), loop, histories);
+    var jobs = new Jobs(node, loop, keys, shipping);
+    var started = new Crew(node, loop, histories, jobs, new Throttle(node));
+    loop.execute(() -> crew = started);
+    started.start();
+    new Reconciler(node, loop, histories).start();
+    new Foreman(node, loop, histories).start();
+    new Patrol(node.env(), loop, histories, shipping, this::isRetiring).start();
+    new Scrubber(node, loop, keys, histories).start();
+    new Deletions(node, loop, histories).start();
+    new MigrationAdmin(node, loop).start();
+    Readiness.serve(node.env(), histories);
+    if (node.self().has(Role.CONTROLLER)) {
+      coordinate(node);
+    }
+  }
+
+  private void changed(History history) {
+    loop.execute(
+        () -> {
+          if (crew != null) {
+            crew.changed(history);
+          }
+        });
+  }
+
+  private boolean isRetiring(History history) {
+    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    return migration != null && migration.stage() == Stage.CHECKING;
+  }
+}

@@ -1,0 +1,109 @@
+package io.shredlog.migration.control;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's duty: it ends each stage that is under way once the partitions have all that it
+ * needs. It remembers nothing, so any node can take over at any moment. Runs on the loop.
+ */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final String ACTOR = "the cluster";
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration REST_PER_PARTITION = Duration.ofMillis(1);
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final Surveyor surveyor;
+  private final Set<String> busy = new HashSet<>();
+
+  public Coordinator(NodeContext node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+    this.surveyor = new Surveyor(node);
+  }
+
+  public void start() {
+    node.metadata().whileLeading(loop, this::begin);
+  }
+
+  private Timer begin() {
+    return loop.every(TICK, this::tick);
+  }
+
+  private void tick() {
+    Image image = node.metadata().image();
+    // Every stream that has a migration has an ordered policy.
+    for (OrderedPolicy ordered : image.all(OrderedPolicy.TABLE)) {
+      String id = ordered.streamId();
+      StreamInfo stream = StreamInfo.withId(image, id);
+      Migration migration = Migration.find(image, id);
+      if (busy.contains(id)) {
+        continue;
+      }
+      if (stream == null) {
+        occupy(id, forget(id), TICK);
+      } else if (migration != null
+          && migration.stage().underWay()
+          && !migration.orders().paused()) {
+        occupy(
+            id,
+            advance(image, stream, migration),
+            REST_PER_PARTITION.multipliedBy(stream.partitions()));
+      }
+    }
+  }
+
+  private void occupy(String streamId, CompletableFuture<Void> work, Duration rest) {
+    busy.add(streamId);
+    work.whenComplete(
+        (_, error) -> {
+          if (error != null) {
+            LOG.info("A migration could not be advanced yet: {}", Futures.cause(error).toString());
+          }
+          loop.after(rest, () -> busy.remove(streamId));
+        });
+  }
+
+  private CompletableFuture<Void> advance(Image image, StreamInfo stream, Migration migration) {
+    if (migration.stage() == Stage.DELETING) {
+      return Steps.undeleted(image, stream).isEmpty()
+          ? complete(stream, migration)
+          : Futures.done();
+    }
+    return surveyor
+        .survey(image, stream, migration)
+        .thenComposeAsync(
+            survey -> survey.isStageComplete() ? complete(stream, migration) : Futures.done(),
+            loop);
+  }
+
+  private CompletableFuture<Void> complete(StreamInfo stream, Migration migration) {
+    long now = node.env().clock().epochMillis();
+    return node.metadata()
+        .update(tx -> new Steps(tx, stream.name(), ACTOR, now).complete(migration));
+  }
+
+  private CompletableFuture<Void> forget(String streamId) {
+    return node.metadata()
+        .update(
+            tx -> {
+              tx.delete(Migration.TABLE, streamId);
+              tx.delete(OrderedPolicy.TABLE, streamId);
+            });
+  }
+}

@@ -1,0 +1,226 @@
+package io.shredlog.migration.control;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.migration.api.FindingGroup;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Policy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Serves {@link MigrationRoutes}. */
+public final class MigrationAdmin {
+  private static final Duration ATTACH_POLL = Duration.ofMillis(50);
+  private static final Duration ATTACH_LIMIT = Duration.ofSeconds(15);
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final Surveyor surveyor;
+
+  public MigrationAdmin(NodeContext node, Loop loop) {
+    this.node = node;
+    this.loop = loop;
+    this.surveyor = new Surveyor(node);
+  }
+
+  public void start() {
+    AdminApi admin = node.admin();
+    admin.serve(MigrationRoutes.READERS, this::readers);
+    admin.serve(MigrationRoutes.WRITERS, (by, of) -> take(by, of.stream(), Steps::writers));
+    admin.serve(MigrationRoutes.BACKFILL, this::backfill);
+    admin.serve(MigrationRoutes.CUTOVER, this::cutover);
+    admin.serve(MigrationRoutes.RETIRE, this::retire);
+    admin.serve(MigrationRoutes.PAUSE, (by, of) -> take(by, of.stream(), s -> s.pause(true)));
+    admin.serve(MigrationRoutes.RESUME, (by, of) -> take(by, of.stream(), s -> s.pause(false)));
+    admin.serve(MigrationRoutes.ROLLBACK, this::rollback);
+    admin.serve(MigrationRoutes.AMEND, this::amend);
+    admin.serve(MigrationRoutes.STATUS, (_, of) -> latest(of.stream(), this::status));
+    admin.serve(MigrationRoutes.REPORT, (_, of) -> whole(of.stream()).thenApply(Reports::of));
+    admin.serve(MigrationRoutes.FINDINGS, (_, of) -> findings(of.stream()));
+  }
+
+  private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
+    String policy = Policy.parse(request.policy()).text();
+    boolean strict = node.settings().secure();
+    return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict));
+  }
+
+  private CompletableFuture<MigrationStatus> backfill(String by, MigrationRoutes.Backfill request) {
+    Long maxRate = request.maxRate();
+    if (maxRate != null && maxRate < 0) {
+      throw Refusal.invalid("The rate is negative. Give events a second, or 0 for no limit.");
+    }
+    boolean redo = Boolean.TRUE.equals(request.redoMismatched());
+    return latest(
+        request.stream(),
+        (rows, stream) -> {
+          Integer round =
+              redo ? Steps.after(rows, stream, Stage.MARKED).orders().round() + 1 : null;
+          return take(by, stream.name(), steps -> steps.backfill(maxRate, round));
+        });
+  }
+
+  private CompletableFuture<MigrationStatus> cutover(String by, MigrationRoutes.Cutover request) {
+    var named = new ArrayList<String>();
+    if (request.consumer() != null) {
+      named.add(request.consumer());
+    }
+    if (request.consumers() != null) {
+      named.addAll(request.consumers());
+    }
+    if (named.isEmpty() != Boolean.TRUE.equals(request.all())) {
+      throw Refusal.invalid("Name the consumers to move, or ask for all, but not both.");
+    }
+    String stream = request.stream();
+    List<String> names = named.isEmpty() ? null : named;
+    return onceVerified(
+        by,
+        stream,
+        round ->
+            steps ->
+                steps.cutover(
+                    names, round, name -> node.access().allows(name, Grant.OPEN, stream)));
+  }
+
+  private CompletableFuture<MigrationStatus> retire(String by, MigrationRoutes.Of request) {
+    return onceVerified(by, request.stream(), round -> steps -> steps.retire(round));
+  }
+
+  /** Takes a step only if every partition's leader says, now, that no mismatch stands. */
+  private CompletableFuture<MigrationStatus> onceVerified(
+      String by, String name, IntFunction<Consumer<Steps>> stepInRound) {
+    return whole(name)
+        .thenCompose(
+            survey -> {
+              if (survey.migration().auditable() && !survey.mismatches().isEmpty()) {
+                throw Refusal.conflict(survey.mismatchMessage());
+              }
+              // A survey from before the backfill's end vouches for nothing.
+              int round =
+                  Steps.after(survey.rows(), survey.stream(), Stage.VERIFIED).orders().round();
+              return take(by, name, stepInRound.apply(round));
+            });
+  }
+
+  private CompletableFuture<MigrationStatus> rollback(String by, MigrationRoutes.Rollback request) {
+    List<String> asked = request.consumers();
+    List<String> names = asked == null || asked.isEmpty() ? null : asked;
+    boolean backfillToo = Boolean.TRUE.equals(request.backfill());
+    if (backfillToo && names != null) {
+      throw Refusal.invalid("Rolling the backfill back moves every consumer back. Name none.");
+    }
+    return latest(
+        request.stream(),
+        (rows, stream) -> {
+          Migration migration = Steps.after(rows, stream, Stage.ATTACHING);
+          // Once the cutover is undone, repeating the command must not cost the backfill unasked.
+          if (backfillToo || (names == null && isFirstBackfill(migration))) {
+            int round = migration.orders().round() + 1;
+            return take(by, stream.name(), steps -> steps.rollBackBackfill(round));
+          }
+          return take(by, stream.name(), steps -> steps.rollBackCutover(names));
+        });
+  }
+
+  private static boolean isFirstBackfill(Migration migration) {
+    return migration.stage() == Stage.BACKFILLING
+        && migration.orders().round() == migration.orders().discardBefore();
+  }
+
+  private CompletableFuture<MigrationStatus> amend(String by, MigrationRoutes.Amend request) {
+    Policy policy = Policy.parse(request.policy());
+    return take(by, request.stream(), steps -> steps.amend(policy))
+        .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
+        .thenCompose(_ -> latest(request.stream(), this::status));
+  }
+
+  private CompletableFuture<Void> awaitAttached(Rows rows, StreamInfo stream) {
+    int version = OrderedPolicy.versionOf(rows, stream);
+    long deadline = node.env().clock().nanos() + ATTACH_LIMIT.toNanos();
+    return Repeat.on(
+        loop,
+        () ->
+            surveyor
+                .progress(stream)
+                .thenCompose(
+                    all -> {
+                      if (all.stream()
+                          .allMatch(p -> p.isPresent() && p.get().policyVersion() >= version)) {
+                        return Repeat.STOP;
+                      }
+                      if (node.env().clock().nanos() - deadline > 0) {
+                        throw Refusal.timedOut(
+                            "The amendment is recorded, but some partitions have no leader to attach it. See `shredlog cluster status`.");
+                      }
+                      return loop.sleep(ATTACH_POLL).thenApply(_ -> true);
+                    }));
+  }
+
+  private CompletableFuture<FindingGroup[]> findings(String name) {
+    return latest(
+        name,
+        (rows, stream) ->
+            Migration.find(rows, stream.id()) == null
+                ? CompletableFuture.completedFuture(new FindingGroup[0])
+                : whole(name).thenApply(survey -> survey.findings().toArray(FindingGroup[]::new)));
+  }
+
+  /** Makes a change, waits for the nodes to know of it, and gives the status after it. */
+  private CompletableFuture<MigrationStatus> take(String by, String name, Consumer<Steps> step) {
+    long now = node.env().clock().epochMillis();
+    return node.metadata()
+        .update(tx -> step.accept(new Steps(tx, name, by, now)))
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenCompose(
+            _ -> {
+              Rows rows = node.metadata().image();
+              return status(rows, StreamInfo.require(rows, name));
+            });
+  }
+
+  private CompletableFuture<MigrationStatus> status(Rows rows, StreamInfo stream) {
+    Migration migration = Migration.find(rows, stream.id());
+    return migration == null
+        ? CompletableFuture.completedFuture(MigrationStatus.none(stream.name()))
+        : surveyor.survey(rows, stream, migration).thenApply(Survey::status);
+  }
+
+  /** A survey that every partition has answered. */
+  private CompletableFuture<Survey> whole(String name) {
+    return latest(
+            name,
+            (rows, stream) ->
+                surveyor.survey(rows, stream, Steps.after(rows, stream, Stage.ATTACHING)))
+        .thenApply(
+            survey -> {
+              if (!survey.silent().isEmpty()) {
+                throw Refusal.unavailable(
+                    "No leader answers for partition %s of stream '%s'. See `shredlog cluster status`, and try again."
+                        .formatted(Steps.some(survey.silent()), name));
+              }
+              return survey;
+            });
+  }
+
+  private <T> CompletableFuture<T> latest(
+      String name, BiFunction<Rows, StreamInfo, CompletableFuture<T>> action) {
+    return node.metadata()
+        .latest()
+        .thenCompose(image -> action.apply(image, StreamInfo.require(image, name)));
+  }
+}

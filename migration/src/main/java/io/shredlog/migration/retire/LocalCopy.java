@@ -1,0 +1,39 @@
+package io.shredlog.migration.retire;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.model.Hosts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This disk's copy of an old stream, with the replicas that made it up when it was looked at. What
+ * is done to those replicas may be claimed for the disk only while they are all that it has.
+ */
+public record LocalCopy(NodeContext node, StreamInfo stream, List<History> replicas) {
+  /** The copy's row, if the disk is listed. */
+  public @Nullable PlaintextCopy row(Rows rows) {
+    return rows.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(stream.id(), node.diskId()));
+  }
+
+  /** Whether the placements put no other replica here, and none of these has been swapped. */
+  public boolean coversPlacements(Rows rows) {
+    return replicas.stream().noneMatch(History::isClosed)
+        && groups().containsAll(Hosts.groupsOn(rows, stream, node.env().self()));
+  }
+
+  /** Whether the disk has no log of any other replica, such as one that has left. It blocks. */
+  public boolean coversDisk() {
+    List<GroupId> known = groups();
+    return stream.groups().stream()
+        .allMatch(group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
+  }
+
+  private List<GroupId> groups() {
+    return replicas.stream().map(History::group).toList();
+  }
+}
