@@ -38,7 +38,7 @@ public final class MigrationRoutes {
       @Nullable Boolean all) {}
 
   /**
-   * Moves those consumers back to the old stream, or all if none is named.
+   * Moves those consumers back to the old stream. With none named, it undoes the present step.
    *
    * @param backfill whether to discard the backfill too
    */

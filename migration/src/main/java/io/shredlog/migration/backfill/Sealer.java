@@ -57,13 +57,12 @@ public final class Sealer {
     }
   }
 
-  private final NodeContext node;
   private final Env env;
   private final Keys keys;
   private final Pool<Scratch> scratches = new Pool<>(Scratch::new);
 
   public Sealer(NodeContext node, Keys keys) {
-    this.node = node;
+
     this.env = node.env();
     this.keys = keys;
   }

@@ -128,18 +128,12 @@ public final class MigrationAdmin {
         request.stream(),
         (rows, stream) -> {
           Migration migration = Steps.after(rows, stream, Stage.ATTACHING);
-          // Once the cutover is undone, repeating the command must not cost the backfill unasked.
-          if (backfillToo || (names == null && isFirstBackfill(migration))) {
+          if (backfillToo || (names == null && migration.stage().isBefore(Stage.MOVING))) {
             int round = migration.orders().round() + 1;
             return take(by, stream.name(), steps -> steps.rollBackBackfill(round));
           }
           return take(by, stream.name(), steps -> steps.rollBackCutover(names));
         });
-  }
-
-  private static boolean isFirstBackfill(Migration migration) {
-    return migration.stage() == Stage.BACKFILLING
-        && migration.orders().round() == migration.orders().discardBefore();
   }
 
   private CompletableFuture<MigrationStatus> amend(String by, MigrationRoutes.Amend request) {
