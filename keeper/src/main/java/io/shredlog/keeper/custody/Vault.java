@@ -28,7 +28,7 @@ public final class Vault {
   public static final String PATH = FOLDER + "/shares";
 
   private static final Logger LOG = LoggerFactory.getLogger(Vault.class);
-  private static final StoredFormat<Contents> FORMAT =
+  public static final StoredFormat<Contents> FORMAT =
       new StoredFormat<>("SLSH", 1, Codec.cbor(Contents.class));
 
   /** A share, and the root or candidate that it is of. */
