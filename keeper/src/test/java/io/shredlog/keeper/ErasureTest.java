@@ -60,7 +60,8 @@ class ErasureTest {
   @Test
   void oneWrongIdRefusesTheWholeList() {
     var request = new ErasureRoutes.Erase(List.of("ada", ""), null, null);
-    assertThatThrownBy(() -> registry.call(ErasureRoutes.ERASE, request)).hasMessageContaining("empty");
+    assertThatThrownBy(() -> registry.call(ErasureRoutes.ERASE, request))
+        .hasMessageContaining("empty");
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 
@@ -75,7 +76,12 @@ class ErasureTest {
     assertThat(registry.call(ErasureRoutes.DRY_RUN, ids))
         .isEqualTo(
             new ErasureRoutes.Preview(
-                1, 2, 1, 1, false, List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy"))));
+                1,
+                2,
+                1,
+                1,
+                false,
+                List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy"))));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 
@@ -118,7 +124,9 @@ class ErasureTest {
     ErasureRoutes.Accepted accepted = registry.erase(ERASED, "ada");
 
     assertThat(accepted.state()).isEqualTo(KEY_DESTROYED);
-    assertThat(accepted.waitingFor()).hasSize(3).allMatch(s -> s.matches(".*'orders'.*no policy.*"));
+    assertThat(accepted.waitingFor())
+        .hasSize(3)
+        .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyDesk.LIST, new CopyDesk.Filter(null))[0].id();
     assertThatThrownBy(() -> registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(disk, null)))
@@ -131,13 +139,21 @@ class ErasureTest {
   @Test
   void aLostDiskHoldsThoseAfterItsLastScrubUntilItIsWrittenOff() {
     var lost =
-        new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "a lost disk", null, null, null, null, 1, null);
+        new PlaintextCopy(
+            "x", PlaintextCopy.LOST_DISK, "a lost disk", null, null, null, null, 1, null);
     registry.world.await(
-        registry.cluster.context(1).metadata().update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
+        registry
+            .cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
 
     assertThat(registry.erase(ERASED, "ada").state()).isEqualTo(ERASED);
     assertThat(registry.erase(ERASED, "ben").state()).isEqualTo(KEY_DESTROYED);
-    registry.cluster.ids().forEach(id -> registry.cluster.machine(id).jumpWallClock(Duration.ofHours(25)));
+    registry
+        .cluster
+        .ids()
+        .forEach(id -> registry.cluster.machine(id).jumpWallClock(Duration.ofHours(25)));
     registry.until("it is overdue", () -> registry.alarms().contains("erasure-overdue"));
 
     registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff("x", "shredded"));
@@ -157,9 +173,13 @@ class ErasureTest {
 
   private List<String> openedAfterErasingHalf() {
     registry.enrol(SimRegistry.names(0, 300), 7);
-    var backups = registry.keepers().stream().map(k -> registry.cluster.machine(k).disk().contents()).toList();
+    var backups =
+        registry.keepers().stream()
+            .map(k -> registry.cluster.machine(k).disk().contents())
+            .toList();
     for (int first = 0; first < 150; first += 50) {
-      assertThat(registry.erase(ERASED, SimRegistry.names(first, first + 50)).state()).isEqualTo(ERASED);
+      assertThat(registry.erase(ERASED, SimRegistry.names(first, first + 50)).state())
+          .isEqualTo(ERASED);
     }
     Thief thief = registry.thief();
     backups.forEach(thief::takeBackup);
@@ -171,6 +191,7 @@ class ErasureTest {
   }
 
   private HoldsChanged release(String ref, String... ids) {
-    return registry.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(ids), ref));
+    return registry.call(
+        ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(ids), ref));
   }
 }

@@ -37,7 +37,8 @@ class KeeperFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void theLivingAlwaysOpenTheErasedNeverDoAndErasuresFinish(long seed) {
-    registry = seed % 3 == 0 ? new SimRegistry(seed, "a", "a", "b", "b", "c", "c") : new SimRegistry(seed);
+    registry =
+        seed % 3 == 0 ? new SimRegistry(seed, "a", "a", "b", "b", "c", "c") : new SimRegistry(seed);
     run();
   }
 
@@ -52,8 +53,14 @@ class KeeperFaultsTest {
   void theChecksNoticeALeaseThatOutlivesAnErasure() {
     registry = new SimRegistry(1);
     registry.cluster.machine(3).driftClock(0.2);
-    registry.world.network().intercept(
-        (_, to, method, _) -> to.value() == 3 && method.matches("ledger.(renew|tombstones)") ? null : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && method.matches("ledger.(renew|tombstones)")
+                    ? null
+                    : Duration.ZERO);
     registry.enrol("ada");
 
     erase("ada");
@@ -65,7 +72,10 @@ class KeeperFaultsTest {
   private void run() {
     RandomGenerator random = registry.world.random();
     registry.enrol(SimRegistry.names(0, PEOPLE), 50);
-    registry.cluster.ids().forEach(id -> registry.cluster.machine(id).driftClock(random.nextDouble(0.96, 1.04)));
+    registry
+        .cluster
+        .ids()
+        .forEach(id -> registry.cluster.machine(id).driftClock(random.nextDouble(0.96, 1.04)));
     for (int person = 0; person < ERASED; person++) {
       if (random.nextInt(3) == 0) {
         fault(random);
@@ -151,7 +161,11 @@ class KeeperFaultsTest {
       case 1 -> machine.disk().cutPowerAtChange(random.nextInt(1, 20));
       case 2 -> machine.pause();
       case 3 -> registry.world.network().isolate(new NodeId(id));
-      case 4 -> registry.world.network().cut(new NodeId(id), new NodeId(ids.get(random.nextInt(ids.size()))));
+      case 4 ->
+          registry
+              .world
+              .network()
+              .cut(new NodeId(id), new NodeId(ids.get(random.nextInt(ids.size()))));
       case 5 -> registry.world.network().degrade(0.03, 0.05, 0.1, Duration.ofSeconds(3));
       case 6 -> machine.slowDisk(Duration.ofMillis(150));
       case 7 -> {

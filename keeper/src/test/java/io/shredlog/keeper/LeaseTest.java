@@ -8,9 +8,9 @@ import io.shredlog.keeper.SimRegistry.Holder;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import java.util.function.BooleanSupplier;
 
 class LeaseTest {
   private static final Set<String> LEASE_CALLS = Set.of("ledger.renew", "ledger.tombstones");
@@ -40,9 +40,14 @@ class LeaseTest {
 
   @Test
   void aGrantThatAnErasureOvertookStartsNoLease() {
-    registry.world.network().intercept(
-        (_, to, method, reply) ->
-            to.value() == 3 && reply && LEASE_CALLS.contains(method) ? Duration.ofSeconds(6) : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, reply) ->
+                to.value() == 3 && reply && LEASE_CALLS.contains(method)
+                    ? Duration.ofSeconds(6)
+                    : Duration.ZERO);
 
     registry.erase(KEY_DESTROYED, "ada");
 
@@ -54,8 +59,12 @@ class LeaseTest {
 
   @Test
   void aHolderThatRenewsButNeverCatchesUpLosesItsLease() {
-    registry.world.network().intercept(
-        (_, to, method, _) -> to.value() == 3 && method.equals("ledger.tombstones") ? null : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && method.equals("ledger.tombstones") ? null : Duration.ZERO);
     long start = registry.world.nanos();
 
     assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
@@ -66,16 +75,24 @@ class LeaseTest {
 
   @Test
   void aStormThatEveryHolderIsSlowToFollowLapsesNoLease() {
-    registry.world.network().intercept(
-        (_, _, method, reply) -> reply && method.equals("ledger.tombstones") ? Duration.ofMillis(1900) : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, _, method, reply) ->
+                reply && method.equals("ledger.tombstones")
+                    ? Duration.ofMillis(1900)
+                    : Duration.ZERO);
     long position = registry.erase(ACCEPTED, SimRegistry.names(0, 200_000)).position();
-    var done = registry.ask(ErasureRoutes.WAIT, new ErasureRoutes.Wait(position, KEY_DESTROYED, null));
+    var done =
+        registry.ask(ErasureRoutes.WAIT, new ErasureRoutes.Wait(position, KEY_DESTROYED, null));
     long start = registry.world.nanos();
 
     runWithEveryLeaseValid(done::isDone);
 
     assertThat(done.join().state().reached(KEY_DESTROYED)).isTrue();
-    assertThat(Duration.ofNanos(registry.world.nanos() - start)).isGreaterThan(Duration.ofSeconds(9));
+    assertThat(Duration.ofNanos(registry.world.nanos() - start))
+        .isGreaterThan(Duration.ofSeconds(9));
   }
 
   @Test
@@ -105,8 +122,12 @@ class LeaseTest {
   }
 
   private void cutOffThirdsLease() {
-    registry.world.network().intercept(
-        (_, to, method, _) -> to.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
   }
 
   private void runWithEveryLeaseValidFor(Duration time) {

@@ -67,8 +67,10 @@ final class SimRegistry {
   final SimWorld world;
   final SimCluster<Holder> cluster;
   final Map<String, Key> people = new LinkedHashMap<>();
+
   /** Disks that have left their machines, which a thief may find. */
   final List<SimDisk> discarded = new ArrayList<>();
+
   /** A planted fault: the shards say that nobody had a key, so nothing is punctured. */
   boolean shardsLie;
 
@@ -86,7 +88,9 @@ final class SimRegistry {
     cluster = new SimCluster<>(world, settings(keeperZones), this::start);
     hasher = new PersonHasher(persist(() -> ledger().identity()).hashKey());
     world.runUntil("leases", () -> IntStream.of(1, 2, 3).allMatch(n -> holder(n).lease.valid()));
-    until("every keeper holds the root", () -> status().keepers().stream().allMatch(k -> k.holdsRoot()));
+    until(
+        "every keeper holds the root",
+        () -> status().keepers().stream().allMatch(k -> k.holdsRoot()));
   }
 
   static ClusterSettings settings(String... keeperZones) {
@@ -99,7 +103,8 @@ final class SimRegistry {
 
   static NodeInfo keeper(int number, String zone) {
     var id = new NodeId(ClusterSettings.FIRST_KEEPER + number - 1);
-    return new NodeInfo(id, "keeper-" + number, List.of(Role.KEEPER), zone, "", 0, 0, 0, null, false);
+    return new NodeInfo(
+        id, "keeper-" + number, List.of(Role.KEEPER), zone, "", 0, 0, 0, null, false);
   }
 
   static List<String> names(int from, int to) {

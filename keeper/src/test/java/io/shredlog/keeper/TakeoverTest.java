@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class TakeoverTest {
   private final SimRegistry registry = new SimRegistry(3);
   private final Ledger restored =
-      new LedgerClient(registry.cluster.context(2).env(), registry.cluster.context(2).leaders(), "restored");
+      new LedgerClient(
+          registry.cluster.context(2).env(), registry.cluster.context(2).leaders(), "restored");
 
   @Test
   void aDestroyedSecretIsGoneFromEveryDiskAndIsNeverMadeAgain() {
@@ -25,7 +26,8 @@ class TakeoverTest {
     await(registry.ledger().destroySecret("doomed"));
 
     assertThat(registry.thief().leaf(Address.SECRETS, 2)).isNull();
-    assertThatThrownBy(() -> await(registry.ledger().secret("doomed"))).hasMessageContaining("destroyed");
+    assertThatThrownBy(() -> await(registry.ledger().secret("doomed")))
+        .hasMessageContaining("destroyed");
     assertThat(await(restored.secret("kept"))).isEqualTo(kept);
   }
 
@@ -39,8 +41,10 @@ class TakeoverTest {
 
     assertThat(drill.tombstones).containsExactly(registry.idOf("ada"));
     assertThat(await(restored.identity()).owner()).isFalse();
-    assertThatThrownBy(() -> await(restored.erase(new long[] {1, 2}, "x", "y"))).hasMessageContaining("drill");
-    assertThatThrownBy(() -> await(restored.note("backup/1", new byte[1]))).hasMessageContaining("drill");
+    assertThatThrownBy(() -> await(restored.erase(new long[] {1, 2}, "x", "y")))
+        .hasMessageContaining("drill");
+    assertThatThrownBy(() -> await(restored.note("backup/1", new byte[1])))
+        .hasMessageContaining("drill");
     assertThatThrownBy(() -> await(restored.secret("new"))).hasMessageContaining("never made");
   }
 
@@ -48,7 +52,10 @@ class TakeoverTest {
   void plaintextThatADrillDeclaresHoldsErasuresUntilItIsWrittenOff() {
     await(restored.note(Ledger.DRILL_NOTES + "1", "Tuesday's drill".getBytes(UTF_8)));
 
-    assertThat(registry.erase(ErasureState.ERASED, "ada").waitingFor()).singleElement().asString().contains("Tuesday");
+    assertThat(registry.erase(ErasureState.ERASED, "ada").waitingFor())
+        .singleElement()
+        .asString()
+        .contains("Tuesday");
 
     registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(Ledger.DRILL_NOTES + "1", null));
     registry.until("ada is erased", () -> registry.stateOf("ada") == ErasureState.ERASED);
@@ -57,20 +64,25 @@ class TakeoverTest {
   @Test
   void aTakeoverFencesTheOldClusterAndCanDestroyTheSlotsThatItLost() {
     registry.enrol(SimRegistry.names(0, 30), 100);
-    assertThatThrownBy(() -> await(registry.ledger().destroySlots(0, 0, 1))).hasMessageContaining("takeover");
+    assertThatThrownBy(() -> await(registry.ledger().destroySlots(0, 0, 1)))
+        .hasMessageContaining("takeover");
 
     Identity identity = await(restored.takeOver());
 
     assertThat(identity.firstSlot()).isEqualTo(Identity.SLOTS_PER_EPOCH);
     assertThat(registry.holder(1).lease.valid()).isFalse();
-    assertThatThrownBy(() -> await(registry.ledger().takeOver())).hasMessageContaining("taken over");
+    assertThatThrownBy(() -> await(registry.ledger().takeOver()))
+        .hasMessageContaining("taken over");
 
     await(restored.destroySlots(0, 250, Identity.SLOTS_PER_EPOCH));
 
     assertThat(registry.openedBy(registry.thief()))
         .isEqualTo(
             registry.people.keySet().stream()
-                .filter(name -> registry.people.get(name).shard() != 0 || registry.people.get(name).slot() < 250)
+                .filter(
+                    name ->
+                        registry.people.get(name).shard() != 0
+                            || registry.people.get(name).slot() < 250)
                 .toList())
         .hasSizeLessThan(30);
     assertThat(await(restored.keyring(0)).leaf(identity.firstSlot(), new byte[32], 0)).isTrue();

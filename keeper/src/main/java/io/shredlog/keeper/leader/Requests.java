@@ -282,7 +282,8 @@ final class Requests {
   private Registry admit(String cluster) {
     Registry registry = state.registry();
     if (registry == null) {
-      throw Refusal.unavailable("The keepers have not founded the registry. Start them all, and see `shredlog alarms`.");
+      throw Refusal.unavailable(
+          "The keepers have not founded the registry. Start them all, and see `shredlog alarms`.");
     }
     if (registry.fenced().contains(cluster)) {
       throw Refusal.denied("A restored cluster has taken over from this one. Stop this cluster.");

@@ -25,7 +25,8 @@ class VaultTest {
 
   @Test
   void aCommitDestroysItsRivalsAndEldersButNeverALaterGeneration() {
-    List.of(root(1, 0), root(2, 0), root(2, 1), root(3, 0)).forEach(root -> vault.keep(root, SHARE));
+    List.of(root(1, 0), root(2, 0), root(2, 1), root(3, 0))
+        .forEach(root -> vault.keep(root, SHARE));
 
     vault.settle(root(2, 1));
     vault.settle(root(1, 0));

@@ -60,7 +60,8 @@ class KeyringTest {
     assertThat(gone).noneMatch(reachable::contains);
     for (int index = 0; index < 256; index++) {
       byte[] leaf = new byte[32];
-      assertThat(!cover.leaf(index, leaf, 0) || reachable.contains(HexFormat.of().formatHex(leaf))).isTrue();
+      assertThat(!cover.leaf(index, leaf, 0) || reachable.contains(HexFormat.of().formatHex(leaf)))
+          .isTrue();
     }
   }
 
@@ -125,7 +126,8 @@ class KeyringTest {
         .isInstanceOf(IllegalArgumentException.class);
 
     pages.get(top.id())[5] ^= 1;
-    assertThatThrownBy(() -> Keyring.open(pages::get, top)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> Keyring.open(pages::get, top))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
@@ -136,7 +138,8 @@ class KeyringTest {
       for (int b = 0; b < a; b++) {
         assertThat(Share.combine(List.of(shares.get(a), shares.get(b)))).isNotEqualTo(root);
         for (int c = 0; c < b; c++) {
-          assertThat(Share.combine(List.of(shares.get(a), shares.get(c), shares.get(b)))).isEqualTo(root);
+          assertThat(Share.combine(List.of(shares.get(a), shares.get(c), shares.get(b))))
+              .isEqualTo(root);
         }
       }
     }
@@ -145,7 +148,10 @@ class KeyringTest {
   private static void descend(byte[] seed, int steps, Set<String> seen) {
     seen.add(HexFormat.of().formatHex(seed));
     for (byte bit = 0; steps > 0 && bit < 2; bit++) {
-      descend(Crypto.sha256().digest(ByteBuffer.allocate(33).put(seed).put(bit).array()), steps - 1, seen);
+      descend(
+          Crypto.sha256().digest(ByteBuffer.allocate(33).put(seed).put(bit).array()),
+          steps - 1,
+          seen);
     }
   }
 

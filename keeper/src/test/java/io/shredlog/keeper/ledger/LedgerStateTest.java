@@ -71,13 +71,17 @@ class LedgerStateTest {
     LedgerState restored = LedgerState.read(new ByteArrayInputStream(bytesOf(frozen)));
 
     assertThat(bytesOf(restored.freeze())).isEqualTo(before);
-    assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999])).isEqualTo(9_999);
+    assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999]))
+        .isEqualTo(9_999);
     assertThat(restored.erasures().held()).hasSize(1);
     assertThat(state.end()).isEqualTo(10_000);
   }
 
   private boolean destroyedIfConfirmedBy(Root root, Integer... nodes) {
-    return state.roots().destroyedBefore(root, k -> List.of(nodes).contains(k.node().value()) ? root.generation() : 0);
+    return state
+        .roots()
+        .destroyedBefore(
+            root, k -> List.of(nodes).contains(k.node().value()) ? root.generation() : 0);
   }
 
   private void ask(Command.Request request) {
@@ -96,7 +100,9 @@ class LedgerStateTest {
 
   private static Custody custody(int... nodes) {
     return new Custody(
-        IntStream.of(nodes).mapToObj(n -> new Keeper(new NodeId(n), new DiskId("d" + n), "z" + n)).toList());
+        IntStream.of(nodes)
+            .mapToObj(n -> new Keeper(new NodeId(n), new DiskId("d" + n), "z" + n))
+            .toList());
   }
 
   private static Root root(long generation, int candidate) {
