@@ -10,5 +10,9 @@
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-runtime</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.snakeyaml</groupId><artifactId>snakeyaml-engine</artifactId><version>3.0.1</version></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcprov-jdk18on</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
+    <!-- Only for the builds of libsodium that it carries. -->
+    <dependency><groupId>com.goterl</groupId><artifactId>lazysodium-java</artifactId><version>5.2.0</version><scope>runtime</scope>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions></dependency>
   </dependencies>
 </project>

@@ -16,6 +16,7 @@ public enum Compression {
   /** For stored batches. */
   ZSTD(4);
 
+  private static final int SNAPPY_CODEC = 2;
   private static final int ZSTD_LEVEL = 1;
 
   // A context costs more to make than a batch does to compress, and holds native memory.
@@ -48,7 +49,9 @@ public enum Compression {
     if (codec == NONE.codec) {
       copy(from, to, limit);
     } else if (codec == ZSTD.codec) {
-      unzstd(from, to, limit);
+      unzstd(onHeap(from), to, limit);
+    } else if (codec == SNAPPY_CODEC) {
+      SnappyBlocks.decompress(onHeap(from), to, limit);
     } else {
       inflate(kafkaCodec(codec), from, to, limit);
     }
@@ -63,9 +66,11 @@ public enum Compression {
     to.setSize(to.size() + length);
   }
 
-  private static void unzstd(ByteBuffer from, Bytes to, int limit) {
-    ByteBuffer heap =
-        from.hasArray() ? from : ByteBuffer.allocate(from.remaining()).put(from).flip();
+  private static ByteBuffer onHeap(ByteBuffer from) {
+    return from.hasArray() ? from : ByteBuffer.allocate(from.remaining()).put(from).flip();
+  }
+
+  private static void unzstd(ByteBuffer heap, Bytes to, int limit) {
     // Streaming producers don't state the size, so guess, and grow until it fits.
     for (long guess = 3L * heap.remaining() + 256; ; ) {
       byte[] array = to.reserve((int) Math.min(guess, limit));
@@ -93,7 +98,7 @@ public enum Compression {
   private static org.apache.kafka.common.compress.Compression kafkaCodec(int codec) {
     return switch (codec) {
       case 1 -> org.apache.kafka.common.compress.Compression.gzip().build();
-      case 2 -> org.apache.kafka.common.compress.Compression.snappy().build();
+
       case 3 -> org.apache.kafka.common.compress.Compression.lz4().build();
       default ->
           throw new BadBatchException(

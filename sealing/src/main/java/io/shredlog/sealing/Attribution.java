@@ -163,7 +163,7 @@ final class Attribution {
     }
     Place place = entity.headers().named().get(bytes, nameStart, nameLength);
     if (place == null && Marks.isReserved(events, event, header)) {
-      place = entity.header(Marks.servedName(events, event, header));
+      place = entity.headers().place(Marks.servedName(events, event, header));
     }
     place = place == null ? entity.headers().other() : place;
     if (place.name().isUndeclared()) {

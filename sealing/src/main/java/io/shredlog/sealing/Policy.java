@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.PolicyParser;
@@ -47,6 +48,14 @@ public final class Policy {
   /** Whether ids are hashed in lower case. */
   public boolean ignoresCase() {
     return compiled.ignoresCase();
+  }
+
+  /**
+   * Checks that this policy only attributes what the earlier one left undeclared, so that events
+   * already sealed under that one need no second migration. Otherwise throws an invalid refusal.
+   */
+  public void checkAmends(Policy earlier) {
+    Amendment.check(earlier.compiled, compiled);
   }
 
   CompiledPolicy compiled() {

@@ -11,7 +11,7 @@ public interface Gcm {
 
   /** The fastest implementation that this machine can run. All give the same bytes. */
   static Gcm create() {
-    return new JdkGcm();
+    return Sodium.isAvailable() ? new SodiumGcm() : new JdkGcm();
   }
 
   /** Sets the data that the following calls authenticate. It must not change meanwhile. */

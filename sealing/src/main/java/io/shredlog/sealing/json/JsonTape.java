@@ -150,6 +150,10 @@ public final class JsonTape {
     rows[row + NAME_START] = start;
     rows[row + NAME_END] = nameEnd;
     if (lexer.escaped) {
+      // Half a surrogate pair has no UTF-8, so such names could not be told apart.
+      if (!StandardCharsets.UTF_8.newEncoder().canEncode(name(member))) {
+        return INVALID;
+      }
       byte[] name = name(member).getBytes(StandardCharsets.UTF_8);
       rows[row + NAME_HASH] = Names.hash(name, 0, name.length);
       rows[row + ESCAPES] = NAME_ESCAPED;

@@ -21,6 +21,10 @@ public final class NameTable<V> {
     values = List.copyOf(entries.values());
   }
 
+  public List<String> names() {
+    return Arrays.stream(names).map(name -> new String(name, StandardCharsets.UTF_8)).toList();
+  }
+
   public @Nullable V get(String name) {
     byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
     return get(bytes, 0, bytes.length);

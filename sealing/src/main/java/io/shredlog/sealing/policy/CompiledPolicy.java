@@ -18,6 +18,7 @@ public record CompiledPolicy(
     List<Entity> declared,
     NameTable<Entity> byName,
     Entity noValue,
+    boolean listsNoValue,
     Entity unknown,
     NameTable<Boolean> notIds,
     boolean ignoresCase,

@@ -13,12 +13,6 @@ import java.util.function.Predicate;
 
 /** Resolves an entity's overlapping paths into a tree of {@link Place}s. */
 final class EntityCompiler {
-  /** An entry under {@code people}. Equal roles always name the same person. */
-  record Role(String idPrefix, List<FieldPath> ids) {
-    int wildcards() {
-      return ids.getFirst().wildcardDepths().length;
-    }
-  }
 
   private static final int MOST_PLACES = 100_000;
 
@@ -41,6 +35,7 @@ final class EntityCompiler {
             ? compiler.place(json, 0, "$", Rule.UNDECLARED, false)
             : compiler.place(opaque, 0, "value", Rule.UNDECLARED, false),
         opaque.isEmpty(),
+        List.copyOf(roles),
         roles.stream().map(role -> role.idPrefix().getBytes(StandardCharsets.UTF_8)).toList());
   }
 

@@ -26,5 +26,11 @@ public record Place(
   public record IdSource(int role, int rank, int[] bindingDepths) {}
 
   /** The places one step down: by name, and for every other member and element. */
-  public record Children(NameTable<Place> named, Place other) {}
+  public record Children(NameTable<Place> named, Place other) {
+    /** The place of the member or header of that name. */
+    public Place place(String name) {
+      Place found = named.get(name);
+      return found == null ? other : found;
+    }
+  }
 }

@@ -5,7 +5,6 @@ import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
-import io.shredlog.sealing.policy.EntityCompiler.Role;
 import io.shredlog.sealing.policy.FieldPath.Area;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +59,7 @@ public final class PolicyParser {
         declared,
         new NameTable<>(entities),
         noValue == null ? commonTo(declared, NO_VALUE) : noValue,
+        noValue != null,
         commonTo(declared, UNKNOWN_TYPE),
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
@@ -175,7 +175,9 @@ public final class PolicyParser {
       String named = header.steps().getFirst().name();
       boolean clear =
           entities.stream()
-              .map(entity -> named == null ? entity.headers().other() : entity.header(named))
+              .map(
+                  entity ->
+                      named == null ? entity.headers().other() : entity.headers().place(named))
               .allMatch(place -> place.value().isClear());
       if (clear || named != null) {
         claims.add(new Claim(header, clear ? Use.CLEAR : Use.UNDECLARED, 0, 0, 0));

@@ -1,0 +1,187 @@
+package io.shredlog.sealing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** Random policies against random events. A small vocabulary makes their paths meet often. */
+class SealingPropertiesTest {
+  private static final String[] NAMES = {"a", "b", "c"};
+  private static final String[] PEOPLE = {"1", "2", "3", "a", "b", "k:1", "k:2", "k:a"};
+
+  @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
+  void sealingMaskingAndOpeningAgreeUnderAnyErasures(@ForAll long seed) {
+    var random = new Random(seed);
+    String policy = policy(random);
+    for (int i = 0; i < 10; i++) {
+      var bench = new Workbench(policy);
+      Event event = event(random);
+      String context = policy + show(event);
+
+      Event sealed = bench.seal(event);
+      String type = bench.plan.type(0);
+      assertSame(bench.open(sealed), withMarksRenamed(event), context);
+      assertThat(bytesOf(sealed)).as(context).doesNotContain("undeclared_header");
+
+      bench.erase(pick(random, PEOPLE));
+      Event masked = bench.mask(event, Form.PRODUCED);
+      assertSame(bench.open(sealed), masked, context);
+      Event sealedLate = bench.seal(event);
+      Event sealedFromMasked = bench.seal(masked, Form.MASKED);
+      assertThat(bench.plan.type(0)).as(context).isEqualTo(type);
+
+      bench.erase(pick(random, PEOPLE), pick(random, PEOPLE));
+      Event expected = bench.mask(event, Form.PRODUCED);
+      assertSame(bench.open(sealed), expected, context);
+      assertSame(bench.open(sealedLate), expected, context);
+      assertSame(bench.mask(masked, Form.MASKED), expected, context);
+      assertSame(bench.open(sealedFromMasked), expected, context);
+    }
+  }
+
+  private static void assertSame(Event actual, Event expected, String context) {
+    assertThat(show(actual)).as(context).isEqualTo(show(expected));
+  }
+
+  private static String show(Event event) {
+    return event.keyText()
+        + " | "
+        + event.valueText()
+        + event.headers().stream()
+            .map(
+                h ->
+                    " | "
+                        + h.name()
+                        + "="
+                        + (h.value() == null ? null : new String(h.value(), ISO_8859_1)))
+            .collect(Collectors.joining());
+  }
+
+  private static String bytesOf(Event event) {
+    EventBatch batch = EventBatch.of(List.of(event));
+    return new String(batch.bytes(), 0, batch.sizeBytes(), ISO_8859_1);
+  }
+
+  private static Event withMarksRenamed(Event event) {
+    List<Event.Header> headers =
+        event.headers().stream()
+            .map(
+                h ->
+                    new Event.Header(
+                        h.name().replaceFirst("^shredlog-", "copied-shredlog-"), h.value()))
+            .toList();
+    return new Event(event.offset(), event.timestamp(), event.key(), event.value(), headers);
+  }
+
+  private static String policy(Random random) {
+    while (true) {
+      var text = new StringBuilder("unattributed: quarantine\nnot_ids: [guest]\n");
+      text.append(random.nextBoolean() ? "type: $.t" : "type: header:t").append("\nentities:\n");
+      for (String entity : List.of("x", pick(random, "y", "no_value"))) {
+        text.append("  ")
+            .append(entity)
+            .append(":\n    clear: ")
+            .append(paths(random, 5))
+            .append("\n    people:\n");
+        for (int role = random.nextInt(4); role > 0; role--) {
+          text.append("      - {id: ")
+              .append(paths(random, 2))
+              .append(", owns: ")
+              .append(paths(random, 3));
+          text.append(random.nextInt(4) == 0 ? ", kind: k}\n" : "}\n");
+        }
+      }
+      try {
+        Policy.parse(text.toString());
+        return text.toString();
+      } catch (Refusal contradictory) {
+        assertThat(contradictory).hasMessageStartingWith("Line ");
+      }
+    }
+  }
+
+  private static String paths(Random random, int most) {
+    return IntStream.rangeClosed(0, random.nextInt(most))
+        .mapToObj(_ -> '"' + path(random) + '"')
+        .collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  private static String path(Random random) {
+    if (random.nextInt(5) == 0) {
+      return pick(random, "key", "key", "header:a", "header:b", "value");
+    }
+    var path = new StringBuilder("$");
+    for (int step = random.nextInt(12) == 0 ? 0 : 1 + random.nextInt(2); step > 0; step--) {
+      path.append('.').append(random.nextInt(4) == 0 ? "*" : pick(random, NAMES));
+    }
+    return path + (path.toString().endsWith("*") && random.nextInt(3) == 0 ? "~" : "");
+  }
+
+  private static Event event(Random random) {
+    String type = pick(random, "x", "x", "x", "x", "y", "z");
+    var members = members(random, 2);
+    members.add(random.nextInt(members.size() + 1), "\"t\":\"" + type + '"');
+    String value =
+        random.nextInt(12) == 0
+            ? pick(random, null, "", "{broken", "[1,2]")
+            : "{" + String.join(",", members) + "}";
+    Event event =
+        Event.of(0, pick(random, null, "", "1", "2", "guest"), value).withHeader("t", type);
+    for (int header = random.nextInt(3); header > 0; header--) {
+      event =
+          event.withHeader(
+              pick(random, "a", "b", "undeclared_header", "shredlog-erased"),
+              pick(random, null, "1", "3"));
+    }
+    return event;
+  }
+
+  private static List<String> members(Random random, int depth) {
+    var members = new ArrayList<String>();
+    for (String name :
+        List.of("a", "b", "\\u0063", "1", random.nextInt(20) == 0 ? "a" : "shredlog_2")) {
+      if (random.nextInt(5) < (name.matches("[ab]|.*63") ? 3 : 1)) {
+        members.add(random.nextInt(members.size() + 1), "\"" + name + "\": " + json(random, depth));
+      }
+    }
+    return members;
+  }
+
+  private static String json(Random random, int depth) {
+    return switch (random.nextInt(depth == 0 ? 2 : 0, 5)) {
+      case 0 -> "{" + String.join(" ,", members(random, depth - 1)) + "}";
+      case 1 ->
+          IntStream.range(0, random.nextInt(4))
+              .mapToObj(_ -> json(random, depth - 1))
+              .collect(Collectors.joining(",", "[", " ]"));
+      default ->
+          pick(
+              random,
+              "1",
+              "2",
+              "3.0",
+              "\"1\"",
+              "\"a\"",
+              "\"é\\n\"",
+              "\"\"",
+              "\"guest\"",
+              "null",
+              "true");
+    };
+  }
+
+  private static String pick(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
