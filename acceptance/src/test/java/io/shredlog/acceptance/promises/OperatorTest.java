@@ -1,0 +1,245 @@
+package io.shredlog.acceptance.promises;
+
+import static io.shredlog.acceptance.promises.Shop.order;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.InvalidRecordException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What the commands promise an operator, mistakes included. Each test has its own people. */
+class OperatorTest {
+  private static LocalCluster cluster;
+  private static Shredlog shredlog;
+
+  @BeforeAll
+  static void start() {
+    cluster = Clusters.start();
+    shredlog = cluster.shredlog();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theFiveStepsRunOnlyInOrderAndEachConsumerChangesAtItsOwnCutover() throws Exception {
+    var shop = Shop.plaintext(cluster, "steps");
+    String plain = order("s1", "StepsCanary1", "s2", "StepsCanary2");
+    shop.append(plain);
+    assertRefused("readers", "migrate", "backfill", "steps");
+    assertRefused("--yes", "migrate", "readers", "steps", "--policy", shop.policy());
+
+    shredlog.run("migrate", "readers", "steps", "--policy", shop.policy(), "--yes");
+    shredlog.run("consumer", "set", "billing", "--stream", "steps", "--reads", "open");
+    shredlog.run("consumer", "set", "archive", "--stream", "steps", "--reads", "sealed");
+    assertRefused("writers", "migrate", "backfill", "steps");
+    shredlog.run("migrate", "writers", "steps", "--yes");
+    shop.append(plain);
+    assertRefused("backfill", "migrate", "cutover", "steps", "--all");
+    shredlog.run("migrate", "backfill", "steps");
+    assertThat(shop.values("archive", 2)).containsOnly(plain);
+
+    shredlog.run("migrate", "cutover", "steps", "--consumer", "archive");
+    assertThat(shop.values("archive", 2)).containsOnly(order("s1", null, "s2", null));
+    assertRefused("billing", "migrate", "retire", "steps", "--yes");
+    shredlog.run("migrate", "cutover", "steps", "--consumer", "billing");
+    shredlog.run("migrate", "retire", "steps", "--yes");
+
+    assertThat(shop.values("billing", 2)).containsOnly(plain);
+    assertOnNoDisk("StepsCanary");
+  }
+
+  @Test
+  void everyCodecIsMaskedScrubbedAndSealed() throws Exception {
+    var shop = Shop.plaintext(cluster, "codecs");
+    List<String> codecs = List.of("none", "gzip", "snappy", "lz4", "zstd");
+    var event = shop.record(order("c1", "CodecGone".repeat(20), "c2", "CodecKept".repeat(20)));
+    for (String codec : codecs) {
+      shop.append(event, codec);
+    }
+    shredlog.run(
+        "migrate", "run", "codecs", "--policy", shop.policy(), "--yes", "--until", "writers");
+    for (String codec : codecs) {
+      shop.append(event, codec);
+    }
+    List<String> withoutBuyer =
+        Collections.nCopies(10, order("c1", null, "c2", "CodecKept".repeat(20)));
+
+    shredlog.run("erase", "c1", "--yes", "--timeout", 120);
+    assertOnNoDisk("CodecGone");
+    assertThat(new DiskScan("CodecKept").findsAny(cluster.folder())).isTrue();
+    assertThat(shop.values("reader", 10)).isEqualTo(withoutBuyer);
+
+    shredlog.run("migrate", "run", "codecs", "--policy", shop.policy(), "--yes");
+    assertThat(shop.values("reader", 10)).isEqualTo(withoutBuyer);
+    assertOnNoDisk("CodecKept");
+  }
+
+  @Test
+  void aLateEventAboutAnErasedPersonIsMaskedAndGivesThemNoKey() throws Exception {
+    var shop = Shop.sealed(cluster, "late");
+    shop.append(order("l1", "LateCanary", "l2", "Seller"));
+    shop.append(order("l2", null, "l2", "Seller"));
+    assertThat(shredlog.json("erasure", "show", "l1").get("has_key").asBoolean()).isTrue();
+    shredlog.run("erase", "l1", "--yes", "--until", "key-destroyed");
+    shop.append(order("l1", "LateCanary", "l1", "LateCanary"));
+
+    assertThat(shop.values("reader", 3))
+        .containsExactly(
+            order("l1", null, "l2", "Seller"),
+            order("l2", null, "l2", "Seller"),
+            order("l1", null, "l1", null));
+    assertThat(shop.read("reader", 3))
+        .map(record -> record.headers().lastHeader("shredlog-erased") != null)
+        .containsExactly(true, false, true);
+    assertThat(shredlog.json("erasure", "show", "l1").get("has_key").asBoolean()).isFalse();
+    assertThat(shredlog.json("erasure", "show", "l2").get("state").asString()).isEqualTo("none");
+  }
+
+  @Test
+  void aLargeRecordAboutFiveHundredPeopleOpensThoughSealingGrewIt() throws Exception {
+    var shop = Shop.sealed(cluster, "crowd");
+    String auction =
+        IntStream.range(0, 500)
+            .mapToObj(i -> "{\"by\":\"crowd%d\",\"phone\":\"%s\"}".formatted(i, "7".repeat(2_060)))
+            .collect(Collectors.joining(",", "{\"type\":\"auction\",\"bids\":[", "]}"));
+    shop.append(auction);
+    assertThat(shop.values("reader", 1)).containsExactly(auction);
+  }
+
+  @Test
+  void aProducersOwnReservedHeaderMakesNobodyLookErased() throws Exception {
+    var shop = Shop.sealed(cluster, "copied");
+    var record = shop.record(order("h1", "Buyer", "h1", "Buyer"));
+    record.headers().add("shredlog-erased", "[\"$.buyer.name\"]".getBytes(UTF_8));
+    shop.append(record, "none");
+
+    var served = shop.read("reader", 1).getFirst();
+    assertThat(served.value()).isEqualTo(record.value());
+    assertThat(served.headers())
+        .map(header -> header.key())
+        .containsExactly("copied-shredlog-erased");
+  }
+
+  @Test
+  void aMalformedEventIsRefusedAndItsValueGoesNowhere() throws Exception {
+    var shop = Shop.sealed(cluster, "refusal");
+    assertThatThrownBy(() -> shop.append("{\"type\":\"order\",\"buyer\":{\"name\":\"BrokenCanary"))
+        .cause()
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageNotContaining("BrokenCanary");
+    shop.append(order("r1", "Buyer", "r2", "Seller"));
+
+    assertThat(shop.read("reader", 1).getFirst().offset()).isZero();
+    assertOnNoDisk("BrokenCanary");
+  }
+
+  @Test
+  void aMalformedEventInHistoryIsAFindingThatStopsTheMigration() throws Exception {
+    var shop = Shop.plaintext(cluster, "finding");
+    try {
+      shop.append(order("f1", "Buyer", "f2", "Seller"));
+      shop.append("{\"type\":\"order\",\"buyer\":{\"name\":\"FindingCanary");
+      var run = shredlog.attempt("migrate", "run", "finding", "--policy", shop.policy(), "--yes");
+
+      assertThat(run.exitCode()).isNotZero();
+      assertThat(run.text()).contains("finding").doesNotContain("FindingCanary");
+      JsonNode status = shredlog.json("migrate", "status", "finding");
+      assertThat(status.get("findings").asLong()).isEqualTo(1);
+      assertThat(shredlog.run("findings", "list", "finding").text())
+          .doesNotContain("FindingCanary");
+      assertThat(new DiskScan("FindingCanary").all(cluster.folder()))
+          .as("the old stream's three replicas, and no log or other copy")
+          .hasSize(3);
+    } finally {
+      shredlog.run("stream", "delete", "finding", "--yes");
+    }
+  }
+
+  @Test
+  void aSpreadsheetsListErasesExactlyItsPeopleOrNobody() {
+    var rounded = Folders.write(cluster.scratch().resolve("rounded.csv"), "x1\n9.00719E+15\n");
+    assertRefused("line 2", "erase", "--file", rounded, "--yes", "--until", "accepted");
+    assertThat(shredlog.json("erasure", "show", "x1").get("state").asString()).isEqualTo("none");
+
+    var list =
+        Folders.write(
+            cluster.scratch().resolve("list.csv"), "\uFEFFid\r\n x1 \r\n\r\n\"x2\"\r\nx1\r\n");
+    shredlog.run("erase", "--file", list, "--yes", "--until", "key-destroyed");
+    assertThat(List.of("x1", "x2", "id"))
+        .map(id -> shredlog.json("erasure", "show", id).get("state").asString().equals("none"))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aWrongPolicyNamesItsLine() {
+    var policy =
+        Folders.write(
+            cluster.scratch().resolve("wrong.yaml"),
+            Shop.POLICY.replaceFirst("people:", "peeple:"));
+    assertRefused("line 5", "stream", "create", "wrong", "--partitions", 1, "--policy", policy);
+  }
+
+  @Test
+  void aMalformedRequestClosesOnlyItsOwnConnection() throws Exception {
+    var shop = Shop.sealed(cluster, "garbage");
+    int port = Integer.parseInt(cluster.bootstrap().replaceAll(".*:", ""));
+    var processes = cluster.nodes().stream().map(node -> node.process().orElseThrow()).toList();
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 4, 0, 0, 0, 9});
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    shop.append(order("g1", "Buyer", "g2", "Seller"));
+    assertThat(processes).allMatch(ProcessHandle::isAlive);
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws Exception {
+    int port = LocalCluster.freePorts();
+    var folder = cluster.scratch().resolve("second");
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertRefused(Integer.toString(port), "local", "start", folder, "--port", port);
+    } finally {
+      shredlog.attempt("local", "stop", folder);
+    }
+  }
+
+  @Test
+  void aClusterThatIsNotThereGetsOneSentence() throws Exception {
+    String profile =
+        Files.readString(cluster.profile().file())
+            .replaceAll(":\\d{5}", ":" + LocalCluster.freePorts());
+    var file = Folders.write(cluster.scratch().resolve("elsewhere.yaml"), profile);
+    assertRefused("reach", "alarms", "--profile", file);
+  }
+
+  private static void assertRefused(String naming, Object... command) {
+    var result = shredlog.attempt(command);
+    assertThat(result.exitCode()).as(result.text()).isNotZero();
+    assertThat(result.text()).containsIgnoringCase(naming).doesNotContain("Exception", "\tat ");
+  }
+
+  private static void assertOnNoDisk(String canary) {
+    assertThat(new DiskScan(canary).all(cluster.folder())).isEmpty();
+  }
+}
