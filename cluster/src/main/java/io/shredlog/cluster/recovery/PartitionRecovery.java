@@ -33,7 +33,14 @@ public final class PartitionRecovery {
    *
    * @param usable it has entries, and its log reaches its snapshot
    */
-  public record ReplicaView(NodeId id, String node, @Nullable Standing standing, boolean hasLeader, boolean usable, long lastTerm, long lastIndex) {}
+  public record ReplicaView(
+      NodeId id,
+      String node,
+      @Nullable Standing standing,
+      boolean hasLeader,
+      boolean usable,
+      long lastTerm,
+      long lastIndex) {}
 
   /**
    * A group's replicas.
@@ -43,13 +50,25 @@ public final class PartitionRecovery {
   public record Survey(GroupId group, List<ReplicaView> replicas, @Nullable String best) {}
 
   public static final Route<Target, Survey> SHOW =
-      Route.query("partition/show", "Show a partition's replicas.", Grant.ADMIN, Target.class, Survey.class);
+      Route.query(
+          "partition/show",
+          "Show a partition's replicas.",
+          Grant.ADMIN,
+          Target.class,
+          Survey.class);
   public static final Route<Target, Survey> RECOVER =
-      Route.action("partition/recover", "Restart a partition from its best surviving replica.", Grant.ADMIN, Target.class, Survey.class);
+      Route.action(
+          "partition/recover",
+          "Restart a partition from its best surviving replica.",
+          Grant.ADMIN,
+          Target.class,
+          Survey.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Method<GroupId, ReplicaStatus> STATUS = Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
-  private static final Method<GroupId, Nothing> GO_ALONE = Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class);
+  private static final Method<GroupId, ReplicaStatus> STATUS =
+      Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
+  private static final Method<GroupId, Nothing> GO_ALONE =
+      Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class);
 
   private final NodeContext context;
 
@@ -61,30 +80,49 @@ public final class PartitionRecovery {
   public static void serve(NodeContext context) {
     var recovery = new PartitionRecovery(context);
     var rpc = context.env().rpc();
-    rpc.serve(STATUS, (_, group) -> CompletableFuture.completedFuture(recovery.hosted(group).status()));
-    rpc.serve(GO_ALONE, (_, group) -> recovery.hosted(group).recoverAlone().thenApply(_ -> Nothing.NOTHING));
+    rpc.serve(
+        STATUS, (_, group) -> CompletableFuture.completedFuture(recovery.hosted(group).status()));
+    rpc.serve(
+        GO_ALONE,
+        (_, group) -> recovery.hosted(group).recoverAlone().thenApply(_ -> Nothing.NOTHING));
     context.admin().serve(SHOW, (_, target) -> recovery.survey(target));
-    context.admin().serve(RECOVER, (_, target) -> recovery.survey(target).thenCompose(recovery::recover));
+    context
+        .admin()
+        .serve(RECOVER, (_, target) -> recovery.survey(target).thenCompose(recovery::recover));
   }
 
   private CompletableFuture<Survey> survey(Target target) {
-    return context.metadata().latest().thenCompose(
-        image -> {
-          Placement placement = placement(image, target);
-          GroupId group = placement.group();
-          return Futures.all(placement.hosts().stream().map(node -> view(image, node, group)).toList())
-              .thenApply(views -> new Survey(group, views, ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null)));
-        });
+    return context
+        .metadata()
+        .latest()
+        .thenCompose(
+            image -> {
+              Placement placement = placement(image, target);
+              GroupId group = placement.group();
+              return Futures.all(
+                      placement.hosts().stream().map(node -> view(image, node, group)).toList())
+                  .thenApply(
+                      views ->
+                          new Survey(
+                              group,
+                              views,
+                              ranked(views).stream()
+                                  .map(ReplicaView::node)
+                                  .findFirst()
+                                  .orElse(null)));
+            });
   }
 
   private CompletableFuture<Survey> recover(Survey survey) {
     List<ReplicaView> views = survey.replicas();
     long sound = views.stream().filter(view -> view.standing() == Standing.SOUND).count();
     if (sound > views.size() / 2 || views.stream().anyMatch(ReplicaView::hasLeader)) {
-      throw Refusal.conflict("The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
+      throw Refusal.conflict(
+          "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
     }
     if (survey.best() == null) {
-      throw Refusal.conflict("No replica that answered has any of the partition. Start a node that has, or restore a backup.");
+      throw Refusal.conflict(
+          "No replica that answered has any of the partition. Start a node that has, or restore a backup.");
     }
     NodeId best = ranked(views).getFirst().id();
     return context.env().rpc().call(best, GO_ALONE, survey.group(), TIMEOUT).thenApply(_ -> survey);
@@ -92,30 +130,53 @@ public final class PartitionRecovery {
 
   private CompletableFuture<ReplicaView> view(Rows rows, NodeId node, GroupId group) {
     String name = NodeInfo.nameOf(rows, node);
-    return context.env().rpc().call(node, STATUS, group, TIMEOUT)
+    return context
+        .env()
+        .rpc()
+        .call(node, STATUS, group, TIMEOUT)
         .thenApply(
             status -> {
-              boolean usable = status.lastIndex() > 0 && status.lastIndex() >= status.appliedIndex();
-              return new ReplicaView(node, name, status.standing(), status.leader() != null, usable, status.lastTerm(), status.lastIndex());
+              boolean usable =
+                  status.lastIndex() > 0 && status.lastIndex() >= status.appliedIndex();
+              return new ReplicaView(
+                  node,
+                  name,
+                  status.standing(),
+                  status.leader() != null,
+                  usable,
+                  status.lastTerm(),
+                  status.lastIndex());
             })
         .exceptionally(_ -> new ReplicaView(node, name, null, false, false, 0, 0));
   }
 
   private Replica<?> hosted(GroupId group) {
-    return context.groups().find(group).orElseThrow(() -> Refusal.unavailable("The node has not opened its replica. Try again."));
+    return context
+        .groups()
+        .find(group)
+        .orElseThrow(() -> Refusal.unavailable("The node has not opened its replica. Try again."));
   }
 
   private static List<ReplicaView> ranked(List<ReplicaView> views) {
-    return views.stream().filter(ReplicaView::usable)
-        .sorted(Comparator.comparingLong(ReplicaView::lastTerm).thenComparingLong(ReplicaView::lastIndex).reversed()).toList();
+    return views.stream()
+        .filter(ReplicaView::usable)
+        .sorted(
+            Comparator.comparingLong(ReplicaView::lastTerm)
+                .thenComparingLong(ReplicaView::lastIndex)
+                .reversed())
+        .toList();
   }
 
   private static Placement placement(Rows rows, Target target) {
     String stream = target.stream();
-    GroupId group = stream == null ? GroupKind.GROUP_SHARD.group(target.partition()) : StreamInfo.require(rows, stream).group(target.partition());
+    GroupId group =
+        stream == null
+            ? GroupKind.GROUP_SHARD.group(target.partition())
+            : StreamInfo.require(rows, stream).group(target.partition());
     Placement placement = Placement.find(rows, group);
     if (placement == null) {
-      throw Refusal.notFound("There is no partition " + target.partition() + ". They are numbered from 0.");
+      throw Refusal.notFound(
+          "There is no partition " + target.partition() + ". They are numbered from 0.");
     }
     return placement;
   }

@@ -26,8 +26,16 @@ import org.junit.jupiter.api.Test;
 
 class PartitionRecoveryTest {
   private final SimWorld world = new SimWorld(1);
-  private final SimCluster<Boolean> cluster = new SimCluster<>(world, ClusterSettings.local("sim", 6, 4, 9092, false), PartitionRecoveryTest::host);
-  private final StreamInfo stream = world.await(cluster.context(1).streams().create(new NewStream("orders", 12, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0)));
+  private final SimCluster<Boolean> cluster =
+      new SimCluster<>(
+          world, ClusterSettings.local("sim", 6, 4, 9092, false), PartitionRecoveryTest::host);
+  private final StreamInfo stream =
+      world.await(
+          cluster
+              .context(1)
+              .streams()
+              .create(
+                  new NewStream("orders", 12, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0)));
 
   @Test
   void healthyPartitionIsRefused() {
@@ -39,10 +47,15 @@ class PartitionRecoveryTest {
   void partitionWithTwoEmptyDisksGoesOnFromTheThirdAndRegainsItsVoters() {
     Placement placement =
         cluster.context(1).metadata().image().all(Placement.TABLE).stream()
-            .filter(p -> stream.id().equals(p.streamId()) && p.replicas().stream().filter(node -> node.value() > 3).count() >= 2)
-            .findFirst().orElseThrow();
+            .filter(
+                p ->
+                    stream.id().equals(p.streamId())
+                        && p.replicas().stream().filter(node -> node.value() > 3).count() >= 2)
+            .findFirst()
+            .orElseThrow();
     List<NodeId> replicas = placement.replicas().stream().sorted().toList();
-    Replica<?> survivor = cluster.context(replicas.getFirst().value()).groups().find(placement.group()).orElseThrow();
+    Replica<?> survivor =
+        cluster.context(replicas.getFirst().value()).groups().find(placement.group()).orElseThrow();
     world.runFor(Duration.ofSeconds(2));
     replicas.subList(1, 3).forEach(node -> world.machine(node).replaceDisk(new SimDisk()));
     cluster.startAll();
@@ -52,21 +65,33 @@ class PartitionRecoveryTest {
     assertThat(recover(placement.number()).best()).isEqualTo("node-" + replicas.getFirst());
 
     world.runUntil("the survivor leads", survivor::hasLeaderLease);
-    world.runUntil("it has three voters again", () -> survivor.status().membership().voters().size() == 3);
+    world.runUntil(
+        "it has three voters again", () -> survivor.status().membership().voters().size() == 3);
   }
 
   private Survey recover(int partition) {
-    return world.await(cluster.context(1).admin().call("operator", PartitionRecovery.RECOVER, new Target("orders", partition)));
+    return world.await(
+        cluster
+            .context(1)
+            .admin()
+            .call("operator", PartitionRecovery.RECOVER, new Target("orders", partition)));
   }
 
   private static boolean host(NodeContext context) {
     PartitionRecovery.serve(context);
-context.hosting().register(
-        GroupKind.PARTITION,
-        (placement, founded) -> {
-          Replica<Long> replica = context.groups().open(GroupSpec.of(placement.group(), placement.founders(), founded, new Stateless()));
-          return () -> replica;
-        });
+    context
+        .hosting()
+        .register(
+            GroupKind.PARTITION,
+            (placement, founded) -> {
+              Replica<Long> replica =
+                  context
+                      .groups()
+                      .open(
+                          GroupSpec.of(
+                              placement.group(), placement.founders(), founded, new Stateless()));
+              return () -> replica;
+            });
     return true;
   }
 
