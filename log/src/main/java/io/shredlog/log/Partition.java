@@ -1,6 +1,7 @@
 package io.shredlog.log;
 
 import io.shredlog.consensus.Replica;
+import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,6 +25,9 @@ public interface Partition {
 
   /** What has been applied so far. */
   PartitionState state();
+
+  /** What planning under a policy needs. Refuses as unavailable until the keepers have answered. */
+  StreamRules rules(PartitionState.AttachedPolicy policy);
 
   /** The plug-in that was made for this replica. */
   PartitionHistory history();

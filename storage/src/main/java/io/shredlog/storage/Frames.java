@@ -3,18 +3,24 @@ package io.shredlog.storage;
 import io.shredlog.consensus.Entry;
 import io.shredlog.runtime.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Entries as bytes: a CRC-32C of the rest, the payload's length, term, index, kind and payload. */
+/**
+ * Entries as bytes: a CRC-32C of the rest of the header, one of the payload, the payload's length,
+ * term, index, kind and payload. The header has its own so that a damaged length never passes for a
+ * write that stopped short.
+ */
 final class Frames {
-  static final int HEADER_BYTES = 25;
+  static final int HEADER_BYTES = 29;
 
-  private static final int LENGTH_AT = 4;
-  private static final int TERM_AT = 8;
-  private static final int INDEX_AT = 16;
-  private static final int KIND_AT = 24;
+  private static final int PAYLOAD_CRC_AT = 4;
+  private static final int LENGTH_AT = 8;
+  private static final int TERM_AT = 12;
+  private static final int INDEX_AT = 20;
+  private static final int KIND_AT = 28;
 
   private Frames() {}
 
@@ -30,16 +36,21 @@ final class Frames {
     var out = ByteBuffer.allocate(bytes);
     for (Entry entry : entries) {
       int start = out.position();
-      out.putInt(0).putInt(entry.payload().length).putLong(entry.term()).putLong(entry.index());
-      out.put((byte) entry.kind().ordinal()).put(entry.payload());
-      out.putInt(start, checksum(out, start, sizeOf(entry)));
+      byte[] payload = entry.payload();
+      out.putInt(0).putInt(checksum(payload, 0, payload.length)).putInt(payload.length);
+      out.putLong(entry.term()).putLong(entry.index()).put((byte) entry.kind().ordinal());
+      out.putInt(start, headerChecksum(out, start)).put(payload);
     }
     return out.flip();
   }
 
-  private static int checksum(ByteBuffer frames, int start, int frameBytes) {
+  private static int headerChecksum(ByteBuffer frames, int start) {
+    return checksum(frames.array(), start + PAYLOAD_CRC_AT, HEADER_BYTES - PAYLOAD_CRC_AT);
+  }
+
+  private static int checksum(byte[] bytes, int start, int length) {
     var crc = new CRC32C();
-    crc.update(frames.array(), start + LENGTH_AT, frameBytes - LENGTH_AT);
+    crc.update(bytes, start, length);
     return (int) crc.getValue();
   }
 
@@ -69,24 +80,42 @@ final class Frames {
     @Nullable Entry next() {
       int size = load();
       int at = block.position();
-      if (size < 0 || block.getInt(at) != checksum(block, at, size)) {
+      if (size < 0
+          || block.getInt(at + PAYLOAD_CRC_AT)
+              != checksum(block.array(), at + HEADER_BYTES, size - HEADER_BYTES)) {
         return null;
       }
-      byte[] payload = new byte[size - HEADER_BYTES];
-      block.get(at + HEADER_BYTES, payload);
-      var kind = Entry.Kind.of(block.get(at + KIND_AT));
-      var entry = new Entry(block.getLong(at + TERM_AT), index, kind, payload);
-      advance(size);
-      return entry;
+      return take(size, Entry.Kind.of(block.get(at + KIND_AT)));
     }
 
-    /** Passes a frame without checking its payload; false if its header makes no sense. */
+    /** The place of a frame whose payload may be damaged, as an entry that is no command. */
+    @Nullable Entry nextPlace() {
+      int size = load();
+      return size < 0 ? null : take(size, Entry.Kind.TERM_START);
+    }
+
+    /** Passes a frame without checking its payload; false if its header is bad. */
     boolean skip() {
       int size = load();
       if (size >= 0) {
         advance(size);
       }
       return size >= 0;
+    }
+
+    /**
+     * Whether the bytes simply end, before or within the next frame, as an unfinished write does.
+     */
+    boolean stopsShort() {
+      return !fill(HEADER_BYTES) || (headerIntact() && load() < 0);
+    }
+
+    private Entry take(int size, Entry.Kind kind) {
+      int at = block.position();
+      byte[] payload = Arrays.copyOfRange(block.array(), at + HEADER_BYTES, at + size);
+      var entry = new Entry(block.getLong(at + TERM_AT), index, kind, payload);
+      advance(size);
+      return entry;
     }
 
     private void advance(int size) {
@@ -97,11 +126,16 @@ final class Frames {
 
     /** Brings the whole of the next frame into the block, and gives its size, or -1. */
     private int load() {
-      if (!fill(HEADER_BYTES) || block.getLong(block.position() + INDEX_AT) != index) {
+      if (!fill(HEADER_BYTES) || !headerIntact()) {
         return -1;
       }
       int size = HEADER_BYTES + block.getInt(block.position() + LENGTH_AT);
-      return size >= HEADER_BYTES && fill(size) ? size : -1;
+      return fill(size) ? size : -1;
+    }
+
+    private boolean headerIntact() {
+      int at = block.position();
+      return block.getInt(at) == headerChecksum(block, at) && block.getLong(at + INDEX_AT) == index;
     }
 
     private boolean fill(int bytes) {

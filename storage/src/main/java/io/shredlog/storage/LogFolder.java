@@ -42,6 +42,7 @@ final class LogFolder {
   private final DiskFile syncedFile;
   private volatile Start start;
   private volatile boolean startDamaged;
+  private boolean badBytes;
 
   LogFolder(Disk disk, String folder) {
     this.disk = disk;
@@ -88,6 +89,10 @@ final class LogFolder {
     long next = start.firstIndex();
     while (disk.exists(segmentPath(next))) {
       Optional<Segment> found = Segment.load(disk, layout, segmentPath(next), next);
+      badBytes |=
+          found.isEmpty()
+              ? sizeOf(segmentPath(next)) >= Segment.HEADER_BYTES
+              : found.get().endsInBadBytes();
       if (found.isEmpty() || found.get().nextIndex() == next) {
         found.ifPresent(Segment::close);
         break;
@@ -98,7 +103,19 @@ final class LogFolder {
       segments.add(found.get());
       next = found.get().nextIndex();
     }
+    syncedFile.sync(); // What this opening finds, the next must find too.
     return segments;
+  }
+
+  /** Whether loading stopped at bytes that are either a torn write or damage to synced entries. */
+  boolean foundBadBytes() {
+    return badBytes;
+  }
+
+  private long sizeOf(String path) {
+    try (DiskFile file = disk.open(path)) {
+      return file.size();
+    }
   }
 
   /**

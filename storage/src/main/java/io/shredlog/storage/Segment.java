@@ -23,7 +23,7 @@ final class Segment {
    */
   private record Header(long fileId, long stamp) {}
 
-  private static final int HEADER_BYTES = 28;
+  static final int HEADER_BYTES = 28;
   private static final int MAX_BLOCK_BYTES = 1 << 20;
   private static final StoredFormat<Header> HEADER =
       new StoredFormat<>(
@@ -97,7 +97,10 @@ final class Segment {
     SegmentIndex index = saved.orElseGet(() -> new SegmentIndex(firstIndex, HEADER_BYTES));
     var segment = new Segment(disk, layout, path, file, firstIndex, header, index);
     if (saved.isEmpty()) {
-      segment.indexUpTo(Long.MAX_VALUE);
+      Frames.Reader reader = segment.readerAtEnd();
+      for (Entry entry = reader.next(); entry != null; entry = reader.next()) {
+        index.add(entry, layout);
+      }
       file.sync();
       if (layout.indexed()) {
         disk.delete(path + INDEX_SUFFIX);
@@ -182,23 +185,29 @@ final class Segment {
     forgetIndexFile();
     if (from < nextIndex()) {
       index.rewindTo(index.lastWhere(point -> point.nextIndex() <= from));
-      indexUpTo(from);
-    }
-    if (nextIndex() != from) {
-      throw new DamagedException(path);
+      Frames.Reader reader = readerAtEnd();
+      while (reader.index() < from) {
+        Entry entry = reader.next();
+        entry = entry != null ? entry : reader.nextPlace();
+        if (entry == null) {
+          throw new DamagedException(path);
+        }
+        index.add(entry, layout);
+      }
     }
     file.truncate(index.end().position());
     file.sync();
   }
 
-  private void indexUpTo(long nextIndex) {
+  /** Whether bytes follow the last entry that an unfinished write does not explain. */
+  boolean endsInBadBytes() {
+    return !readerAtEnd().stopsShort();
+  }
+
+  private Frames.Reader readerAtEnd() {
     Point start = index.end();
-    var reader =
-        new Frames.Reader(
-            file, start.position(), start.nextIndex(), Long.MAX_VALUE, MAX_BLOCK_BYTES);
-    for (Entry entry; reader.index() < nextIndex && (entry = reader.next()) != null; ) {
-      index.add(entry, layout);
-    }
+    return new Frames.Reader(
+        file, start.position(), start.nextIndex(), Long.MAX_VALUE, MAX_BLOCK_BYTES);
   }
 
   /** Saves the index of a synced segment that will not grow. Losing it costs only a scan. */

@@ -60,6 +60,7 @@ public final class SegmentLog implements LogStore {
   private volatile Shape shape;
   private volatile long deletedBefore;
   private volatile boolean endsInDamage;
+  private volatile boolean endsInDoubt;
   private volatile boolean closed;
   private volatile LongConsumer onDamage = _ -> {};
 
@@ -88,7 +89,8 @@ public final class SegmentLog implements LogStore {
   public static SegmentLog open(Env env, String folder, Layout layout) {
     var log = new SegmentLog(env, folder, layout);
     log.endsInDamage = log.folder.startDamaged() || log.folder.synced() > log.lastIndex();
-    if (!log.endsInDamage) {
+    log.endsInDoubt = !log.endsInDamage && log.folder.foundBadBytes();
+    if (!log.endsInDamage && !log.endsInDoubt) {
       log.dropFrom(log.lastIndex() + 1);
     }
     return log;
@@ -120,6 +122,11 @@ public final class SegmentLog implements LogStore {
   }
 
   @Override
+  public boolean endsInDoubt() {
+    return endsInDoubt;
+  }
+
+  @Override
   public long term(long index) {
     Shape now = shape;
     Segment segment = now.at(index);
@@ -129,7 +136,7 @@ public final class SegmentLog implements LogStore {
   @Override
   public void append(List<Entry> entries) {
     long next = lastIndex() + 1;
-    if (endsInDamage || (!entries.isEmpty() && entries.getFirst().index() != next)) {
+    if (endsInDamage || endsInDoubt || (!entries.isEmpty() && entries.getFirst().index() != next)) {
       throw new IllegalStateException("entries must follow on from an undamaged end");
     }
     for (Entry entry : entries) {
@@ -219,8 +226,9 @@ public final class SegmentLog implements LogStore {
   /** Truncation is rare, so it is made durable at once, which spares recovery a hard case. */
   @Override
   public void truncateFrom(long index) {
-    if (index <= lastIndex() || endsInDamage) {
+    if (index <= lastIndex() || endsInDamage || endsInDoubt) {
       dropFrom(index);
+      endsInDoubt = false;
       endsInDamage = false;
     }
   }
@@ -267,6 +275,7 @@ public final class SegmentLog implements LogStore {
           shape = new Shape(index + 1, term, List.of());
           growing = null;
           endsInDamage = false;
+          endsInDoubt = false;
           deletedBefore = index + 1;
         }
       }

@@ -55,7 +55,7 @@ record Applied(
     boolean marked = next.generation() > state.generation();
     long keep = Math.max(keepFrom, markerIndex(next.oldestGeneration()));
     if (control instanceof Control.Trim trim && next.startOffset() > state.startOffset()) {
-      keep = Math.max(keep, trim.index());
+      keep = Math.max(keep, next.startOffset() == next.endOffset() ? entryIndex : trim.index());
     }
     List<Long> indexes = marked ? Control.plus(markerIndexes, entryIndex) : markerIndexes;
     return new Applied(next, entryIndex, indexes, keep, maxTimestamp, tally, hasClientEvents);

@@ -15,23 +15,28 @@ import java.util.stream.Stream;
 sealed interface Control {
   byte TYPE = 2;
 
-  /** A marker has a type of its own, so that the store can tell it without decoding. */
-  byte MARKER_TYPE = 3;
+  /** The type of a command that starts a file, which the store must tell without decoding. */
+  byte FIRST_IN_FILE_TYPE = 3;
 
   Codec<Control> CODEC = Codec.cbor(Control.class);
 
   /** The state after this command. */
   PartitionState applyTo(PartitionState state);
 
+  /** Whether everything before the command is meant to be deleted, now or later. */
+  default boolean startsFile() {
+    return this instanceof Marker || (this instanceof Trim trim && trim.all());
+  }
+
   default byte[] encode() {
     byte[] body = CODEC.encode(this);
-    byte type = this instanceof Marker ? MARKER_TYPE : TYPE;
+    byte type = startsFile() ? FIRST_IN_FILE_TYPE : TYPE;
     return ByteBuffer.allocate(1 + body.length).put(type).put(body).array();
   }
 
   static Control in(Entry entry) {
     byte[] payload = entry.payload();
-    if (payload[0] != TYPE && payload[0] != MARKER_TYPE) {
+    if (payload[0] != TYPE && payload[0] != FIRST_IN_FILE_TYPE) {
       throw new IllegalStateException("a later release wrote a command of type " + payload[0]);
     }
     return CODEC.decode(Arrays.copyOfRange(payload, 1, payload.length));
@@ -88,8 +93,9 @@ sealed interface Control {
    * Drops the events before an offset, unless a migration is reading them.
    *
    * @param index no entry before this one holds a later offset
+   * @param all whether it was the log's end when the trim was decided
    */
-  record Trim(long offset, long index) implements Control {
+  record Trim(long offset, long index, boolean all) implements Control {
     @Override
     public PartitionState applyTo(PartitionState state) {
       if (offset <= state.startOffset() || offset > state.endOffset() || state.migrating()) {

@@ -136,7 +136,7 @@ public final class LocalPartition implements Partition {
     return leader == null ? null : leader.sealingPolicy();
   }
 
-  /** Refuses as unavailable until the node has heard from the keepers. */
+  @Override
   public StreamRules rules(AttachedPolicy policy) {
     return host.rulebook.rules(streamId, policy);
   }

@@ -24,7 +24,7 @@ record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
 
   @Override
   public boolean startsSegment(Entry command) {
-    return command.payload()[0] == Control.MARKER_TYPE;
+    return command.payload()[0] == Control.FIRST_IN_FILE_TYPE;
   }
 
   @Override

@@ -43,7 +43,7 @@ final class Retention {
       index = file.lastIndex() + 1;
     }
     return offset > state.startOffset()
-        ? Optional.of(new Control.Trim(offset, index))
+        ? Optional.of(new Control.Trim(offset, index, offset == state.endOffset()))
         : Optional.empty();
   }
 }

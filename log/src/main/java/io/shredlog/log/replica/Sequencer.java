@@ -85,7 +85,7 @@ final class Sequencer {
         entry -> {
           if (draft.endOffset() < stretch.fromOffset()) {
             propose(EventsEntry.gap(new Origin.Stretch(0, stretch.fromOffset(), false)));
-            propose(new Control.Trim(stretch.fromOffset(), 1));
+            propose(new Control.Trim(stretch.fromOffset(), 1, true));
           }
           return once(propose(entry), stretch.fromOffset());
         });

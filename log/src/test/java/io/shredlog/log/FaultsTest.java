@@ -1,0 +1,141 @@
+package io.shredlog.log;
+
+import static io.shredlog.log.LogWorld.NODES;
+import static io.shredlog.log.LogWorld.POLICY;
+import static io.shredlog.log.LogWorld.batch;
+import static io.shredlog.log.LogWorld.fetchOf;
+import static io.shredlog.log.LogWorld.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.records.Event;
+import io.shredlog.simulator.SimDisk;
+import io.shredlog.simulator.SimMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A pipelining producer and a consumer at the tail, across a marker, while nodes fail. */
+class FaultsTest {
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Map<Integer, Long> acknowledged = new TreeMap<>();
+  private final List<Event> consumed = new ArrayList<>();
+  private int sent;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyEventIsStoredAndDeliveredOnceAndInOrder(long seed) {
+    var log = LogWorld.plaintext(seed);
+    log.attach(1, POLICY);
+    log.world.network().degrade(0.01, 0.01, 0.05, Duration.ofMillis(20));
+    for (int round = 0; round < 60; round++) {
+      if (round % 6 == 0) {
+        fault(log, round == 36);
+      }
+      if (round >= 25) {
+        log.replica(log.leader()).startSealing(1);
+      }
+      step(log, 5);
+    }
+    log.world.network().heal();
+    for (int round = 0;
+        round < 100 && (acknowledged.size() < sent || consumed.size() < sent);
+        round++) {
+      step(log, 0);
+    }
+
+    assertThat(sent).isGreaterThan(50);
+    assertThat(acknowledged)
+        .hasSize(sent)
+        .allSatisfy((sequence, offset) -> assertThat(offset).isEqualTo((long) sequence));
+    assertThat(consumed)
+        .isEqualTo(LongStream.range(0, sent).mapToObj(n -> Event.of(n, null, value(n))).toList());
+    assertThat(log.read("afterwards", 0)).isEqualTo(consumed);
+    long marker = log.replica(log.leader()).state().marker(1);
+    LongStream.range(marker, sent)
+        .forEach(n -> assertThat(log.onAnyDisk("Secret p" + n + ".")).isFalse());
+  }
+
+  private static String value(long sequence) {
+    return order("p" + sequence + ".");
+  }
+
+  /** Schedules a fault for the middle of the next requests, and its end. */
+  private static void fault(LogWorld log, boolean loseDisk) {
+    var random = log.world.random();
+    int node = random.nextBoolean() ? log.leader() : NODES.get(random.nextInt(3));
+    SimMachine machine = log.cluster.machine(node);
+    int kind = loseDisk ? 3 : random.nextInt(3);
+    Duration soon = Duration.ofNanos(random.nextLong(5_000_000));
+    log.world.after(
+        soon,
+        () -> {
+          if (machine.running()) {
+            switch (kind) {
+              case 0 -> machine.cutPower();
+              case 1 -> machine.pause();
+              case 2 -> log.world.network().isolate(machine.id());
+              default -> machine.replaceDisk(new SimDisk());
+            }
+          }
+        });
+    log.world.after(
+        Duration.ofMillis(500 + random.nextInt(3000)),
+        () -> {
+          log.world.network().heal();
+          if (machine.running()) {
+            machine.resume();
+          } else {
+            log.cluster.start(node);
+          }
+        });
+  }
+
+  /** Sends the five oldest unacknowledged batches on a new connection, and fetches once. */
+  private void step(LogWorld log, int fresh) {
+    int oldest = 0;
+    while (acknowledged.containsKey(oldest)) {
+      oldest++;
+    }
+    sent = Math.max(sent, oldest + fresh);
+    Partitions node = log.partitions(log.leader());
+    Appender connection = node.appender();
+    List<CompletableFuture<?>> replies = new ArrayList<>();
+    for (int n = oldest; n < sent; n++) {
+      int sequence = n;
+      replies.add(
+          LogWorld.send(connection, batch(7, 0, sequence, value(sequence)))
+              .thenAccept(
+                  result -> {
+                    if (result.outcome() == Outcome.OK) {
+                      acknowledged.merge(
+                          sequence,
+                          result.baseOffset(),
+                          (first, again) -> first.equals(again) ? first : -1);
+                    }
+                  }));
+    }
+    var fetched = node.fetch(fetchOf("tail", consumed.size(), 1 << 20, false));
+    replies.add(fetched);
+    long deadline = log.world.nanos() + CLIENT_TIMEOUT.toNanos();
+    log.world.runUntil(
+        "replies or a time-out",
+        () -> log.world.nanos() > deadline || replies.stream().allMatch(CompletableFuture::isDone));
+    if (fetched.isDone()) {
+      Fetch.Part part = fetched.resultNow().release().getFirst();
+      assertThat(part.outcome()).isIn(Outcome.OK, Outcome.NOT_LEADER);
+      consumed.addAll(LogWorld.events(part));
+    }
+    log.world.runFor(Duration.ofMillis(500));
+  }
+}

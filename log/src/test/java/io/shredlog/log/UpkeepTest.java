@@ -1,0 +1,137 @@
+package io.shredlog.log;
+
+import static io.shredlog.log.LogWorld.NODES;
+import static io.shredlog.log.LogWorld.ORDERS;
+import static io.shredlog.log.LogWorld.POLICY;
+import static io.shredlog.log.LogWorld.at;
+import static io.shredlog.log.LogWorld.batchOf;
+import static io.shredlog.log.LogWorld.nameless;
+import static io.shredlog.log.LogWorld.order;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UpkeepTest {
+  private static final String[] MANY =
+      IntStream.range(0, 60).mapToObj(n -> order("p" + n + ".")).toArray(String[]::new);
+
+  private static void damage(LogWorld log, int node, String text) {
+    var disk = log.cluster.machine(node).disk();
+    disk.contents()
+        .forEach(
+            (path, bytes) -> {
+              int at = new String(bytes, ISO_8859_1).indexOf(text);
+              if (at >= 0 && path.endsWith(".log")) {
+                disk.flipBit(path, 8L * at);
+              }
+            });
+    assertThat(log.onDisk(node, text)).isFalse();
+  }
+
+  private static void scrubNames(LogWorld log, int node) {
+    Partition replica = log.replica(node);
+    log.world.runUntil("it has the marker", () -> replica.state().generation() == 1);
+    for (Partition.Segment segment : replica.segmentsBelow(replica.state().marker(1))) {
+      log.world.await(
+          replica.rewrite(
+              segment,
+              5,
+              batches ->
+                  CompletableFuture.completedFuture(
+                      batches.stream().map(UpkeepTest::withoutName).toList())));
+    }
+  }
+
+  private static StoredBatch withoutName(StoredBatch batch) {
+    Event event = new EventBatch().read(batch.bytes().duplicate()).event(0);
+    String value = nameless(Objects.requireNonNull(event.valueText()));
+    return new StoredBatch(batchOf(at(event.offset(), event.timestamp(), value)), Form.MASKED);
+  }
+
+  @Test
+  void damageIsNeverServedAndIsMendedFromAPeer() {
+    var log = LogWorld.plaintext(1);
+    log.append(MANY);
+    int leader = log.leader();
+    damage(log, leader, "Secret p3.");
+    damage(log, leader, "Secret p59.");
+    damage(log, log.follower(), "Secret p3.");
+
+    assertThat(log.values("reader")).isSubsetOf(MANY);
+    log.world.runUntil(
+        "all is mended, read or not",
+        () ->
+            log.onDisk(leader, "Secret p59.")
+                && NODES.stream().allMatch(node -> log.onDisk(node, "Secret p3.")));
+    log.append("after");
+    assertThat(log.values("reader")).hasSize(61).startsWith(MANY);
+  }
+
+  @Test
+  void aScrubbedReplicaDoesNotMendItselfFromAnUnscrubbedOne() {
+    var log = LogWorld.plaintext(2);
+    log.append(MANY);
+    log.attach(1, POLICY);
+    log.startSealing(1);
+    int scrubbed = log.leader();
+    scrubNames(log, scrubbed);
+    assertThat(log.replica(scrubbed).segmentsBelow(60))
+        .hasSizeGreaterThan(2)
+        .allMatch(segment -> segment.cleanThrough() == 5);
+    damage(log, scrubbed, "\"p3.\"");
+    log.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(log.onDisk(scrubbed, "Secret")).isFalse();
+    assertThat(log.alarms()).extracting(Alarm::kind).contains("damaged-log");
+
+    scrubNames(log, log.follower());
+    log.world.runUntil("it is mended", () -> log.onDisk(scrubbed, "\"p3.\""));
+    assertThat(log.onDisk(scrubbed, "Secret")).isFalse();
+    assertThat(log.alarms()).extracting(Alarm::kind).doesNotContain("damaged-log");
+  }
+
+  @Test
+  void retentionBySizeDropsWholeFilesOnEveryReplica() {
+    var log = LogWorld.retaining(0, 5000);
+    log.append(MANY);
+    log.world.runUntil("the oldest are gone", () -> !log.onAnyDisk("Secret p0."));
+    long start =
+        log.world
+            .await(log.partitions(log.leader()).offsetAt(ORDERS, Partitions.EARLIEST))
+            .offset();
+
+    assertThat(start).isBetween(1L, 40L);
+    assertThat(log.fetch("reader", start - 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+    assertThat(log.read("reader", start))
+        .extracting(Event::valueText)
+        .isEqualTo(List.of(MANY).subList((int) start, 60));
+  }
+
+  @Test
+  void retentionByTimeEmptiesAnIdlePartitionButWaitsForAMigration() {
+    for (boolean migrating : List.of(false, true)) {
+      var log = LogWorld.retaining(20_000, 0);
+      long now = log.cluster.context(1).env().clock().epochMillis();
+      log.offer(batchOf(at(0, now, order("ada"))));
+      if (migrating) {
+        log.attach(1, POLICY);
+      }
+      log.world.runFor(Duration.ofSeconds(10));
+      assertThat(log.values("reader")).hasSize(1);
+      log.world.runFor(Duration.ofSeconds(20));
+
+      assertThat(log.replica(log.leader()).state().startOffset()).isEqualTo(migrating ? 0 : 1);
+      assertThat(log.onAnyDisk("Secret")).isEqualTo(migrating);
+    }
+  }
+}
