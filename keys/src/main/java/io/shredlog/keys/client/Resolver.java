@@ -21,6 +21,7 @@ import io.shredlog.sealing.PersonHasher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ public final class Resolver implements Keys {
   private final LeasedCache liveCache;
   private final LeasedCache bulkCache;
   private final CompletableFuture<PersonHasher> hasher;
+  private final LongAdder cacheMisses = new LongAdder();
 
   /** The live cache may take a sixteenth of the node's memory, and the bulk cache an eighth. */
   public Resolver(NodeContext node, LedgerView view, HostedShards hosted, KeyTables tables) {
@@ -144,6 +146,11 @@ public final class Resolver implements Keys {
     return liveCache.keys().bytes() + bulkCache.keys().bytes();
   }
 
+  /** How many look-ups of a person the caches could not answer. */
+  public long cacheMisses() {
+    return cacheMisses.sum();
+  }
+
   private int[] markErased(KeyBatch batch) {
     for (int entry = 0; entry < batch.size(); entry++) {
       if (!markIfErased(batch, entry)) {
@@ -176,6 +183,7 @@ public final class Resolver implements Keys {
       if (markIfErased(batch, entry)) {
         continue;
       }
+      cacheMisses.increment();
       if (hosted.unwrap(shards.shardOf(hi, lo), hi, lo, keys, entry * KEY_SIZE)) {
         batch.setLive(entry);
         cache.keys().put(hi, lo, keys, entry * KEY_SIZE, admission);

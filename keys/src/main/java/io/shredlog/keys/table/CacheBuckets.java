@@ -43,8 +43,10 @@ final class CacheBuckets {
     return tags.length;
   }
 
-  boolean crowded() {
-    return 10L * used >= 7L * WAYS * tags.length;
+  /** Whether to grow before adding an id: the whole is well filled, or the id would evict. */
+  boolean crowded(long hash) {
+    return 10L * used >= 7L * WAYS * tags.length
+        || (waysTagged(firstBucket(hash), 0) | waysTagged(secondBucket(hash), 0)) == 0;
   }
 
   boolean get(long hash, long hi, long lo, byte[] into, int offset) {

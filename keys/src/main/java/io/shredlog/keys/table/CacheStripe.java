@@ -30,7 +30,7 @@ final class CacheStripe {
     long stamp = lock.writeLock();
     try {
       if (admission.admits(hi, lo)) {
-        if (buckets.count() < maxBuckets && buckets.crowded()) {
+        if (buckets.count() < maxBuckets && buckets.crowded(hash)) {
           buckets = buckets.movedTo(Math.min(maxBuckets, Math.max(2, 2 * buckets.count())));
         }
         buckets.put(hash, hi, lo, key, offset);

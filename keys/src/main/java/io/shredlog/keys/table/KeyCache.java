@@ -9,8 +9,10 @@ public final class KeyCache {
   public static final int KEY_BYTES = 32;
 
   private static final int STRIPE_BITS = 7;
+  // A stripe of only a few buckets would overflow while the whole was still nearly empty.
+  private static final int MIN_STRIPE_BYTES = 32 << 10;
 
-  private final CacheStripe[] stripes = new CacheStripe[1 << STRIPE_BITS];
+  private final CacheStripe[] stripes;
 
   /** Decides whether a key may still enter. */
   @FunctionalInterface
@@ -20,6 +22,7 @@ public final class KeyCache {
 
   /** A cache that holds about this many bytes at most. */
   public KeyCache(long maxBytes) {
+    stripes = new CacheStripe[Math.clamp(maxBytes / MIN_STRIPE_BYTES, 1, 1 << STRIPE_BITS)];
     for (int i = 0; i < stripes.length; i++) {
       stripes[i] = new CacheStripe(maxBytes / stripes.length);
     }
@@ -63,6 +66,6 @@ public final class KeyCache {
   }
 
   private CacheStripe stripeOf(long hash) {
-    return stripes[(int) (hash >>> (Long.SIZE - STRIPE_BITS))];
+    return stripes[(int) (((hash >>> (Long.SIZE - STRIPE_BITS)) * stripes.length) >>> STRIPE_BITS)];
   }
 }
