@@ -34,6 +34,7 @@ final class Editor {
   private int event;
   private int headers;
   private int firstHole;
+  private int valueFieldStart;
 
   Editor(Holes holes) {
     this.holes = holes;
@@ -94,6 +95,7 @@ final class Editor {
     int edit = 0;
     edit +=
         writeField(edit, is(edit, Kind.KEY), events.keyStart(event), events.keyLength(event), out);
+    valueFieldStart = out.size();
     if (edit < edits.size() && holes.kind(firstHole + edit).isJson()) {
       edit = writeJson(edit, out);
     } else {
@@ -114,6 +116,11 @@ final class Editor {
     if (marksErased) {
       putHeader(Marks.ERASED, erasedPaths(earlierPaths), out);
     }
+  }
+
+  /** Where the key ended in the body last written. */
+  int valueFieldStart() {
+    return valueFieldStart;
   }
 
   static void putHeader(byte[] name, String text, Bytes out) {

@@ -38,7 +38,10 @@ final class EnvelopeCipher {
     }
   }
 
-  /** Binds the record's envelopes to everything in it that comes before their ciphertexts. */
+  /**
+   * Binds the record's envelopes to its value and headers, up to their own ciphertexts. The record
+   * key is left out, because Kafka does not show it to a value's deserializer.
+   */
   void bind(byte[] record, int start, int length, int envelopes) {
     if (envelopes <= MOST_ENVELOPES_BOUND_DIRECTLY) {
       gcm.associate(record, start, length);

@@ -84,9 +84,9 @@ final class EnvelopeWriter {
     return envelopeOfOwner.get(row, 0);
   }
 
-  /** Appends the header to a body that starts at {@code bodyStart} and is otherwise complete. */
+  /** Appends the header to a body that is otherwise complete, and whose key ends as given. */
   void write(
-      String type, byte[] plaintext, KeyBatch keys, IntRows keyEntries, Bytes out, int bodyStart) {
+      String type, byte[] plaintext, KeyBatch keys, IntRows keyEntries, Bytes out, int keyEnd) {
     int sealedBytes = writeDirectory(type, keys, keyEntries);
     out.putField(Marks.SEALED, 0, Marks.SEALED.length);
     out.putVarint((long) directory.size() + sealedBytes);
@@ -100,7 +100,7 @@ final class EnvelopeWriter {
     gather(plaintext, out);
     out.setSize(sealedStart + sealedBytes);
 
-    cipher.bind(record, bodyStart, sealedStart - bodyStart, envelopes.size());
+    cipher.bind(record, keyEnd, sealedStart - keyEnd, envelopes.size());
     for (int envelope = 0; envelope < envelopes.size(); envelope++) {
       int length = envelopes.get(envelope, LENGTH);
       cipher.useKeys(

@@ -223,13 +223,13 @@ public final class Opening {
   }
 
   private void decrypt(int event, int first, int count, boolean withhold) {
-    int bodyStart = events.bodyStart(event);
-    cipher.bind(events.bytes(), bodyStart, cursor.position() - bodyStart, count);
+    int keyEnd = events.keyStart(event) + Math.max(0, events.keyLength(event));
+    cipher.bind(events.bytes(), keyEnd, cursor.position() - keyEnd, count);
     Bytes fills = editor.fills;
     for (int envelope = first; envelope < first + count; envelope++) {
       int length = envelopes.get(envelope, LENGTH);
       int start = cursor.skip(length + Gcm.TAG_SIZE);
-      boolean erased = isErased(event, envelope);
+      boolean erased = isErased(event, envelope, withhold);
       if (erased || withhold) {
         envelopes.set(envelope, NEXT_FILL, erased ? ERASED : WITHHELD);
         cipher.next();
@@ -246,7 +246,7 @@ public final class Opening {
     }
   }
 
-  private boolean isErased(int event, int envelope) {
+  private boolean isErased(int event, int envelope, boolean withhold) {
     int first = envelopes.get(envelope, FIRST_KEY);
     boolean erased = false;
     for (int row = first; row < first + envelopes.get(envelope, KEY_COUNT); row++) {
@@ -257,7 +257,13 @@ public final class Opening {
             case UNKNOWN ->
                 throw new UnopenableException(
                     events.offset(event), "the registry does not know its key");
-            case PENDING, NOT_ERASED -> throw new IllegalStateException("A key was not looked up");
+            case NOT_ERASED -> {
+              if (!withhold) {
+                throw new IllegalStateException("A key was not asked for");
+              }
+              yield false;
+            }
+            case PENDING -> throw new IllegalStateException("A key was not looked up");
           };
     }
     return erased;

@@ -142,6 +142,11 @@ public final class Plan {
     return refused.isEmpty();
   }
 
+  /** Whether any event names nobody, and so would be sealed under the quarantine key. */
+  public boolean usesQuarantineKey() {
+    return !underQuarantineKey.isEmpty();
+  }
+
   /** Whether the event had an undeclared field, which went to its one person. */
   public boolean drifted(int event) {
     return drifted.get(event);
@@ -190,12 +195,12 @@ public final class Plan {
     }
     boolean quarantined = underQuarantineKey.get(event) && !anyErased;
     Bytes body = out.beginEvent();
-    int bodyStart = body.size();
+
     editor.write(type(event), quarantined ? 2 : 1, body);
     if (quarantined) {
       Editor.putHeader(Marks.QUARANTINED, "true", body);
     }
-    envelopes.write(type(event), events.bytes(), keys, keyEntries, body, bodyStart);
+    envelopes.write(type(event), events.bytes(), keys, keyEntries, body, editor.valueFieldStart());
     out.endEvent(events.offset(event), events.timestamp(event));
   }
 

@@ -328,10 +328,10 @@ class SealingTest {
   }
 
   @Test
-  void changingAnyByteOfASealedEventIsNoticed() {
+  void changingAnyBitOfTheValueOrEnvelopesIsNoticed() {
     Event sealed =
         bench.seal(order("'buyer':{'id':1,'name':'Ada'},'seller':{'id':2,'name':'Ben'}"));
-    for (byte[] part : List.of(sealed.key(), sealed.value(), sealed.headers().getLast().value())) {
+    for (byte[] part : List.of(sealed.value(), sealed.headers().getLast().value())) {
       for (int bit = 0; bit < 8 * part.length; bit++) {
         part[bit / 8] ^= (byte) (1 << (bit % 8));
         assertThatThrownBy(() -> bench.open(sealed), "bit %d", bit)
