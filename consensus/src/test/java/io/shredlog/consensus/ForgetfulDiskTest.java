@@ -25,7 +25,7 @@ class ForgetfulDiskTest {
     group.isolate(3);
     group.commit("acknowledged");
     group.runSeconds(2);
-    group.world.await(group.replica(2).snapshotNow());
+    IntStream.of(1, 2).forEach(node -> group.world.await(group.replica(node).snapshotNow()));
     group.machine(1).kill();
     group.machine(2).kill();
     group.world.network().heal();

@@ -29,6 +29,8 @@ public interface Effects {
   /** Comes before any message that could help elect a successor. */
   void leadershipEnded();
 
-  /** An operator recovered the group from another replica, so this one's state is void. */
+  /**
+   * An operator recovered the group from another replica, which lacks what this one has committed.
+   */
   void superseded();
 }

@@ -37,6 +37,10 @@ final class Follower implements Role {
   }
 
   void on(Append append) {
+    if (overrules(append)) {
+      context.effects().superseded();
+      return;
+    }
     if (!log.holds(append.previousIndex(), append.previousTerm())) {
       reject(append);
       return;
@@ -75,6 +79,15 @@ final class Follower implements Role {
     if (syncedIndex() > acknowledgedIndex) {
       acknowledge();
     }
+  }
+
+  private boolean overrules(Append append) {
+    boolean overrules =
+        log.isOverruledBy(append.previousIndex(), append.previousTerm(), append.term());
+    for (Entry entry : append.entries()) {
+      overrules |= log.isOverruledBy(entry.index(), entry.term(), append.term());
+    }
+    return overrules;
   }
 
   private void write(List<Entry> entries) {

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class RaftCore {
-  /** A term's bits above these count the times that an operator has recovered the group. */
-  private static final int RECOVERY_SHIFT = 40;
 
   private final Context context;
   private final RaftLog log;
@@ -149,7 +147,9 @@ public final class RaftCore {
   }
 
   public void receive(NodeId from, Message message) {
-    if (message.term() >> RECOVERY_SHIFT > term() >> RECOVERY_SHIFT && log.lastIndex() > 0) {
+    // A snapshot that is ahead of its log can't be compared with a recovered leader's entries.
+    if (Terms.recoveredBetween(term(), message.term())
+        && log.lastIndex() < log.snapshot().index()) {
       context.effects().superseded();
       return;
     }
@@ -189,11 +189,11 @@ public final class RaftCore {
     return true;
   }
 
-  /** Leads as the only voter, in a term that voids every other replica's state. */
+  /** Leads as the only voter, in a term that overrules what others have committed. */
   public void recoverAlone() {
     NodeId self = context.self();
     var alone = new Membership(List.of(self), log.membership().without(self).all());
-    enter(((term() >> RECOVERY_SHIFT) + 1) << RECOVERY_SHIFT);
+    enter(Terms.afterRecovery(term()));
     promises.readmit(self);
     long term = term();
     postponeCampaign();

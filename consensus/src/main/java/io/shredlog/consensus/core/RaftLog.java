@@ -121,6 +121,14 @@ public final class RaftLog {
     return term(lastIndex());
   }
 
+  /** Whether the entry is from a recovered history that has dropped something committed here. */
+  boolean isOverruledBy(long index, long term, long leaderTerm) {
+    if (index > commitIndex || !Terms.recoveredBetween(term(commitIndex), leaderTerm)) {
+      return false;
+    }
+    return index < baseIndex ? Terms.recoveredBetween(baseTerm, term) : term(index) != term;
+  }
+
   /** The last entry up to the index whose term is no later than the one given; else the base. */
   long lastAtMost(long index, long term) {
     long low = baseIndex;

@@ -1,0 +1,18 @@
+package io.shredlog.consensus.core;
+
+/** A term's upper bits count the times that an operator has recovered the group. */
+final class Terms {
+  private static final int RECOVERY_SHIFT = 40;
+
+  private Terms() {}
+
+  /** Whether a recovery came between the earlier term and the later. */
+  static boolean recoveredBetween(long earlier, long later) {
+    return later >> RECOVERY_SHIFT > earlier >> RECOVERY_SHIFT;
+  }
+
+  /** The first term after the next recovery. */
+  static long afterRecovery(long term) {
+    return ((term >> RECOVERY_SHIFT) + 1) << RECOVERY_SHIFT;
+  }
+}
