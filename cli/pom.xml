@@ -8,5 +8,6 @@
   <dependencies>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
+    <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId></dependency>
   </dependencies>
 </project>

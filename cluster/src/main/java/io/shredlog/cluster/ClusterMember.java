@@ -1,5 +1,10 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.Users;
+import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.placement.NodeRoutes;
+
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
@@ -40,6 +45,7 @@ public final class ClusterMember {
   public record Setup(
       NodeInfo self,
       ClusterSettings settings,
+      Secrets.Verifiers administrator,
       long memoryBytes,
       LogStore.Factory logs,
       PolicyReader policies) {}
@@ -64,7 +70,7 @@ public final class ClusterMember {
     this.groups = GroupHost.start(env, setup.logs(), settings.foundersWith(witnesses));
     this.leaders = new LeaderFinder(env, groups, settings, cache::image);
     this.metadata = new MetadataClient(env, cache, leaders);
-    this.health = new HealthReporter(env, metadata, leaders);
+    this.health = new HealthReporter(env, groups, metadata, leaders);
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
     var hosts = placed != null ? placed.hosts() : settings.foundersWith(Role.CONTROLLER);
@@ -81,8 +87,9 @@ public final class ClusterMember {
 
   /** Completes once the cluster knows this node by its disk. Waits as long as that takes. */
   public CompletableFuture<NodeContext> join() {
+    User first = User.administrator(ClusterSettings.ADMINISTRATOR, setup.administrator());
     var enrolled =
-        persist(tx -> Enrolment.enrol(tx, setup.settings(), env.self(), groups.diskId()));
+        persist(tx -> Enrolment.enrol(tx, setup.settings(), first, env.self(), groups.diskId()));
     CompletableFuture<Void> current = enrolled.copy();
     loop.after(CONTROLLER_WAIT, () -> current.complete(null));
     var known = new CompletableFuture<Void>();
@@ -138,7 +145,7 @@ public final class ClusterMember {
     hosting.register(
         GroupKind.CONTROLLER,
         (_, _) -> (foundingController != null ? foundingController : openController())::replica);
-    Access access = (_, _, _) -> !settings.secure();
+    Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var context =
         new NodeContext(
@@ -157,6 +164,7 @@ public final class ClusterMember {
             new AdminApi());
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
     ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
+    NodeRoutes.serve(context.admin(), metadata, health);
     StatusRoutes.serve(context, health);
     return context;
   }

@@ -11,9 +11,13 @@ import java.util.List;
  * @param groupShards how many Raft groups share the consumer groups
  * @param secure whether clients authenticate; if not, the cluster listens on loopback alone
  * @param founders the first nodes; {@link NodeInfo#TABLE} has the present ones
+ * @param borrowedKeepers another cluster's keepers, which a restored cluster uses; usually none
  */
 public record ClusterSettings(
-    String clusterId, int keyShards, int groupShards, boolean secure, List<NodeInfo> founders) {
+    String clusterId, int keyShards, int groupShards, boolean secure, List<NodeInfo> founders, List<NodeInfo> borrowedKeepers) {
+
+  /** The first user's name. */
+  public static final String ADMINISTRATOR = "admin";
 
   /** The id of a local cluster's first keeper. */
   public static final int FIRST_KEEPER = 101;
@@ -50,7 +54,13 @@ public record ClusterSettings(
               null,
               false));
     }
-    return new ClusterSettings(clusterId, 3, 3, secure, List.copyOf(founders));
+    return new ClusterSettings(clusterId, 3, 3, secure, List.copyOf(founders), List.of());
+  }
+
+  /** The same cluster with no keepers of its own, using those of one with that many key shards. */
+  public ClusterSettings borrowing(List<NodeInfo> keepers, int theirKeyShards) {
+    List<NodeInfo> own = founders.stream().filter(node -> !node.has(Role.KEEPER)).toList();
+    return new ClusterSettings(clusterId, theirKeyShards, groupShards, secure, own, keepers);
   }
 
   /** The first nodes that have a role. */

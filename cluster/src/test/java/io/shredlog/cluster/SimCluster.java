@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.access.Secrets;
+
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
@@ -19,6 +21,10 @@ import java.util.function.Function;
  */
 public final class SimCluster<S> {
   private static final PolicyReader ANY_POLICY = _ -> List.of("order", "refund");
+
+  private static final Secrets.Scram NO_KEYS = new Secrets.Scram(new byte[0], new byte[0]);
+  private static final Secrets.Verifiers NO_SECRETS =
+      new Secrets.Verifiers(new byte[0], 1, NO_KEYS, NO_KEYS, "");
 
   private record Running<S>(NodeContext context, S services) {}
 
@@ -54,7 +60,7 @@ public final class SimCluster<S> {
     running.remove(node);
     Env env = machine(id).boot();
     var setup =
-        new ClusterMember.Setup(nodes.get(node), settings, 64 << 20, SegmentLog::open, ANY_POLICY);
+        new ClusterMember.Setup(nodes.get(node), settings, NO_SECRETS, 64 << 20, SegmentLog::open, ANY_POLICY);
     var loop = env.threads().controlLoop();
     loop.execute(
         () ->

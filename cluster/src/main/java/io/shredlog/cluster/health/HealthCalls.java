@@ -8,8 +8,8 @@ import java.util.List;
 
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
 public final class HealthCalls {
-  /** One node's word. */
-  public record Report(List<Alarm> alarms, long freeBytes, long totalBytes) {}
+  /** One node's word. A group that it leads is {@code lagging} if a member is not in sync. */
+  public record Report(List<Alarm> alarms, long freeBytes, long totalBytes, int lagging) {}
 
   /** A node's last report, and whether it is recent. */
   public record NodeHealth(NodeId node, boolean up, Report report) {}

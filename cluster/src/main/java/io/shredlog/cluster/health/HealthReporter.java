@@ -1,5 +1,7 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.consensus.GroupHost;
+
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Alarm;
@@ -36,11 +38,13 @@ public final class HealthReporter implements Alarms {
   private record Raised(Alarm alarm, long untilNanos) {}
 
   private final Env env;
+  private final GroupHost groups;
   private final Metadata metadata;
   private final Leaders leaders;
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
-  public HealthReporter(Env env, Metadata metadata, Leaders leaders) {
+  public HealthReporter(Env env, GroupHost groups, Metadata metadata, Leaders leaders) {
+    this.groups = groups;
     this.env = env;
     this.metadata = metadata;
     this.leaders = leaders;
@@ -103,7 +107,11 @@ public final class HealthReporter implements Alarms {
   }
 
   private void report() {
-    var report = new Report(own(), env.disk().freeBytes(), env.disk().totalBytes());
+    long lagging =
+        groups.replicas().stream()
+            .filter(replica -> replica.status().peers().stream().anyMatch(peer -> !peer.inSync()))
+            .count();
+    var report = new Report(own(), env.disk().freeBytes(), env.disk().totalBytes(), (int) lagging);
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
   }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.access.User;
+
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
@@ -26,8 +28,9 @@ public final class Enrolment {
   }
 
   /** Records a node's disk. Refuses a node that was never added, or has been removed. */
-  public static void enrol(Transaction tx, ClusterSettings settings, NodeId self, DiskId disk) {
+  public static void enrol(Transaction tx, ClusterSettings settings, User administrator, NodeId self, DiskId disk) {
     if (!founded(tx) && tx.all(NodeInfo.TABLE).isEmpty()) {
+      tx.put(User.TABLE, administrator.name(), administrator);
       settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));
     }
     NodeInfo node = NodeInfo.find(tx, self);
@@ -64,13 +67,15 @@ public final class Enrolment {
   }
 
   private static boolean founded(Rows rows) {
-    return Placement.find(rows, GroupKind.LEDGER.group(0)) != null;
+    return Placement.find(rows, GroupKind.CONTROLLER.group(0)) != null;
   }
 
   private static void found(Transaction tx, ClusterSettings settings) {
     for (GroupKind kind : List.of(GroupKind.CONTROLLER, GroupKind.LEDGER)) {
-      var planner = new Planner(tx, kind, Set.of());
-      Placements.put(tx, planner.founded(null, 0, settings.foundersWith(kind.role())));
+      List<NodeId> founders = settings.foundersWith(kind.role());
+      if (!founders.isEmpty()) {
+        Placements.put(tx, new Planner(tx, kind, Set.of()).founded(null, 0, founders));
+      }
     }
     placeShards(tx, GroupKind.KEY_SHARD, settings.keyShards());
     placeShards(tx, GroupKind.GROUP_SHARD, settings.groupShards());

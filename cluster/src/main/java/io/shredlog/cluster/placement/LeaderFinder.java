@@ -1,5 +1,8 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeInfo;
+
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
@@ -138,6 +141,9 @@ public final class LeaderFinder implements Leaders {
     Placement placement = Placement.find(image.get(), group);
     if (placement != null) {
       return placement.hosts();
+    }
+    if (group.equals(GroupKind.LEDGER.group(0))) {
+      return settings.borrowedKeepers().stream().map(NodeInfo::id).toList();
     }
     return group.equals(ControllerCalls.GROUP) ? settings.foundersWith(Role.CONTROLLER) : List.of();
   }

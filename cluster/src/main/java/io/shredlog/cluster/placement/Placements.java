@@ -15,11 +15,19 @@ public final class Placements {
 
   /** Records where a group lives. Its stream, if any, is already in the transaction. */
   public static void put(Transaction tx, Placement placement) {
+    Placement before = Placement.find(tx, placement.group());
     tx.put(Placement.TABLE, placement.group().name(), placement);
     String streamId = placement.streamId();
     StreamInfo stream = streamId == null ? null : StreamInfo.withId(tx, streamId);
     if (stream != null) {
       listCopies(tx, stream, placement.hosts());
+      // A disk that gains a replica may be sent what it has already scrubbed from its others.
+      for (PlaintextCopy copy : tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))) {
+        boolean gains = before == null || !before.hosts().contains(copy.node());
+        if (gains && placement.hosts().contains(copy.node())) {
+          tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+        }
+      }
     }
   }
 

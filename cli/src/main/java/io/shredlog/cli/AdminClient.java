@@ -1,0 +1,175 @@
+package io.shredlog.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.node.Documents;
+import io.shredlog.node.admin.ApiHandler;
+import io.shredlog.node.admin.Problem;
+import io.shredlog.runtime.Refusal;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Calls a cluster's admin API through whichever node answers. Failures are refusals. */
+public final class AdminClient {
+  private static final int CONNECT_MILLIS = 2000;
+  private static final int PROBE_MILLIS = 2000;
+  private static final int READ_MILLIS = 70_000;
+  private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(60);
+
+  private final Profile profile;
+  private final @Nullable SSLSocketFactory tls;
+  private int current;
+
+  public AdminClient(Profile profile) {
+    this.profile = profile;
+    this.tls = profile.authority() == null ? null : trusting(profile.authority());
+  }
+
+  public Profile profile() {
+    return profile;
+  }
+
+  /**
+   * Does one operation. A query that is cut short is tried on the next node; an action is sent
+   * once, to a node that has just shown that it is ready, and may end {@code TIMED_OUT}.
+   */
+  public <Q, R> R call(Route<Q, R> route, Q request) {
+    byte[] body = Documents.JSON.writeValueAsBytes(request);
+    String cause = "";
+    for (int tried = 0; tried < profile.admin().size(); tried++) {
+      String node = profile.admin().get(current);
+      boolean sent = false;
+      try {
+        probe(node);
+        sent = true;
+        return post(node, route, body);
+      } catch (SSLHandshakeException e) {
+        cause = ": its certificate is expired, or not this cluster's";
+      } catch (IOException | JacksonException e) {
+        if (sent && route.changes()) {
+          throw Refusal.timedOut(
+              "The node stopped answering, so the command may or may not have run. Run it again.");
+        }
+      }
+      current = (current + 1) % profile.admin().size();
+    }
+    throw Refusal.unavailable(
+        "No node answers at %s%s. Start the cluster, or check the profile."
+            .formatted(profile.admin().getFirst(), cause));
+  }
+
+  /** Like {@link #call}, but rides out an outage of up to a minute. It must be safe to repeat. */
+  public <Q, R> R callPatiently(Route<Q, R> route, Q request) {
+    long deadline = System.nanoTime() + OUTAGE_PATIENCE.toNanos();
+    while (true) {
+      try {
+        return call(route, request);
+      } catch (Refusal refusal) {
+        if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
+          throw refusal;
+        }
+        pause(Duration.ofMillis(200));
+      }
+    }
+  }
+
+  /** Asks again and again, often at first, until the answer is final, and gives that answer. */
+  public static <R> R poll(Supplier<R> ask, Predicate<R> isFinal) {
+    for (long waitMillis = 5; ; waitMillis = Math.min(waitMillis * 3 / 2, 200)) {
+      R answer = ask.get();
+      if (isFinal.test(answer)) {
+        return answer;
+      }
+      pause(Duration.ofMillis(waitMillis));
+    }
+  }
+
+  private static void pause(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Refusal.unavailable("Interrupted.");
+    }
+  }
+
+  /** Whether a node has started, and is answering. */
+  public boolean isReady(String node) {
+    try {
+      probe(node);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** A frozen node accepts connections, so only a prompt answer shows that it is working. */
+  private void probe(String node) throws IOException {
+    try (InputStream in = connect(node + "/ready", PROBE_MILLIS).getInputStream()) {
+      in.readAllBytes();
+    }
+  }
+
+  private <R> R post(String node, Route<?, R> route, byte[] body) throws IOException {
+    HttpURLConnection http = connect(node + ApiHandler.PREFIX + route.path(), READ_MILLIS);
+    http.setRequestProperty("Authorization", "Bearer " + profile.token());
+    http.setRequestProperty("Content-Type", "application/json");
+    http.setDoOutput(true);
+    http.getOutputStream().write(body);
+    if (http.getResponseCode() != 200) {
+      InputStream problem = http.getErrorStream();
+      if (problem == null) {
+        throw new IOException("status " + http.getResponseCode());
+      }
+      throw Documents.JSON.readValue(problem, Problem.class).refusal();
+    }
+    return Documents.JSON.readValue(http.getInputStream(), route.reply());
+  }
+
+  private HttpURLConnection connect(String url, int readMillis) throws IOException {
+    // Otherwise the JDK silently sends a POST again when a connection breaks.
+    System.setProperty("sun.net.http.retryPost", "false");
+    var http = (HttpURLConnection) URI.create(url).toURL().openConnection(Proxy.NO_PROXY);
+    http.setConnectTimeout(CONNECT_MILLIS);
+    http.setReadTimeout(readMillis);
+    http.setInstanceFollowRedirects(false);
+    if (http instanceof HttpsURLConnection https && tls != null) {
+      https.setSSLSocketFactory(tls);
+    }
+    return http;
+  }
+
+  private static SSLSocketFactory trusting(String pem) {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      var in = new ByteArrayInputStream(pem.getBytes(US_ASCII));
+      store.setCertificateEntry("ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException | IOException _) {
+      throw Refusal.invalid("The profile's `authority` is not a certificate. Get a new profile.");
+    }
+  }
+}

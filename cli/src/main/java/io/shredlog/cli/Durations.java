@@ -1,0 +1,29 @@
+package io.shredlog.cli;
+
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Lengths of time as people type them. Every option of type {@link Duration} is read so. */
+public final class Durations {
+  private static final Pattern FORM = Pattern.compile("(\\d{1,9}) ?(ms|s|m|h|d)?");
+
+  private Durations() {}
+
+  /** Reads {@code 500ms}, {@code 45s}, {@code 5m}, {@code 2h} or {@code 7d}; seconds by default. */
+  public static Duration parse(String text) {
+    Matcher parts = FORM.matcher(text.strip());
+    if (!parts.matches()) {
+      throw Refusal.invalid("'" + text + "' is not a length of time. Write it as 45s, 5m or 7d.");
+    }
+    long count = Long.parseLong(parts.group(1));
+    return switch (parts.group(2)) {
+      case "ms" -> Duration.ofMillis(count);
+      case "m" -> Duration.ofMinutes(count);
+      case "h" -> Duration.ofHours(count);
+      case "d" -> Duration.ofDays(count);
+      case null, default -> Duration.ofSeconds(count);
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package io.shredlog.node;
+
+import io.shredlog.cluster.ClusterMember;
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.access.UserAdmin;
+import io.shredlog.keeper.ErasureService;
+import io.shredlog.keeper.KeeperService;
+import io.shredlog.keys.KeyService;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.LogService;
+import io.shredlog.log.Partitions;
+import io.shredlog.migration.MigrationService;
+import io.shredlog.sealing.Policy;
+import io.shredlog.storage.SegmentLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The services of one node's roles, wired together. It opens no socket, so it runs unchanged in the
+ * simulator.
+ *
+ * @param keys present on log nodes and key shards
+ * @param partitions present on log nodes
+ */
+public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partitions partitions) {
+  /** How a node joins its cluster. */
+  public static ClusterMember.Setup setup(
+      NodeInfo self, ClusterSettings settings, Secrets.Verifiers administrator, long memoryBytes) {
+    return new ClusterMember.Setup(
+        self, settings, administrator, memoryBytes, SegmentLog::open, text -> Policy.parse(text).types());
+  }
+
+  /** Starts the services of a node that has joined. Blocks on the disk. */
+  public static Node start(NodeContext context) {
+    NodeInfo self = context.self();
+    if (self.has(Role.KEEPER)) {
+      KeeperService.start(context);
+    }
+    if (self.has(Role.LOG)) {
+      return startLog(context);
+    }
+    if (self.has(Role.CONTROLLER)) {
+      ErasureService.watch(context);
+    }
+    return new Node(context, self.has(Role.KEY_SHARD) ? KeyService.start(context) : null, null);
+  }
+
+  private static Node startLog(NodeContext context) {
+    Keys keys = KeyService.start(context);
+    ErasureService.start(context, keys.inspector());
+    MigrationService migration = MigrationService.create(context, keys);
+    Partitions partitions = LogService.start(context, keys, migration.histories());
+    migration.start(partitions);
+    if (context.settings().secure()) {
+      UserAdmin.serve(context.admin(), context.env(), context.metadata());
+    }
+    return new Node(context, keys, partitions);
+  }
+}

@@ -1,0 +1,180 @@
+package io.shredlog.node;
+
+import io.shredlog.kafka.KafkaService;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.time.Instant;
+import io.shredlog.cluster.Alarm;
+
+import io.shredlog.cluster.ClusterMember;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
+import io.shredlog.node.admin.AdminServer;
+import io.shredlog.node.admin.ApiHandler;
+import io.shredlog.platform.FolderDisk;
+import io.shredlog.platform.NodeTls;
+import io.shredlog.platform.PeerIdentity;
+import io.shredlog.platform.PeerNetwork;
+import io.shredlog.platform.PrivateFiles;
+import io.shredlog.platform.SystemClock;
+import io.shredlog.platform.SystemEntropy;
+import io.shredlog.platform.SystemThreads;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.StoredFormat;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Node} as a process, with real files and sockets. */
+public final class Server {
+  /** The exit code of a node that was never added to its cluster, or has been removed. */
+  public static final int NOT_A_MEMBER = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
+  private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final @Nullable NodeTls tls;
+  private final Env env;
+  private final PeerNetwork network;
+  private volatile @Nullable ClusterMember member;
+
+  private Server(NodeConfig config, Path configFile, Path data) {
+    this.config = config;
+    NodeConfig.Tls files = config.tls();
+    this.tls =
+        files == null
+            ? null
+            : new NodeTls(
+                configFile.resolveSibling(files.authority()),
+                configFile.resolveSibling(files.identity()));
+    int cores = config.cores() > 0 ? config.cores() : Runtime.getRuntime().availableProcessors();
+    var threads = new SystemThreads(cores, Server::halt);
+    var entropy = new SystemEntropy();
+    NodeId self = config.node().id();
+    this.network =
+        new PeerNetwork(
+            new PeerIdentity(self, config.peerSecret(), tls), this::addressOf, threads, entropy);
+    this.env =
+        new Env(
+            self,
+            new SystemClock(),
+            entropy,
+            threads,
+            new FolderDisk(data, Server::halt),
+            network.rpc(),
+            Server::halt);
+  }
+
+  /** Runs a node from its file of settings. Returns only by throwing, if it can't start. */
+  public static void run(Path configFile) throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    Path data = configFile.resolveSibling(config.data());
+    PrivateFiles.createFolders(data);
+    try (var lock =
+        FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw Refusal.conflict("Another process is using " + data + ". Stop it first.");
+      }
+      PrivateFiles.write(data.resolve("pid"), ProcessHandle.current().pid() + "\n");
+      new Server(config, configFile, data).start();
+      new CompletableFuture<Void>().join();
+    } catch (CompletionException | StoredFormat.NewerFormatException e) {
+      Throwable cause = Futures.cause(e);
+      if (cause instanceof Refusal refusal && refusal.kind() == Refusal.Kind.NOT_FOUND) {
+        LOG.error(refusal.getMessage());
+        System.exit(NOT_A_MEMBER);
+      }
+      if (cause instanceof Refusal || cause instanceof StoredFormat.NewerFormatException) {
+        throw Refusal.invalid(String.valueOf(cause.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  private void start() {
+    NodeInfo self = config.node();
+    network.listen(listening(self.peerPort()));
+    AdminServer admin = self.has(Role.LOG) ? new AdminServer(listening(self.adminPort()), tls) : null;
+    var joining =
+        new ClusterMember(env, Node.setup(self, config.cluster(), config.administrator(), (long) config.memoryMb() << 20));
+    member = joining;
+    LOG.info("{} is joining cluster {}.", self.name(), config.cluster().clusterId());
+    Node node = Node.start(joining.join().join());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    if (admin != null) {
+      var listener =
+          new KafkaService.Listener(listening(self.kafkaPort()), tls == null ? null : tls::forClients);
+      KafkaService.start(node.context(), Objects.requireNonNull(node.partitions()), listener);
+      serveAdmin(admin, node);
+    }
+    if (tls != null) {
+      env.threads()
+          .controlLoop()
+          .every(Duration.ofSeconds(1), () -> env.threads().disk().execute(() -> watchCertificate(tls, node)));
+    }
+    LOG.info("{} is ready.", self.name());
+  }
+
+  private static void watchCertificate(NodeTls tls, Node node) {
+    tls.refresh();
+    String name = node.context().self().name();
+    String message =
+        "The certificate of %s expires at %s. Use `shredlog cluster renew`.".formatted(name, tls.expires());
+    if (Instant.now().plus(EXPIRY_WARNING).isAfter(tls.expires())) {
+      node.context().alarms().raise(Alarm.of("certificate-expiring", message).about(name), Duration.ofSeconds(3));
+    }
+  }
+
+  private void serveAdmin(AdminServer admin, Node node) {
+    admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context()));
+    byte[] ready = "ready\n".getBytes(StandardCharsets.US_ASCII);
+    admin.serve("/ready", exchange -> AdminServer.respond(exchange, 200, "text/plain", ready));
+    admin.start();
+  }
+
+  private static void stop(Node node) {
+    LOG.info("Handing over, and stopping.");
+    node.context()
+        .groups()
+        .close()
+        .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> true)
+        .join();
+  }
+
+  /** A node on loopback listens there alone; any other, with TLS, on every interface. */
+  private InetSocketAddress listening(int port) {
+    String host = config.node().host();
+    return Layout.isLoopback(host) ? new InetSocketAddress(host, port) : new InetSocketAddress(port);
+  }
+
+  private @Nullable InetSocketAddress addressOf(NodeId id) {
+    ClusterMember joined = member;
+    NodeInfo node = joined == null ? null : NodeInfo.find(joined.image(), id);
+    if (node == null) {
+      node = Stream.concat(config.cluster().founders().stream(), config.cluster().borrowedKeepers().stream()).filter(n -> n.id().equals(id)).findAny().orElse(null);
+    }
+    return node == null ? null : InetSocketAddress.createUnresolved(node.host(), node.peerPort());
+  }
+
+  private static Error halt(String reason, Throwable cause) {
+    LOG.error("{}, so the node stops.", reason, cause);
+    Runtime.getRuntime().halt(70);
+    throw new AssertionError("the process has ended");
+  }
+}

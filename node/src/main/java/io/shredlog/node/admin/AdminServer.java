@@ -1,0 +1,80 @@
+package io.shredlog.node.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.shredlog.platform.NodeTls;
+import io.shredlog.platform.PeerNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** The admin port: HTTP on loopback, and HTTPS with TLS settings. */
+public final class AdminServer {
+  private static final int BACKLOG = 256;
+
+  static {
+    // Read once by the JDK's server: bounds on connections, and on how long a request may dribble.
+    System.setProperty("jdk.httpserver.maxConnections", "1000");
+    System.setProperty("sun.net.httpserver.maxReqTime", "60");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
+  private final HttpServer server;
+
+  /** Takes the port. Nothing is answered until {@link #start}. */
+  public AdminServer(InetSocketAddress address, @Nullable NodeTls tls) {
+    try {
+      server = tls == null ? HttpServer.create(address, BACKLOG) : secure(address, tls);
+    } catch (BindException _) {
+      throw PeerNetwork.portTaken(address.getPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+  }
+
+  private static HttpServer secure(InetSocketAddress address, NodeTls tls) throws IOException {
+    HttpsServer server = HttpsServer.create(address, BACKLOG);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(tls.forAdmin()) {
+          @Override
+          public SSLContext getSSLContext() {
+            return tls.forAdmin();
+          }
+        });
+    return server;
+  }
+
+  /** Answers every path that starts with a prefix. */
+  public void serve(String prefix, HttpHandler handler) {
+    server.createContext(
+        prefix,
+        exchange -> {
+          try (exchange) {
+            handler.handle(exchange);
+          }
+        });
+  }
+
+  public void start() {
+    server.start();
+  }
+
+  /** Sends a whole response. */
+  public static void respond(HttpExchange exchange, int status, String type, byte[] body)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", type);
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
+  }
+}

@@ -1,0 +1,106 @@
+package io.shredlog.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.node.Documents;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the admin routes as JSON: checks the token, then the grant, and only then reads on. */
+public final class ApiHandler implements HttpHandler {
+  public static final String PREFIX = "/v1/";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
+  private static final int LARGEST_BODY = 32 << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final NodeContext context;
+
+  /** Bytes of request bodies that may be in memory at once. */
+  private final Semaphore room = new Semaphore(2 * LARGEST_BODY, true);
+
+  public ApiHandler(NodeContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    String principal = Tokens.principalOf(exchange, context.metadata()).orElse(null);
+    if (principal == null) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      String message = "The token is missing or wrong. Use this cluster's profile.";
+      respond(exchange, 401, Problem.of(Refusal.denied(message)));
+      return;
+    }
+    try {
+      respond(exchange, 200, call(exchange, principal, route(exchange)));
+    } catch (Refusal | CompletionException failure) {
+      if (!(Futures.cause(failure) instanceof Refusal)) {
+        LOG.error("An admin request failed", failure);
+      }
+      Problem problem = Problem.of(Refusal.of(failure));
+      respond(exchange, problem.status(), problem);
+    }
+  }
+
+  private Route<?, ?> route(HttpExchange exchange) {
+    Route<?, ?> route =
+        context.admin().find(exchange.getRequestURI().getPath().substring(PREFIX.length()));
+    if (route == null) {
+      throw Refusal.notFound("There is no such operation. See /v1/openapi.");
+    }
+    String method = exchange.getRequestMethod();
+    if (!method.equals("POST") && (route.changes() || !method.equals("GET"))) {
+      throw Refusal.invalid("Send this operation with POST.");
+    }
+    return route;
+  }
+
+  private <Q> Object call(HttpExchange exchange, String principal, Route<Q, ?> route)
+      throws IOException {
+    if (!context.access().allows(principal, route.grant(), null)) {
+      throw Refusal.denied(
+          "User '%s' lacks the %s grant. See `shredlog grant`."
+              .formatted(principal, Documents.JSON.convertValue(route.grant(), String.class)));
+    }
+    var reply = context.admin().call(principal, route, request(exchange, route.request()));
+    String late = "The cluster took too long to answer. See `shredlog cluster status`.";
+    return context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
+  }
+
+  private <Q> Q request(HttpExchange exchange, Class<Q> type) throws IOException {
+    // The server has already refused a length that isn't a number.
+    String declared = exchange.getRequestHeaders().getFirst("Content-Length");
+    boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
+    long length = chunked ? LARGEST_BODY : declared == null ? 0 : Long.parseLong(declared);
+    requireSmall(length);
+    room.acquireUninterruptibly((int) length);
+    try {
+      byte[] body = exchange.getRequestBody().readNBytes((int) length + 1);
+      requireSmall(body.length);
+      return Documents.fromJson(body.length == 0 ? "{}".getBytes(UTF_8) : body, type);
+    } finally {
+      room.release((int) length);
+    }
+  }
+
+  private static void requireSmall(long length) {
+    if (length > LARGEST_BODY) {
+      throw Refusal.invalid("A request is at most 32 MiB. Send it in parts.");
+    }
+  }
+
+  private static void respond(HttpExchange exchange, int status, Object body) throws IOException {
+    AdminServer.respond(exchange, status, "application/json", Documents.JSON.writeValueAsBytes(body));
+  }
+}

@@ -1,0 +1,243 @@
+package io.shredlog.platform;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A real folder. */
+public final class FolderDisk implements Disk {
+  /** The JDK copies a heap buffer through a native one of its size, which each thread keeps. */
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  /** A write that fails with less than this much room failed for want of it. */
+  private static final long FULL_BYTES = 4 << 20;
+
+  @FunctionalInterface
+  private interface Access<T> {
+    T run() throws IOException;
+  }
+
+  private final Path root;
+  private final Env.Halt halt;
+
+  /** Over a folder that exists. */
+  public FolderDisk(Path root, Env.Halt halt) {
+    this.root = root.toAbsolutePath().normalize();
+    this.halt = halt;
+  }
+
+  @Override
+  public DiskFile create(String path) {
+    Path file = resolve(path);
+    return changing(
+        path,
+        () -> {
+          createFolder(parent(file));
+          var options = Set.of(CREATE, READ, WRITE);
+          return new OpenFile(path, FileChannel.open(file, options, PrivateFiles.FILE));
+        });
+  }
+
+  @Override
+  public DiskFile open(String path) {
+    return reading(() -> new OpenFile(path, FileChannel.open(resolve(path), READ, WRITE)));
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return Files.exists(resolve(path));
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return reading(() -> children(resolve(folder))).stream()
+        .map(child -> child.getFileName().toString())
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    changing(
+        to,
+        () -> {
+          createFolder(parent(resolve(to)));
+          return Files.move(resolve(from), resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        });
+  }
+
+  @Override
+  public void delete(String path) {
+    reading(() -> deleteTree(resolve(path)));
+  }
+
+  @Override
+  public void syncFolder(String folder) {
+    sync(resolve(folder));
+  }
+
+  @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long totalBytes() {
+    return root.toFile().getTotalSpace();
+  }
+
+  private Path resolve(String path) {
+    Path resolved = root.resolve(path).normalize();
+    if (!resolved.startsWith(root)) {
+      throw new IllegalArgumentException("a path leaves the data folder");
+    }
+    return resolved;
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+
+  // Synchronized so that nobody uses a folder that another thread has made but not yet synced.
+  private synchronized void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(parent(folder));
+      PrivateFiles.createFolders(folder);
+      sync(parent(folder));
+    }
+  }
+
+  private void sync(Path folder) {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    } catch (NoSuchFileException _) {
+      // A folder that isn't there has no names to keep.
+    } catch (IOException e) {
+      throw halt.now("A sync of " + folder + " failed", e);
+    }
+  }
+
+  private static List<Path> children(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  private static boolean deleteTree(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path child : children(path)) {
+        deleteTree(child);
+      }
+    }
+    return Files.deleteIfExists(path);
+  }
+
+  private static <T> T reading(Access<T> access) {
+    try {
+      return access.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private <T> T changing(String path, Access<T> access) {
+    try {
+      return access.run();
+    } catch (IOException e) {
+      boolean full = String.valueOf(e.getMessage()).contains("No space left");
+      throw full || freeBytes() < FULL_BYTES
+          ? new DiskFullException(path)
+          : new UncheckedIOException(e);
+    }
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final String path;
+    private final FileChannel channel;
+
+    OpenFile(String path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public long size() {
+      return reading(channel::size);
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      for (long at = position; into.hasRemaining(); ) {
+        long from = at;
+        int count = reading(() -> channel.read(chunk(into), from));
+        if (count < 0) {
+          throw new UncheckedIOException(new EOFException(path));
+        }
+        into.position(into.position() + count);
+        at += count;
+      }
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+      for (long at = position; from.hasRemaining(); ) {
+        long to = at;
+        int count = changing(path, () -> channel.write(chunk(from), to));
+        from.position(from.position() + count);
+        at += count;
+      }
+    }
+
+    private static ByteBuffer chunk(ByteBuffer buffer) {
+      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), CHUNK_BYTES));
+    }
+
+    @Override
+    public void truncate(long size) {
+      reading(() -> channel.truncate(size));
+    }
+
+    @Override
+    public void sync() {
+      try {
+        channel.force(false);
+      } catch (ClosedChannelException e) {
+        throw new UncheckedIOException(e);
+      } catch (IOException e) {
+        // The kernel may have dropped the pages, and a second sync would then succeed.
+        throw halt.now("A sync of " + path + " failed", e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

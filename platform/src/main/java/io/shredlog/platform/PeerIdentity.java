@@ -1,0 +1,48 @@
+package io.shredlog.platform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.shredlog.runtime.Frame;
+import io.shredlog.runtime.NodeId;
+import java.security.MessageDigest;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How nodes know each other. A connection opens with a greeting: the caller's id, the id that it
+ * means to reach, and the cluster's secret. With TLS, each end's certificate must name its id.
+ */
+public record PeerIdentity(NodeId self, String secret, @Nullable NodeTls tls) {
+  private static final String PROTOCOL = "shredlog/1";
+
+  Frame greeting(NodeId to) {
+    long ids = (long) self.value() << 32 | Integer.toUnsignedLong(to.value());
+    return new Frame(Frame.Type.ONE_WAY, ids, PROTOCOL, secret.getBytes(UTF_8));
+  }
+
+  /** Who sent a greeting, or null if it is not to be believed. */
+  @Nullable NodeId caller(Frame greeting, Channel channel) {
+    var from = new NodeId((int) (greeting.id() >> 32));
+    boolean believed =
+        greeting.method().equals(PROTOCOL)
+            && (int) greeting.id() == self.value()
+            && MessageDigest.isEqual(secret.getBytes(UTF_8), greeting.body())
+            && certified(channel, from);
+    return believed ? from : null;
+  }
+
+  /** Whether the other end has shown that node's certificate, where one is needed. */
+  boolean certified(Channel channel, NodeId node) {
+    if (tls == null) {
+      return true;
+    }
+    try {
+      var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+      return session.getPeerPrincipal().getName().equals(NodeTls.subjectOf(node));
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+}

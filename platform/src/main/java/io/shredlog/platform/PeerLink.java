@@ -1,0 +1,174 @@
+package io.shredlog.platform;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import io.shredlog.runtime.Frame;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.RpcEndpoint;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's connection to one lane of another, made when needed. Its state is on one thread. */
+final class PeerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MOST_WAITING_BYTES = 16 << 20;
+
+  /**
+   * TCP backs off for minutes after a cut, so a connection that has left a request this long with
+   * nothing heard is made anew. The other end sends a sign of life every second or so.
+   */
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeId to;
+  private final Method.Lane lane;
+  private final PeerIdentity identity;
+  private final RpcEndpoint endpoint;
+  private final Bootstrap dialler;
+  private final EventLoop thread;
+  private final Supplier<@Nullable InetSocketAddress> address;
+  private final List<Frame> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private @Nullable Channel channel;
+  private boolean dialling;
+  private long failedAtNanos = System.nanoTime() - REDIAL_NANOS;
+  private long unansweredSinceNanos;
+  private boolean unanswered;
+
+  PeerLink(
+      NodeId to,
+      Method.Lane lane,
+      PeerIdentity identity,
+      RpcEndpoint endpoint,
+      Bootstrap dialler,
+      EventLoop thread,
+      Supplier<@Nullable InetSocketAddress> address) {
+    this.to = to;
+    this.lane = lane;
+    this.identity = identity;
+    this.endpoint = endpoint;
+    this.dialler = dialler.clone(thread).handler(new Setup());
+    this.thread = thread;
+    this.address = address;
+  }
+
+  void send(Frame frame) {
+    thread.execute(() -> write(frame));
+  }
+
+  private void write(Frame frame) {
+    long now = System.nanoTime();
+    Channel open = channel;
+    if (open != null && unanswered && now - unansweredSinceNanos > SILENCE_NANOS) {
+      open.close();
+      closed(open);
+      open = null;
+    }
+    if (open != null && open.isWritable()) {
+      if (!unanswered) {
+        unanswered = true;
+        unansweredSinceNanos = now;
+      }
+      open.writeAndFlush(frame, open.voidPromise());
+    } else if (open != null || now - failedAtNanos < REDIAL_NANOS || waitingBytes > MOST_WAITING_BYTES) {
+      endpoint.notSent(to, frame);
+    } else {
+      waiting.add(frame);
+      waitingBytes += frame.body().length + 64;
+      if (!dialling) {
+        dial();
+      }
+    }
+  }
+
+  private void dial() {
+    InetSocketAddress target = address.get();
+    if (target == null) {
+      dialled(null);
+      return;
+    }
+    dialling = true;
+    var connecting = dialler.connect(target);
+    connecting.addListener(
+        connected -> {
+          SslHandler tls = connecting.channel().pipeline().get(SslHandler.class);
+          Future<?> ready = connected.isSuccess() && tls != null ? tls.handshakeFuture() : connected;
+          ready.addListener(
+              _ -> {
+                boolean good = ready.isSuccess() && identity.certified(connecting.channel(), to);
+                if (!good) {
+                  connecting.channel().close();
+                }
+                dialled(good ? connecting.channel() : null);
+              });
+        });
+  }
+
+  private void dialled(@Nullable Channel made) {
+    dialling = false;
+    channel = made;
+    unanswered = false;
+    if (made == null) {
+      failedAtNanos = System.nanoTime();
+    } else {
+      made.write(identity.greeting(to));
+      made.closeFuture().addListener(_ -> closed(made));
+    }
+    List<Frame> frames = List.copyOf(waiting);
+    waiting.clear();
+    waitingBytes = 0;
+    frames.forEach(this::write);
+  }
+
+  private void closed(Channel gone) {
+    if (gone.equals(channel)) {
+      channel = null;
+      endpoint.disconnected(to, lane);
+    }
+  }
+
+  private final class Setup extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel made) {
+      NodeTls tls = identity.tls();
+      if (tls != null) {
+        made.pipeline().addLast(tls.peerClient().newHandler(made.alloc()));
+      }
+      PeerNetwork.addFraming(made).trust();
+      made.pipeline().addLast(new Replies());
+    }
+  }
+
+  private final class Replies extends SimpleChannelInboundHandler<Frame> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.REFUSAL) {
+        endpoint.received(to, frame, _ -> {});
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      unanswered = false;
+      context.fireChannelReadComplete();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      PeerNetwork.drop(LOG, context, cause);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.shredlog.platform;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.shredlog.runtime.Entropy;
+import io.shredlog.runtime.Frame;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Rpc;
+import io.shredlog.runtime.RpcEndpoint;
+import io.shredlog.runtime.Threads;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/** Calls between nodes, over TCP. */
+public final class PeerNetwork implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 2000;
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(96 << 20, 128 << 20);
+
+  private record Wire(NodeId to, Method.Lane lane) {}
+
+  private final PeerIdentity identity;
+  private final Function<NodeId, @Nullable InetSocketAddress> addresses;
+  private final EventLoopGroup threads;
+  private final RpcEndpoint endpoint;
+  private final Bootstrap dialler;
+  private final Map<Wire, PeerLink> links = new ConcurrentHashMap<>();
+
+  /** {@code addresses} gives a node's peer port, if it is known yet. */
+  public PeerNetwork(
+      PeerIdentity identity,
+      Function<NodeId, @Nullable InetSocketAddress> addresses,
+      Threads nodeThreads,
+      Entropy entropy) {
+    this.identity = identity;
+    this.addresses = addresses;
+    this.threads =
+        new MultiThreadIoEventLoopGroup(
+            Math.clamp(nodeThreads.cores() / 3, 1, 8),
+            new DefaultThreadFactory("peer", true),
+            NioIoHandler.newFactory());
+    // Started here, so that none inherits a bulk worker's low priority.
+    threads.forEach(thread -> thread.execute(() -> {}));
+    this.endpoint = new RpcEndpoint(this::carry, nodeThreads.controlLoop(), entropy, _ -> {});
+    this.dialler =
+        new Bootstrap()
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
+  }
+
+  public Rpc rpc() {
+    return endpoint;
+  }
+
+  /** Starts accepting other nodes' connections. */
+  public void listen(InetSocketAddress address) {
+    var bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    NodeTls tls = identity.tls();
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.peerServer().newHandler(channel.alloc()));
+                    }
+                    FrameCodec codec = addFraming(channel);
+                    channel.pipeline().addLast(new PeerSession(identity, endpoint, codec));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw portTaken(address.getPort());
+    }
+  }
+
+  /** What to say when a port can't be listened on. */
+  public static Refusal portTaken(int port) {
+    return Refusal.conflict(
+        "Port " + port + " is in use. Stop the program that has it, or choose other ports.");
+  }
+
+  private void carry(NodeId to, Method.Lane lane, Frame frame) {
+    if (frame.body().length > Rpc.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(frame.method() + " is too large to send");
+    }
+    if (to.equals(identity.self())) {
+      threads
+          .next()
+          .execute(() -> endpoint.received(to, frame, r -> endpoint.received(to, r, _ -> {})));
+      return;
+    }
+    links
+        .computeIfAbsent(
+            new Wire(to, lane),
+            _ ->
+                new PeerLink(
+                    to, lane, identity, endpoint, dialler, threads.next(), () -> addresses.apply(to)))
+        .send(frame);
+  }
+
+  static FrameCodec addFraming(Channel channel) {
+    var codec = new FrameCodec();
+    channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 1 << 20));
+    channel.pipeline().addLast(new FlushConsolidationHandler(64, true), codec);
+    return codec;
+  }
+
+  static void drop(Logger log, ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      log.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+    }
+    context.close();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}
