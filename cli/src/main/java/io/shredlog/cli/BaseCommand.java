@@ -33,7 +33,9 @@ public abstract class BaseCommand implements Callable<Integer> {
   /** Prints the result: as JSON if that was asked for, or else as the text. */
   protected final void print(Object result, Supplier<String> text) {
     System.out.println(
-        json ? Documents.JSON.writeValueAsString(result) : Text.printable(text.get().stripTrailing()));
+        json
+            ? Documents.JSON.writeValueAsString(result)
+            : Text.printable(text.get().stripTrailing()));
   }
 
   /** Tells the user something that is not the result. */

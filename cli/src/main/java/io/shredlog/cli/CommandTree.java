@@ -1,8 +1,7 @@
 package io.shredlog.cli;
 
-import java.util.Objects;
-
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 

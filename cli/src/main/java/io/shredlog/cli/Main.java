@@ -72,7 +72,8 @@ public final class Main {
 
   private static int misused(ParameterException error, String[] args) {
     CommandLine command = error.getCommandLine();
-    if (error.getMessage() != null && error.getMessage().startsWith("Missing required subcommand")) {
+    if (error.getMessage() != null
+        && error.getMessage().startsWith("Missing required subcommand")) {
       command.usage(System.err);
     } else {
       String message = (error.getCause() instanceof Refusal cause ? cause : error).getMessage();

@@ -16,7 +16,8 @@ public final class Text {
   private Text() {}
 
   /** Rows in columns, under headings. */
-  public static <T> String table(List<String> headings, Collection<T> rows, Function<T, List<?>> cells) {
+  public static <T> String table(
+      List<String> headings, Collection<T> rows, Function<T, List<?>> cells) {
     var lines = new ArrayList<>(List.of(headings));
     rows.forEach(row -> lines.add(cells.apply(row).stream().map(Text::word).toList()));
     int[] widths = new int[headings.size()];

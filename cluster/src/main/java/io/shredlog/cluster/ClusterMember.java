@@ -1,10 +1,8 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
-import io.shredlog.cluster.access.Secrets;
-import io.shredlog.cluster.placement.NodeRoutes;
-
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
@@ -16,6 +14,7 @@ import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
 import io.shredlog.cluster.placement.Enrolment;
 import io.shredlog.cluster.placement.LeaderFinder;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.placement.ReplicaKeeper;
 import io.shredlog.cluster.streams.ConsumerRouter;
 import io.shredlog.cluster.streams.ConsumerRoutes;

@@ -14,7 +14,12 @@ import java.util.List;
  * @param borrowedKeepers another cluster's keepers, which a restored cluster uses; usually none
  */
 public record ClusterSettings(
-    String clusterId, int keyShards, int groupShards, boolean secure, List<NodeInfo> founders, List<NodeInfo> borrowedKeepers) {
+    String clusterId,
+    int keyShards,
+    int groupShards,
+    boolean secure,
+    List<NodeInfo> founders,
+    List<NodeInfo> borrowedKeepers) {
 
   /** The first user's name. */
   public static final String ADMINISTRATOR = "admin";

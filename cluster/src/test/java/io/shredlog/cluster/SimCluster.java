@@ -1,7 +1,6 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.access.Secrets;
-
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
@@ -60,7 +59,8 @@ public final class SimCluster<S> {
     running.remove(node);
     Env env = machine(id).boot();
     var setup =
-        new ClusterMember.Setup(nodes.get(node), settings, NO_SECRETS, 64 << 20, SegmentLog::open, ANY_POLICY);
+        new ClusterMember.Setup(
+            nodes.get(node), settings, NO_SECRETS, 64 << 20, SegmentLog::open, ANY_POLICY);
     var loop = env.threads().controlLoop();
     loop.execute(
         () ->

@@ -93,7 +93,11 @@ public final class Documents {
   private static Refusal wrong(String source, JacksonException e) {
     String path =
         e.getPath().stream()
-            .map(step -> step.getIndex() >= 0 ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
+            .map(
+                step ->
+                    step.getIndex() >= 0
+                        ? "[" + step.getIndex() + "]"
+                        : "." + step.getPropertyName())
             .collect(Collectors.joining())
             .replaceFirst("^\\.", "");
     String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
@@ -104,7 +108,10 @@ public final class Documents {
           case StreamReadException _ when e.getOriginalMessage().startsWith("Duplicate") ->
               "a key is repeated. Keep one";
           case StreamReadException _ -> "the syntax is wrong";
-          default -> path.isEmpty() ? "it is empty or not of the right form" : "`" + path + "` has a wrong value";
+          default ->
+              path.isEmpty()
+                  ? "it is empty or not of the right form"
+                  : "`" + path + "` has a wrong value";
         };
     return Refusal.invalid(source + line + ": " + problem + ".");
   }
@@ -141,7 +148,8 @@ public final class Documents {
 
   /** Whether a record's member may be left out. */
   public static boolean optional(RecordComponent part) {
-    return part.getType().isPrimitive() || part.getAnnotatedType().isAnnotationPresent(Nullable.class);
+    return part.getType().isPrimitive()
+        || part.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
   /** A record's member's name in a document. */

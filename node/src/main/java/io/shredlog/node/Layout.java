@@ -1,13 +1,12 @@
 package io.shredlog.node;
 
-import java.util.ArrayList;
-
 import io.netty.util.NetUtil;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.runtime.Refusal;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +56,10 @@ public final class Layout {
       throw Refusal.invalid(
           node.name() + " would listen beyond loopback with no TLS. Use `shredlog cluster init`.");
     }
-    if (!node.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}") || node.name().equals("authority")) {
-      throw Refusal.invalid("A node's name is letters, digits, dots and hyphens, and not `authority`.");
+    if (!node.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+        || node.name().equals("authority")) {
+      throw Refusal.invalid(
+          "A node's name is letters, digits, dots and hyphens, and not `authority`.");
     }
     if (node.roles().isEmpty() || (node.has(Role.KEEPER) && node.roles().size() > 1)) {
       throw Refusal.invalid(

@@ -30,7 +30,12 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
   public static ClusterMember.Setup setup(
       NodeInfo self, ClusterSettings settings, Secrets.Verifiers administrator, long memoryBytes) {
     return new ClusterMember.Setup(
-        self, settings, administrator, memoryBytes, SegmentLog::open, text -> Policy.parse(text).types());
+        self,
+        settings,
+        administrator,
+        memoryBytes,
+        SegmentLog::open,
+        text -> Policy.parse(text).types());
   }
 
   /** Starts the services of a node that has joined. Blocks on the disk. */

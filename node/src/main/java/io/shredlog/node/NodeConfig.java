@@ -1,7 +1,5 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.access.Secrets;
-
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.runtime.Refusal;

@@ -1,14 +1,10 @@
 package io.shredlog.node;
 
-import io.shredlog.kafka.KafkaService;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.time.Instant;
 import io.shredlog.cluster.Alarm;
-
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.kafka.KafkaService;
 import io.shredlog.node.admin.AdminServer;
 import io.shredlog.node.admin.ApiHandler;
 import io.shredlog.platform.FolderDisk;
@@ -31,9 +27,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +85,8 @@ public final class Server {
     Path data = configFile.resolveSibling(config.data());
     PrivateFiles.createFolders(data);
     try (var lock =
-        FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
         throw Refusal.conflict("Another process is using " + data + ". Stop it first.");
       }
@@ -109,23 +109,30 @@ public final class Server {
   private void start() {
     NodeInfo self = config.node();
     network.listen(listening(self.peerPort()));
-    AdminServer admin = self.has(Role.LOG) ? new AdminServer(listening(self.adminPort()), tls) : null;
+    AdminServer admin =
+        self.has(Role.LOG) ? new AdminServer(listening(self.adminPort()), tls) : null;
     var joining =
-        new ClusterMember(env, Node.setup(self, config.cluster(), config.administrator(), (long) config.memoryMb() << 20));
+        new ClusterMember(
+            env,
+            Node.setup(
+                self, config.cluster(), config.administrator(), (long) config.memoryMb() << 20));
     member = joining;
     LOG.info("{} is joining cluster {}.", self.name(), config.cluster().clusterId());
     Node node = Node.start(joining.join().join());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     if (admin != null) {
       var listener =
-          new KafkaService.Listener(listening(self.kafkaPort()), tls == null ? null : tls::forClients);
+          new KafkaService.Listener(
+              listening(self.kafkaPort()), tls == null ? null : tls::forClients);
       KafkaService.start(node.context(), Objects.requireNonNull(node.partitions()), listener);
       serveAdmin(admin, node);
     }
     if (tls != null) {
       env.threads()
           .controlLoop()
-          .every(Duration.ofSeconds(1), () -> env.threads().disk().execute(() -> watchCertificate(tls, node)));
+          .every(
+              Duration.ofSeconds(1),
+              () -> env.threads().disk().execute(() -> watchCertificate(tls, node)));
     }
     LOG.info("{} is ready.", self.name());
   }
@@ -134,9 +141,12 @@ public final class Server {
     tls.refresh();
     String name = node.context().self().name();
     String message =
-        "The certificate of %s expires at %s. Use `shredlog cluster renew`.".formatted(name, tls.expires());
+        "The certificate of %s expires at %s. Use `shredlog cluster renew`."
+            .formatted(name, tls.expires());
     if (Instant.now().plus(EXPIRY_WARNING).isAfter(tls.expires())) {
-      node.context().alarms().raise(Alarm.of("certificate-expiring", message).about(name), Duration.ofSeconds(3));
+      node.context()
+          .alarms()
+          .raise(Alarm.of("certificate-expiring", message).about(name), Duration.ofSeconds(3));
     }
   }
 
@@ -160,14 +170,21 @@ public final class Server {
   /** A node on loopback listens there alone; any other, with TLS, on every interface. */
   private InetSocketAddress listening(int port) {
     String host = config.node().host();
-    return Layout.isLoopback(host) ? new InetSocketAddress(host, port) : new InetSocketAddress(port);
+    return Layout.isLoopback(host)
+        ? new InetSocketAddress(host, port)
+        : new InetSocketAddress(port);
   }
 
   private @Nullable InetSocketAddress addressOf(NodeId id) {
     ClusterMember joined = member;
     NodeInfo node = joined == null ? null : NodeInfo.find(joined.image(), id);
     if (node == null) {
-      node = Stream.concat(config.cluster().founders().stream(), config.cluster().borrowedKeepers().stream()).filter(n -> n.id().equals(id)).findAny().orElse(null);
+      node =
+          Stream.concat(
+                  config.cluster().founders().stream(), config.cluster().borrowedKeepers().stream())
+              .filter(n -> n.id().equals(id))
+              .findAny()
+              .orElse(null);
     }
     return node == null ? null : InetSocketAddress.createUnresolved(node.host(), node.peerPort());
   }

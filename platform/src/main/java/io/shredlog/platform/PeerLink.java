@@ -83,7 +83,9 @@ final class PeerLink {
         unansweredSinceNanos = now;
       }
       open.writeAndFlush(frame, open.voidPromise());
-    } else if (open != null || now - failedAtNanos < REDIAL_NANOS || waitingBytes > MOST_WAITING_BYTES) {
+    } else if (open != null
+        || now - failedAtNanos < REDIAL_NANOS
+        || waitingBytes > MOST_WAITING_BYTES) {
       endpoint.notSent(to, frame);
     } else {
       waiting.add(frame);
@@ -105,7 +107,8 @@ final class PeerLink {
     connecting.addListener(
         connected -> {
           SslHandler tls = connecting.channel().pipeline().get(SslHandler.class);
-          Future<?> ready = connected.isSuccess() && tls != null ? tls.handshakeFuture() : connected;
+          Future<?> ready =
+              connected.isSuccess() && tls != null ? tls.handshakeFuture() : connected;
           ready.addListener(
               _ -> {
                 boolean good = ready.isSuccess() && identity.certified(connecting.channel(), to);

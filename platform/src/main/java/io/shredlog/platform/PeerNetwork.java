@@ -121,7 +121,13 @@ public final class PeerNetwork implements AutoCloseable {
             new Wire(to, lane),
             _ ->
                 new PeerLink(
-                    to, lane, identity, endpoint, dialler, threads.next(), () -> addresses.apply(to)))
+                    to,
+                    lane,
+                    identity,
+                    endpoint,
+                    dialler,
+                    threads.next(),
+                    () -> addresses.apply(to)))
         .send(frame);
   }
 
@@ -135,7 +141,10 @@ public final class PeerNetwork implements AutoCloseable {
 
   static void drop(Logger log, ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException)) {
-      log.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
+      log.warn(
+          "Closing the connection with {}: {}",
+          context.channel().remoteAddress(),
+          cause.toString());
     }
     context.close();
   }

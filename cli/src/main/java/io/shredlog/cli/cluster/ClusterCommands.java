@@ -1,20 +1,15 @@
 package io.shredlog.cli.cluster;
 
-import io.shredlog.cli.BaseCommand;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
-import io.shredlog.node.Server;
 import io.shredlog.runtime.Nothing;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** The commands that run a cluster and show how it is. */
 public final class ClusterCommands {
@@ -22,8 +17,18 @@ public final class ClusterCommands {
 
   public static void addTo(CommandTree tree) {
     LocalCommands.addTo(tree);
-    tree.add("cluster", "Set up and inspect a cluster.", List.of(SetupCommands.Init.class, Status.class, SetupCommands.Renew.class));
-    tree.add("node", "Run, add and remove nodes.", List.of(NodeCommands.Run.class, NodeCommands.Add.class, NodeCommands.Drain.class, NodeCommands.Remove.class));
+    tree.add(
+        "cluster",
+        "Set up and inspect a cluster.",
+        List.of(SetupCommands.Init.class, Status.class, SetupCommands.Renew.class));
+    tree.add(
+        "node",
+        "Run, add and remove nodes.",
+        List.of(
+            NodeCommands.Run.class,
+            NodeCommands.Add.class,
+            NodeCommands.Drain.class,
+            NodeCommands.Remove.class));
     tree.add(List.of(Alarms.class));
   }
 
@@ -53,13 +58,17 @@ public final class ClusterCommands {
 
     private static String groups(ClusterStatus status) {
       var unsettled =
-          status.groups().stream().filter(g -> g.leader() == null || !g.leaving().isEmpty()).toList();
+          status.groups().stream()
+              .filter(g -> g.leader() == null || !g.leaving().isEmpty())
+              .toList();
       return unsettled.isEmpty()
           ? "All " + status.groups().size() + " groups have a leader."
           : Text.table(
               List.of("GROUP", "STREAM", "NUMBER", "LEADER", "REPLICAS", "LEAVING"),
               unsettled,
-              g -> Arrays.asList(g.kind(), g.stream(), g.number(), g.leader(), g.replicas(), g.leaving()));
+              g ->
+                  Arrays.asList(
+                      g.kind(), g.stream(), g.number(), g.leader(), g.replicas(), g.leaving()));
     }
   }
 
@@ -76,7 +85,9 @@ public final class ClusterCommands {
                   : Text.table(
                       List.of("KIND", "STREAM", "TYPE", "CONSUMER", "MESSAGE"),
                       List.of(alarms),
-                      a -> Arrays.asList(a.kind(), a.stream(), a.entityType(), a.consumer(), a.message())));
+                      a ->
+                          Arrays.asList(
+                              a.kind(), a.stream(), a.entityType(), a.consumer(), a.message())));
     }
   }
 }

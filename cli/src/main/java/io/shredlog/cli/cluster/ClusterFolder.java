@@ -1,7 +1,6 @@
 package io.shredlog.cli.cluster;
 
 import io.netty.util.NetUtil;
-
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
@@ -31,7 +30,8 @@ public record ClusterFolder(Path path) {
   private static final String SECRETS = "cluster.yaml";
   private static final String REMOVED = ".removed";
   private static final String AUTHORITY = "authority.pem";
-  private static final String CLIENT_SETTINGS = "# The administrator's settings for %s. They hold a password.\n";
+  private static final String CLIENT_SETTINGS =
+      "# The administrator's settings for %s. They hold a password.\n";
 
   /** What is needed to make more nodes' files. No node gets the authority's key. */
   record Founding(
@@ -155,7 +155,9 @@ public record ClusterFolder(Path path) {
             machine.cores(),
             founding.peerSecret(),
             founding.administrator(),
-            founding.authority() == null ? null : new NodeConfig.Tls(AUTHORITY, node.name() + ".pem"),
+            founding.authority() == null
+                ? null
+                : new NodeConfig.Tls(AUTHORITY, node.name() + ".pem"),
             founding.settings());
     if (founding.authority() != null) {
       issue(founding, node, Authority.NODE_LIFE);
@@ -170,8 +172,8 @@ public record ClusterFolder(Path path) {
         Objects.requireNonNull(founding.authority()).issue(node, life));
   }
 
-  private void writeProfile(ClusterSettings settings, Secrets secrets, @Nullable Authority authority)
-      throws IOException {
+  private void writeProfile(
+      ClusterSettings settings, Secrets secrets, @Nullable Authority authority) throws IOException {
     String scheme = authority == null ? "http://" : "https://";
     var profile =
         new Profile(

@@ -39,7 +39,16 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
       boolean log = roles.contains(Role.LOG);
       var node =
           new NodeInfo(
-              id, name, roles, zone, host, first + 1, log ? first : 0, log ? first + 2 : 0, null, false);
+              id,
+              name,
+              roles,
+              zone,
+              host,
+              first + 1,
+              log ? first : 0,
+              log ? first + 2 : 0,
+              null,
+              false);
       return new Machine(node, data != null ? data : usualData + "/" + name, memoryMb, cores);
     }
   }

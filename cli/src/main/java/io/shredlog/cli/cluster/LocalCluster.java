@@ -1,10 +1,5 @@
 package io.shredlog.cli.cluster;
 
-import java.util.Set;
-import java.io.UncheckedIOException;
-import io.shredlog.node.Server;
-import org.jspecify.annotations.Nullable;
-
 import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
@@ -12,11 +7,13 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.node.Layout;
 import io.shredlog.node.NodeConfig;
+import io.shredlog.node.Server;
 import io.shredlog.platform.PeerNetwork;
 import io.shredlog.platform.PrivateFiles;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -27,8 +24,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's processes on this machine. Its folder has {@code config/} and {@code logs/}, the
@@ -101,7 +99,8 @@ public final class LocalCluster {
   /** The first of three ports for a node that joins these. */
   static int nextPort(List<NodeInfo> nodes) {
     var peers = nodes.stream().mapToInt(NodeInfo::peerPort).summaryStatistics();
-    return Math.max(peers.getMin() - ClusterSettings.MOST_LOCAL_PROCESSES + LATER_PORTS, peers.getMax() + 2);
+    return Math.max(
+        peers.getMin() - ClusterSettings.MOST_LOCAL_PROCESSES + LATER_PORTS, peers.getMax() + 2);
   }
 
   /** Starts the processes that are down, and names them once the cluster is ready. */
@@ -124,7 +123,9 @@ public final class LocalCluster {
   /** Stops the running processes, and names them. */
   public List<String> stop() throws IOException {
     var running = new LinkedHashMap<String, ProcessHandle>();
-    files.nodes().forEach(node -> running(node).ifPresent(process -> running.put(node.name(), process)));
+    files
+        .nodes()
+        .forEach(node -> running(node).ifPresent(process -> running.put(node.name(), process)));
     running.values().forEach(ProcessHandle::destroy);
     long deadline = System.nanoTime() + STOP_LIMIT.toNanos();
     AdminClient.poll(
@@ -159,7 +160,8 @@ public final class LocalCluster {
     PrivateFiles.createFolders(folder.resolve("logs"));
     String config = files.configFile(node.name()).toString();
     var command =
-        new ProcessBuilder(System.getProperty("shredlog.launcher"), "node", "run", "--config", config)
+        new ProcessBuilder(
+                System.getProperty("shredlog.launcher"), "node", "run", "--config", config)
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile(node.name()).toFile()));

@@ -1,16 +1,12 @@
 package io.shredlog.cli.cluster;
 
-import org.jspecify.annotations.Nullable;
-
 import io.shredlog.cli.BaseCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Profile;
-import io.shredlog.cluster.ClusterSettings;
-import io.shredlog.platform.SystemEntropy;
-import io.shredlog.runtime.Refusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -66,7 +62,8 @@ final class LocalCommands {
       List<String> started = cluster.start(this::progress);
       Profile profile = cluster.profile();
       print(
-          new Started(cluster.profileFile().toString(), profile.bootstrap(), profile.admin(), started),
+          new Started(
+              cluster.profileFile().toString(), profile.bootstrap(), profile.admin(), started),
           () ->
               "The cluster is ready. Kafka clients connect to %s.%nexport SHREDLOG_PROFILE=%s"
                   .formatted(profile.bootstrap(), cluster.profileFile()));

@@ -52,16 +52,25 @@ final class NodeCommands {
 
   @Command(name = "add", description = "Let a new node join, and write its files.")
   static final class Add extends BaseCommand {
-    @Parameters(index = "0", paramLabel = "DIR", description = "The folder that the cluster was set up in.")
+    @Parameters(
+        index = "0",
+        paramLabel = "DIR",
+        description = "The folder that the cluster was set up in.")
     Path target = Path.of("");
 
     @Parameters(index = "1", paramLabel = "NAME", description = "The new node's name.")
     String name = "";
 
-    @Option(names = "--host", paramLabel = "HOST", description = "Its address; by default 127.0.0.1.")
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "Its address; by default 127.0.0.1.")
     String host = "127.0.0.1";
 
-    @Option(names = "--zone", paramLabel = "ZONE", description = "Its failure domain; by default its name.")
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "Its failure domain; by default its name.")
     @Nullable String zone;
 
     @Option(
@@ -93,7 +102,8 @@ final class NodeCommands {
       boolean local = Files.isDirectory(folder.path().resolve("logs"));
       int first = port == 0 && local ? LocalCluster.nextPort(ever) : port;
       Machine machine =
-          new Inventory.Entry(name, host, zone == null ? name : zone, roles, first, memoryMb, 0, data)
+          new Inventory.Entry(
+                  name, host, zone == null ? name : zone, roles, first, memoryMb, 0, data)
               .machine(id, local ? ".." : Inventory.DEFAULT_DATA);
       Layout.checkNode(founding.settings(), machine.node());
       Layout.checkDistinct(Stream.concat(members.stream(), Stream.of(machine.node())).toList());

@@ -51,7 +51,8 @@ final class SetupCommands {
       Inventory inventory = Documents.fromYaml(inventoryFile, Inventory.class);
       ClusterFolder lender = keepersOf == null ? null : ClusterFolder.of(keepersOf);
       if (lender != null && !lender.founding().settings().secure()) {
-        throw Refusal.invalid("That cluster's keepers are on loopback. Use `shredlog local restore`.");
+        throw Refusal.invalid(
+            "That cluster's keepers are on loopback. Use `shredlog local restore`.");
       }
       List<Machine> machines = inventory.machines(lender == null ? 1 : lender.firstBorrowerId());
       var settings =

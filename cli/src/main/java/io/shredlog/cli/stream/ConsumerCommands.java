@@ -44,7 +44,9 @@ final class ConsumerCommands {
 
   /** A command about one consumer of one stream. */
   abstract static class Naming extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "Its user or, on an open cluster, its client.id.")
+    @Parameters(
+        paramLabel = "NAME",
+        description = "Its user or, on an open cluster, its client.id.")
     String name = "";
 
     @Option(names = "--stream", required = true, paramLabel = "S", description = "What it reads.")
@@ -60,7 +62,11 @@ final class ConsumerCommands {
         description = "The producer's exact bytes, or the stored form.")
     Reads reads = Reads.OPEN;
 
-    @Option(names = "--types", split = ",", paramLabel = "TYPE", description = "Serve only these entity types.")
+    @Option(
+        names = "--types",
+        split = ",",
+        paramLabel = "TYPE",
+        description = "Serve only these entity types.")
     @Nullable List<String> types;
 
     @Option(
@@ -107,7 +113,9 @@ final class ConsumerCommands {
   static final class Remove extends Naming {
     @Override
     protected void run() {
-      print(client().call(ConsumerRoutes.REMOVE, new Named(name, stream)), () -> "Removed " + name + ".");
+      print(
+          client().call(ConsumerRoutes.REMOVE, new Named(name, stream)),
+          () -> "Removed " + name + ".");
     }
   }
 }

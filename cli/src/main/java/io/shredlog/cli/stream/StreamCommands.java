@@ -64,7 +64,10 @@ public final class StreamCommands {
     @Option(names = "--partitions", paramLabel = "N", description = "How many; by default 1.")
     int partitions = 1;
 
-    @Option(names = "--policy", paramLabel = "FILE", description = "Seal every event by this policy.")
+    @Option(
+        names = "--policy",
+        paramLabel = "FILE",
+        description = "Seal every event by this policy.")
     @Nullable Path policy;
 
     @Option(
@@ -99,7 +102,9 @@ public final class StreamCommands {
     }
   }
 
-  @Command(name = "classify", description = "Say whether a stream with no policy holds personal data.")
+  @Command(
+      name = "classify",
+      description = "Say whether a stream with no policy holds personal data.")
   static final class Classify extends Classifying {
     @Option(names = "--yes", description = "Don't ask first.")
     boolean yes;

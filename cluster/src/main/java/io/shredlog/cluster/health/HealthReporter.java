@@ -1,7 +1,5 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.consensus.GroupHost;
-
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Alarm;
@@ -12,6 +10,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
+import io.shredlog.consensus.GroupHost;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Nothing;
 import java.time.Duration;

@@ -53,11 +53,15 @@ public final class StatusRoutes {
       List<String> replicas,
       List<String> leaving) {}
 
-  /** It is {@code ready} when every group has a leader, and {@code healthy} when also every node is up and every replica in sync. */
+  /**
+   * It is {@code ready} when every group has a leader, and {@code healthy} when also every node is
+   * up and every replica in sync.
+   */
   public record ClusterStatus(
       String clusterId,
       boolean secure,
-      boolean ready, boolean healthy,
+      boolean ready,
+      boolean healthy,
       List<NodeView> nodes,
       List<GroupView> groups) {}
 
@@ -102,7 +106,9 @@ public final class StatusRoutes {
                     context.settings().clusterId(),
                     context.settings().secure(),
                     leaders.size() == placements.size(),
- leaders.size() == placements.size() && !reports.isEmpty() && reports.stream().allMatch(n -> n.up() && n.report().lagging() == 0),
+                    leaders.size() == placements.size()
+                        && !reports.isEmpty()
+                        && reports.stream().allMatch(n -> n.up() && n.report().lagging() == 0),
                     nodes(image, reports, leaders),
                     groups(image, leaders)));
   }

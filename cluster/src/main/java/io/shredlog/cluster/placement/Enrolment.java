@@ -1,7 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.access.User;
-
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
@@ -10,6 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.NodeId;
@@ -28,7 +27,8 @@ public final class Enrolment {
   }
 
   /** Records a node's disk. Refuses a node that was never added, or has been removed. */
-  public static void enrol(Transaction tx, ClusterSettings settings, User administrator, NodeId self, DiskId disk) {
+  public static void enrol(
+      Transaction tx, ClusterSettings settings, User administrator, NodeId self, DiskId disk) {
     if (!founded(tx) && tx.all(NodeInfo.TABLE).isEmpty()) {
       tx.put(User.TABLE, administrator.name(), administrator);
       settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));

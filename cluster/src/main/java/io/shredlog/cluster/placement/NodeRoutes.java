@@ -29,24 +29,38 @@ public final class NodeRoutes {
   public record Remaining(String name, int replicas, int plaintextCopies, boolean removed) {}
 
   public static final Route<Nothing, NodeInfo[]> LIST =
-      Route.query("node/list", "List the nodes' addresses.", Grant.ADMIN, Nothing.class, NodeInfo[].class);
+      Route.query(
+          "node/list", "List the nodes' addresses.", Grant.ADMIN, Nothing.class, NodeInfo[].class);
   public static final Route<NodeInfo, NodeInfo> ADD =
       Route.action("node/add", "Let a new node join.", Grant.ADMIN, NodeInfo.class, NodeInfo.class);
   public static final Route<Drain, Remaining> DRAIN =
       Route.action(
-          "node/drain", "Start moving a node's replicas away.", Grant.ADMIN, Drain.class, Remaining.class);
+          "node/drain",
+          "Start moving a node's replicas away.",
+          Grant.ADMIN,
+          Drain.class,
+          Remaining.class);
   public static final Route<Named, Remaining> REMAINING =
       Route.query(
-          "node/remaining", "Show what a node still holds.", Grant.ADMIN, Named.class, Remaining.class);
+          "node/remaining",
+          "Show what a node still holds.",
+          Grant.ADMIN,
+          Named.class,
+          Remaining.class);
   public static final Route<Named, Remaining> REMOVE =
       Route.action(
-          "node/remove", "Forget a node that holds nothing.", Grant.ADMIN, Named.class, Remaining.class);
+          "node/remove",
+          "Forget a node that holds nothing.",
+          Grant.ADMIN,
+          Named.class,
+          Remaining.class);
 
   private NodeRoutes() {}
 
   public static void serve(AdminApi admin, Metadata metadata, HealthReporter health) {
     admin.serve(
-        LIST, (_, _) -> metadata.latest().thenApply(i -> i.all(NodeInfo.TABLE).toArray(NodeInfo[]::new)));
+        LIST,
+        (_, _) -> metadata.latest().thenApply(i -> i.all(NodeInfo.TABLE).toArray(NodeInfo[]::new)));
     admin.serve(ADD, (_, node) -> metadata.transact(tx -> add(tx, node)));
     admin.serve(DRAIN, (_, drain) -> metadata.transact(tx -> drain(tx, drain)));
     admin.serve(
@@ -55,11 +69,14 @@ public final class NodeRoutes {
             health
                 .overview()
                 .thenCombine(
-                    metadata.latest(), (all, image) -> remaining(image, require(image, named.name()), all)));
+                    metadata.latest(),
+                    (all, image) -> remaining(image, require(image, named.name()), all)));
     admin.serve(
         REMOVE,
         (_, named) ->
-            health.overview().thenCompose(all -> metadata.transact(tx -> remove(tx, named.name(), all))));
+            health
+                .overview()
+                .thenCompose(all -> metadata.transact(tx -> remove(tx, named.name(), all))));
   }
 
   private static NodeInfo add(Transaction tx, NodeInfo node) {
@@ -89,7 +106,9 @@ public final class NodeRoutes {
       throw Refusal.conflict(node.name() + " is a keeper. Use `shredlog keeper replace`.");
     }
     long others =
-        NodeInfo.withRole(rows, placement.kind().role()).stream().filter(n -> !n.draining()).count();
+        NodeInfo.withRole(rows, placement.kind().role()).stream()
+            .filter(n -> !n.draining())
+            .count();
     if (others < placement.replicas().size()) {
       throw Refusal.conflict(
           "Too few other nodes could take the replicas of %s. First use `shredlog node add`."
@@ -115,7 +134,9 @@ public final class NodeRoutes {
     boolean up = health.nodes().stream().anyMatch(n -> n.node().equals(node.id()) && n.up());
     long copies =
         rows.all(PlaintextCopy.TABLE).stream()
-            .filter(copy -> up && copy.kind().equals(PlaintextCopy.DISK) && node.id().equals(copy.node()))
+            .filter(
+                copy ->
+                    up && copy.kind().equals(PlaintextCopy.DISK) && node.id().equals(copy.node()))
             .count();
     return new Remaining(node.name(), hostedBy(rows, node).size(), (int) copies, false);
   }
@@ -131,6 +152,8 @@ public final class NodeRoutes {
   private static NodeInfo require(Rows rows, String name) {
     return named(rows, name)
         .orElseThrow(
-            () -> Refusal.notFound("There is no node '" + name + "'. See `shredlog cluster status`."));
+            () ->
+                Refusal.notFound(
+                    "There is no node '" + name + "'. See `shredlog cluster status`."));
   }
 }

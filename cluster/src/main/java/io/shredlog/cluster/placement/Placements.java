@@ -22,7 +22,8 @@ public final class Placements {
     if (stream != null) {
       listCopies(tx, stream, placement.hosts());
       // A disk that gains a replica may be sent what it has already scrubbed from its others.
-      for (PlaintextCopy copy : tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))) {
+      for (PlaintextCopy copy :
+          tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))) {
         boolean gains = before == null || !before.hosts().contains(copy.node());
         if (gains && placement.hosts().contains(copy.node())) {
           tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));

@@ -101,6 +101,7 @@ public final class ApiHandler implements HttpHandler {
   }
 
   private static void respond(HttpExchange exchange, int status, Object body) throws IOException {
-    AdminServer.respond(exchange, status, "application/json", Documents.JSON.writeValueAsBytes(body));
+    AdminServer.respond(
+        exchange, status, "application/json", Documents.JSON.writeValueAsBytes(body));
   }
 }
