@@ -1,5 +1,7 @@
 package io.shredlog.node;
 
+import io.shredlog.cluster.access.Secrets;
+
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.runtime.Refusal;
@@ -22,7 +24,7 @@ public record NodeConfig(
     int memoryMb,
     int cores,
     String peerSecret,
-    String adminTokenSha256,
+    Secrets.Verifiers administrator,
     @Nullable Tls tls,
     ClusterSettings cluster) {
 

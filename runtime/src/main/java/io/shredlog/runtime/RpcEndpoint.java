@@ -12,6 +12,9 @@ import org.slf4j.LoggerFactory;
 
 /** Calls, replies and time limits, over any way of carrying frames. */
 public final class RpcEndpoint implements Rpc {
+  /** How the refusal of a request that never left ends. */
+  public static final String UNREACHABLE = " can't be reached.";
+
   private static final Logger LOG = LoggerFactory.getLogger(RpcEndpoint.class);
   private static final Codec<WireRefusal> REFUSALS = Codec.cbor(WireRefusal.class);
 
@@ -111,7 +114,7 @@ public final class RpcEndpoint implements Rpc {
   /** The frame certainly did not leave this node. */
   public void notSent(NodeId to, Frame frame) {
     if (frame.type() == Frame.Type.REQUEST) {
-      fail(frame.id(), Refusal.unavailable("Node " + to + " can't be reached."));
+      fail(frame.id(), Refusal.unavailable("Node " + to + UNREACHABLE));
     }
   }
 

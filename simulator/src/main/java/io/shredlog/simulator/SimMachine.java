@@ -1,5 +1,7 @@
 package io.shredlog.simulator;
 
+import java.util.function.Predicate;
+
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
 import java.time.Duration;
@@ -16,7 +18,7 @@ public final class SimMachine {
   private long clockThen;
   private long wallOffsetMillis = 1_800_000_000_000L;
   private long slowestDiskNanos = Duration.ofMillis(2).toNanos();
-  private boolean haltsExpected;
+  private Predicate<Throwable> expectedHalts = _ -> false;
 
   SimMachine(SimWorld world, NodeId id) {
     this.world = world;
@@ -98,12 +100,17 @@ public final class SimMachine {
 
   /** Whether a halt only ends the process. By default it fails the run, but for a failed sync. */
   public void expectHalts(boolean expected) {
-    haltsExpected = expected;
+    expectedHalts = _ -> expected;
+  }
+
+  /** The same, for halts with certain causes. */
+  public void expectHalts(Predicate<Throwable> causes) {
+    expectedHalts = causes;
   }
 
   void halted(String reason, Throwable cause) {
     kill();
-    if (!haltsExpected) {
+    if (!expectedHalts.test(cause)) {
       world.fail("node " + id + " halted: " + reason, cause);
     }
   }

@@ -1,5 +1,7 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.runtime.RpcEndpoint;
+
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -162,6 +164,7 @@ public final class LeaderFinder implements Leaders {
     private final long deadlineNanos;
     private int tries;
     private int turn;
+    private String cause = "";
     private boolean mayHaveHappened;
     private @Nullable NodeId lastSilent;
 
@@ -213,12 +216,16 @@ public final class LeaderFinder implements Leaders {
     }
 
     private void retry(Refusal refusal) {
+      // A reason that a node gave says more than the silence of the last, shortest try.
+      if (refusal.kind() == Refusal.Kind.UNAVAILABLE
+          && (cause.isEmpty() || !refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE))) {
+        cause = refusal.getMessage() + " ";
+      }
       if (!refusal.retriable()) {
         result.completeExceptionally(refusal);
       } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
-        String cause = refusal.kind() == Refusal.Kind.NOT_LEADER ? "" : refusal.getMessage() + " ";
         String message =
-            "No leader of %s answered. %sSee `shredlog cluster status`."
+            "Group %s is not available. %sSee `shredlog cluster status`."
                 .formatted(group.name(), cause);
         result.completeExceptionally(
             mayHaveHappened ? Refusal.timedOut(message) : Refusal.unavailable(message));

@@ -34,7 +34,7 @@ public final class Placements {
 
   /** Lists these nodes' present disks as holding the stream's plaintext, if it has any. */
   public static void listCopies(Transaction tx, StreamInfo stream, Collection<NodeId> hosts) {
-    if (stream.contents() != StreamInfo.Contents.PLAINTEXT) {
+    if (stream.contents() != StreamInfo.Contents.PLAINTEXT && !stream.migrating()) {
       return;
     }
     for (NodeId id : hosts) {
