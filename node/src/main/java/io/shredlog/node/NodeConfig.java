@@ -1,9 +1,8 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.access.Secrets;
-
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.access.Secrets;
 import io.shredlog.runtime.Refusal;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

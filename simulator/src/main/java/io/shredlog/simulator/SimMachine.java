@@ -1,10 +1,9 @@
 package io.shredlog.simulator;
 
-import java.util.function.Predicate;
-
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: a disk that lasts, a clock, and at most one running process. */

@@ -1,7 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.runtime.RpcEndpoint;
-
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -19,6 +17,7 @@ import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.RpcEndpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
