@@ -30,6 +30,12 @@ public record ClusterSettings(
   /** The most processes in a local cluster. */
   public static final int MOST_LOCAL_PROCESSES = 20;
 
+  /** A cluster with keepers of its own. */
+  public ClusterSettings(
+      String clusterId, int keyShards, int groupShards, boolean secure, List<NodeInfo> founders) {
+    this(clusterId, keyShards, groupShards, secure, founders, List.of());
+  }
+
   /**
    * A cluster on loopback, each process its own failure domain. Kafka ports start at {@code port},
    * and peer and admin ports follow in blocks of {@link #MOST_LOCAL_PROCESSES}.
@@ -59,7 +65,7 @@ public record ClusterSettings(
               null,
               false));
     }
-    return new ClusterSettings(clusterId, 3, 3, secure, List.copyOf(founders), List.of());
+    return new ClusterSettings(clusterId, 3, 3, secure, List.copyOf(founders));
   }
 
   /** The same cluster with no keepers of its own, using those of one with that many key shards. */

@@ -1,5 +1,7 @@
 package io.shredlog.node;
 
+import io.shredlog.cluster.recovery.PartitionRecovery;
+
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeContext;
@@ -59,6 +61,7 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
     MigrationService migration = MigrationService.create(context, keys);
     Partitions partitions = LogService.start(context, keys, migration.histories());
     migration.start(partitions);
+    PartitionRecovery.serve(context);
     if (context.settings().secure()) {
       UserAdmin.serve(context.admin(), context.env(), context.metadata());
     }

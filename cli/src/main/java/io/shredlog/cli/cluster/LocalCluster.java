@@ -1,5 +1,7 @@
 package io.shredlog.cli.cluster;
 
+import io.shredlog.platform.SystemEntropy;
+
 import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
