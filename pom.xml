@@ -36,7 +36,7 @@
     <test.log>error</test.log>
     <kafka.version>4.4.0</kafka.version>
     <!-- Off: checks that object to byte arrays in records, and to futures that are chained, not returned. -->
-    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:AnnotatedPackages=io.shredlog</errorprone>
+    <errorprone>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:CanonicalDuration:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:AnnotatedPackages=io.shredlog</errorprone>
   </properties>
 
   <dependencyManagement>

@@ -52,6 +52,7 @@ public abstract class BaseCommand implements Callable<Integer> {
   }
 
   /** Asks before something irreversible, unless {@code yes}. Refuses if nobody can be asked. */
+  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
   protected final void confirm(boolean yes, String consequence) {
     if (yes) {
       return;

@@ -1,7 +1,5 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.recovery.PartitionRecovery;
-
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeContext;
@@ -9,6 +7,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.UserAdmin;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.ErasureService;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keys.KeyService;

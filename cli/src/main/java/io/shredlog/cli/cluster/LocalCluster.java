@@ -1,7 +1,5 @@
 package io.shredlog.cli.cluster;
 
-import io.shredlog.platform.SystemEntropy;
-
 import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
@@ -12,6 +10,7 @@ import io.shredlog.node.NodeConfig;
 import io.shredlog.node.Server;
 import io.shredlog.platform.PeerNetwork;
 import io.shredlog.platform.PrivateFiles;
+import io.shredlog.platform.SystemEntropy;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import java.io.IOException;
