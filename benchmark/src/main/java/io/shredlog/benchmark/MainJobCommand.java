@@ -75,7 +75,8 @@ final class MainJobCommand implements Callable<Integer> {
       throw new RunFailed("--events must be " + FEWEST_EVENTS + " or more.");
     }
     Workload workload = events == null ? size.workload() : size.workload().withHistory(events);
-    return (profile == null ? onOwnCluster(workload) : onGiven(profile, workload)).print(options.json);
+    return (profile == null ? onOwnCluster(workload) : onGiven(profile, workload))
+        .print(options.json);
   }
 
   private Report onOwnCluster(Workload workload) {

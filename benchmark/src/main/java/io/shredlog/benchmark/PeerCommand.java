@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -55,7 +57,8 @@ final class PeerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Folders.requireFreeSpace(Math.max(events * DISK_BYTES_PER_EVENT, appendSeconds * DISK_BYTES_PER_APPEND_SECOND));
+    Folders.requireFreeSpace(
+        Math.max(events * DISK_BYTES_PER_EVENT, appendSeconds * DISK_BYTES_PER_APPEND_SECOND));
     Cores given = Cores.available().first(cores);
     List<JsonNode> peer = measure("kafka", given);
     List<JsonNode> ours = measure("shredlog", given);
@@ -71,23 +74,39 @@ final class PeerCommand implements Callable<Integer> {
     return report.print(json);
   }
 
-  private List<JsonNode> measure(String system, Cores given) throws IOException, InterruptedException {
-    Path script = Shredlog.ownLauncher().resolveSibling("peer/run");
-    if (!Files.exists(script)) {
-      throw new RunFailed("The peer isn't in the package. Run this from a clone of the repository.");
-    }
-    var builder = new ProcessBuilder(script.toString(), system).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().putAll(Map.of(
-        "JAVA_HOME", System.getProperty("java.home"),
-        "CORES", given.list(),
-        "PORT", Integer.toString(LocalCluster.freePorts()),
-        "EVENTS", Long.toString(Math.ceilDiv(events, WRITERS) * WRITERS),
-        "APPEND_SECONDS", Integer.toString(appendSeconds)));
+  private List<JsonNode> measure(String system, Cores given)
+      throws IOException, InterruptedException {
+    Path script =
+        Stream.iterate(Shredlog.ownLauncher(), Objects::nonNull, Path::getParent)
+            .map(folder -> folder.resolve("peer/run"))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new RunFailed(
+                        "The peer isn't in the package. Run this from a clone of the repository."));
+    var builder =
+        new ProcessBuilder(script.toString(), system)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "JAVA_HOME", System.getProperty("java.home"),
+                "CORES", given.list(),
+                "PORT", Integer.toString(LocalCluster.freePorts()),
+                "EVENTS", Long.toString(Math.ceilDiv(events, WRITERS) * WRITERS),
+                "APPEND_SECONDS", Integer.toString(appendSeconds)));
     Process process = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
     List<JsonNode> figures;
     try (var lines = process.inputReader().lines()) {
-      figures = lines.peek(line -> System.err.println(system + ": " + line)).filter(line -> line.startsWith("{")).map(JsonMapper.shared()::readTree).toList();
+      figures =
+          lines
+              .peek(line -> System.err.println(system + ": " + line))
+              .filter(line -> line.startsWith("{"))
+              .map(JsonMapper.shared()::readTree)
+              .toList();
     }
     if (process.waitFor() != 0) {
       throw new RunFailed("Measuring " + system + " failed, for the reason above.");

@@ -1,18 +1,16 @@
 package io.shredlog.benchmark;
-import io.shredlog.benchmark.operator.Folders;
 
 import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.job.Quayside;
 import io.shredlog.benchmark.job.Report;
 import io.shredlog.benchmark.job.Workload;
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
-import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.promises.Fault;
 import io.shredlog.benchmark.promises.PromiseCheck;
-import java.io.File;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,5 +60,4 @@ final class RunOptions {
     System.setProperty("shredlog.keep", Boolean.toString(keep));
     return LocalCluster.start(Shredlog.ownLauncher(), wrapper);
   }
-
 }

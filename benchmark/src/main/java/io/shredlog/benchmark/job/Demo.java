@@ -6,15 +6,13 @@ import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.check.Transcript;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Site;
-import io.shredlog.benchmark.traffic.EntityType;
 import io.shredlog.benchmark.traffic.Event;
+import io.shredlog.benchmark.traffic.Traffic;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A small migration under live load, told as it happens, with every answer checked. */
 public final class Demo {
-  private static final int LONGEST_SHOWN = 900;
-
   private final Site site;
   private final Consumer<String> narrator;
 
@@ -27,7 +25,7 @@ public final class Demo {
   public Gates run(long seed) {
     try (var quayside = new Quayside(site, Workload.DEMO, seed, narrator, Transcript.NONE)) {
       quayside.prepare();
-      Event order = shortOrder(quayside);
+      Event order = quayside.truth().traffic().generate(Traffic.LEGIBLE_ORDER, new Event());
       String buyer = quayside.eraser().ids(order.person(0)).getFirst();
       show(quayside, order, "An order from history. Person " + buyer + " is the buyer:");
 
@@ -56,17 +54,6 @@ public final class Demo {
       quayside.finishAndCheck();
       return Gates.of(quayside.violations(), Rule.withoutFaults());
     }
-  }
-
-  private static Event shortOrder(Quayside quayside) {
-    var event = new Event();
-    long number = 0;
-    do {
-      quayside.truth().traffic().generate(number++, event);
-    } while (event.type() != EntityType.ORDER
-        || event.seats() < 2
-        || event.length() > LONGEST_SHOWN);
-    return event;
   }
 
   private void show(Quayside quayside, Event event, String caption) {

@@ -20,7 +20,10 @@ public final class Report {
 
   /** Prints the report, with a line of JSON last, and returns the exit code. */
   public int print(boolean onlyJson) {
-    if (!onlyJson) { System.out.println(); System.out.println(table()); }
+    if (!onlyJson) {
+      System.out.println();
+      System.out.println(table());
+    }
     System.out.println(json());
     return gates.missed().isEmpty() ? 0 : 1;
   }

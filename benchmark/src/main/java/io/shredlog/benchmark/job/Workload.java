@@ -16,7 +16,7 @@ public record Workload(
     int storm,
     long backfillRate) {
 
-  public static final Workload DEMO = new Workload(100_000, 15_000, 4, 500, 1, 8, 2_000, 20_000);
+  public static final Workload DEMO = new Workload(200_000, 30_000, 4, 1_000, 1, 8, 2_000, 25_000);
   public static final Workload SMALL = new Workload(1_000_000, 150_000, 6, 5_000, 1, 30, 10_000, 0);
   public static final Workload MACHINE =
       new Workload(20_000_000, 3_000_000, 48, 150_000, 4, 300, 200_000, 0);

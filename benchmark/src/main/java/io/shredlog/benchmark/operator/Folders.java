@@ -25,7 +25,9 @@ public final class Folders {
   public static void requireFreeSpace(long bytes) {
     var folder = new File(System.getProperty("java.io.tmpdir"));
     if (folder.getUsableSpace() < bytes) {
-      throw new RunFailed("This run needs %.1f GB in %s, which has %.1f GB free. Free some, or set TMPDIR.".formatted(bytes / 1e9, folder, folder.getUsableSpace() / 1e9));
+      throw new RunFailed(
+          "This run needs %.1f GB in %s, which has %.1f GB free. Free some, or set TMPDIR."
+              .formatted(bytes / 1e9, folder, folder.getUsableSpace() / 1e9));
     }
   }
 

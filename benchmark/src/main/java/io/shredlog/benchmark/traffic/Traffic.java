@@ -12,6 +12,9 @@ import java.util.Objects;
  * carries the {@link #marker()} and its owner's number, twice.
  */
 public final class Traffic {
+  /** The one event that is written to be read by a person. It has no markers. */
+  public static final long LEGIBLE_ORDER = 0;
+
   private static final long FIRST_TIMESTAMP = 1_767_225_600_000L;
   private static final byte[][] SOURCES = {
     "web".getBytes(UTF_8), "ios".getBytes(UTF_8), "android".getBytes(UTF_8)
@@ -72,7 +75,9 @@ public final class Traffic {
 
   /** An event's type, at a fraction of the cost of making the event. */
   public EntityType typeOf(long number) {
-    return EntityType.drawn(Dice.scale(Dice.hash(~seed, number), EntityType.TOTAL_WEIGHT));
+    return number == LEGIBLE_ORDER
+        ? EntityType.ORDER
+        : EntityType.drawn(Dice.scale(Dice.hash(~seed, number), EntityType.TOTAL_WEIGHT));
   }
 
   /** Makes the event with this number in {@code event}, and returns it. */
@@ -89,7 +94,13 @@ public final class Traffic {
     event.ascii("\",\"seq\":").decimal(number).ascii(",\"at\":").decimal(event.timestamp);
     switch (event.type) {
       case PAGE_VIEW -> pageView(event);
-      case ORDER -> order(event);
+      case ORDER -> {
+        if (number == LEGIBLE_ORDER) {
+          legibleOrder(event);
+        } else {
+          order(event);
+        }
+      }
       case PRICE_INDEX -> priceIndex(event);
       case AUCTION -> auction(event);
       case DELIVERY -> delivery(event);
@@ -121,6 +132,24 @@ public final class Traffic {
       text(event.ascii(",\"title\":"), longTailedCells(event, 5));
       event.ascii(left > 1 ? "}," : "}]");
     }
+  }
+
+  private void legibleOrder(Event event) {
+    int buyer = population.inHistory() - 1;
+    int seller = buyer - 1;
+    id(event.ascii(",\"total\":42.50,\"buyer\":{\"id\":"), buyer);
+    literal(event.ascii(",\"name\":"), buyer, "\"Ada Okafor\"");
+    literal(event.ascii(",\"email\":"), buyer, "\"ada@example.com\"");
+    id(event.ascii("},\"seller\":{\"id\":"), seller);
+    literal(event.ascii(",\"name\":"), seller, "\"Ben Lindqvist\"");
+    literal(event.ascii(",\"email\":"), seller, "\"ben@example.org\"");
+    literal(event.ascii("},\"ship_to\":"), buyer, "{\"street\":\"12 Harbour Lane\",\"zip\":10417}");
+    event.ascii(",\"items\":[{\"sku\":881,\"title\":\"Brass ship's lantern\"}]");
+  }
+
+  private static void literal(Event event, int person, String json) {
+    event.beginPersonal(person);
+    event.ascii(json).endPersonal();
   }
 
   private void priceIndex(Event event) {
