@@ -6,6 +6,8 @@ import io.shredlog.log.append.AppendPath;
 import io.shredlog.log.fetch.FetchPath;
 import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.log.replica.Replicas;
+import io.shredlog.log.watch.StallWatch;
+import io.shredlog.log.watch.Survey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,7 @@ public final class LogService implements Partitions {
 
   private LogService(NodeContext node, Keys keys, long segmentBytes) {
     replicas = new Replicas(node, keys, segmentBytes);
-    appends = new AppendPath(node.env(), keys, replicas);
+    appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas);
   }
 
@@ -34,6 +36,8 @@ public final class LogService implements Partitions {
       NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes) {
     var service = new LogService(node, keys, segmentBytes);
     service.replicas.start(histories, service.fetches::changed);
+    new StallWatch(node, service.replicas, service.fetches).start();
+    new Survey(node, service.replicas, service.fetches).start();
     return service;
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.log.Appender.Result;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import io.shredlog.runtime.Futures;
 import java.nio.ByteBuffer;
@@ -154,6 +155,19 @@ class AppendTest {
 
     assertThat(log.values("reader"))
         .containsExactly(nameless(order("ada")), nameless(order("ada")), order("ben"));
+  }
+
+  @Test
+  void theQuarantineKeyIsListedAsACopyBeforeAnEventUnderItIsAcknowledged() {
+    var log = LogWorld.quarantining();
+    var metadata = log.cluster.context(log.leader()).metadata();
+    log.append(order("ada"));
+    assertThat(Quarantines.listed(metadata.image())).isEmpty();
+    log.append("{\"canary");
+
+    assertThat(Quarantines.listed(metadata.image())).hasSize(1);
+    assertThat(log.onAnyDisk("canary")).isFalse();
+    assertThat(log.values("reader")).containsExactly(order("ada"), "{\"canary");
   }
 
   @Test

@@ -78,6 +78,10 @@ final class LogWorld {
     return new LogWorld(seed, POLICY, 0, 0);
   }
 
+  static LogWorld quarantining() {
+    return new LogWorld(1, POLICY + "unattributed: quarantine\n", 0, 0);
+  }
+
   static LogWorld retaining(long millis, long bytes) {
     return new LogWorld(1, null, millis, bytes);
   }

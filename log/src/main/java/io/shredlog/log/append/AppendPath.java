@@ -1,7 +1,9 @@
 package io.shredlog.log.append;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Appender;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.log.replica.Pool;
 import io.shredlog.log.replica.Replicas;
 import io.shredlog.runtime.Env;
@@ -20,11 +22,12 @@ public final class AppendPath {
 
   private final Pool<Preparer> preparers;
 
-  public AppendPath(Env env, Keys keys, Replicas replicas) {
-    this.env = env;
+  public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
+    env = node.env();
+    var quarantines = new Quarantines(node.metadata(), keys);
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
-    preparers = new Pool<>(32, 2 << 20, () -> new Preparer(env, keys, drafts));
+    preparers = new Pool<>(32, 2 << 20, () -> new Preparer(env, keys, quarantines, drafts));
   }
 
   public Appender appender() {

@@ -7,6 +7,7 @@ import io.shredlog.log.Appender.RecordError;
 import io.shredlog.log.Appender.Result;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.log.replica.EventsEntry;
 import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.log.replica.Offer;
@@ -24,10 +25,12 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Plan;
+import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,15 +55,21 @@ final class Preparer {
 
   private final Env env;
   private final Keys keys;
+  private final Quarantines quarantines;
   private final Pool<Draft> drafts;
   private final KeyBatch people = new KeyBatch();
   private final EventBatch sealed = new EventBatch();
   private final BatchWriter compressing = new BatchWriter(Compression.ZSTD);
   private final BatchWriter plain = new BatchWriter(Compression.NONE);
   private final List<Checked> checked = new ArrayList<>();
+
+  /** What must be done before sealing, once the whole request is known to be valid. */
+  private final List<Supplier<CompletableFuture<Void>>> declarations = new ArrayList<>();
+
   private int decodedBytes;
 
-  Preparer(Env env, Keys keys, Pool<Draft> drafts) {
+  Preparer(Env env, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
+    this.quarantines = quarantines;
     this.env = env;
     this.keys = keys;
     this.drafts = drafts;
@@ -96,6 +105,7 @@ final class Preparer {
     people.clear();
     checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.sizeBytes()));
     checked.clear();
+    declarations.clear();
   }
 
   private void check(Submission batch) {
@@ -176,7 +186,11 @@ final class Preparer {
     decodedBytes += draft.events.sizeBytes();
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
-      draft.plan.scan(partition.rules(policy), draft.events, Form.PRODUCED, people);
+      StreamRules rules = partition.rules(policy);
+      draft.plan.scan(rules, draft.events, Form.PRODUCED, people);
+      if (draft.plan.usesQuarantineKey()) {
+        declarations.add(() -> quarantines.declare(partition.streamId(), rules.quarantineKey()));
+      }
       if (!draft.plan.sealable()) {
         List<RecordError> errors =
             draft.plan.findings().stream()
@@ -215,7 +229,8 @@ final class Preparer {
 
   private CompletableFuture<Void> resolveAndSeal() {
     CompletableFuture<KeyTicket> resolved =
-        keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE);
+        Futures.all(declarations.stream().map(Supplier::get).toList())
+            .thenCompose(_ -> keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
     CompletableFuture<Void> done =
         resolved.isDone()
             ? resolved.thenAccept(this::seal)

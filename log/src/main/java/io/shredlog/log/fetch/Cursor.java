@@ -45,7 +45,7 @@ final class Cursor {
     this.route = route;
     policies = feed.partition.state().policies().size();
     types = policies == 0 ? List.of() : route.types();
-    progress = feed.followers.of(consumer);
+    progress = feed.audience.of(consumer);
     next = progress.resume(want.offset(), types, policies);
   }
 

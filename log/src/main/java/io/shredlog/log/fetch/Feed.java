@@ -33,7 +33,7 @@ final class Feed {
   private record Key(long form, long offset) {}
 
   final LocalPartition partition;
-  final Followers followers;
+  final Audience audience;
 
   private final FetchPath path;
   private final ConcurrentNavigableMap<Key, Page> pages =
@@ -47,7 +47,7 @@ final class Feed {
   Feed(FetchPath path, LocalPartition partition) {
     this.path = path;
     this.partition = partition;
-    followers = new Followers();
+    audience = new Audience();
   }
 
   /** How far fetches read during a beat. They all stop at the same offset, so they share pages. */

@@ -68,9 +68,16 @@ public final class FetchPath {
   /** The partition's feed, if this node leads it. */
   @Nullable Feed feed(PartitionId id) {
     LocalPartition partition = replicas.find(id);
-    if (partition == null || !partition.leads()) {
-      return null;
-    }
+    return partition == null || !partition.leads() ? null : feedOf(partition);
+  }
+
+  /** Who reads a partition. It outlasts this node's leadership. */
+  public Audience audience(LocalPartition partition) {
+    return feedOf(partition).audience;
+  }
+
+  private Feed feedOf(LocalPartition partition) {
+    PartitionId id = partition.id();
     Feed known = feeds.get(id);
     return known != null && known.partition.equals(partition)
         ? known
@@ -83,13 +90,7 @@ public final class FetchPath {
   private void sweep() {
     tailPages.sweep();
     historyPages.sweep();
-    feeds
-        .entrySet()
-        .removeIf(
-            entry -> {
-              LocalPartition partition = entry.getValue().partition;
-              return !partition.leads() || !partition.equals(replicas.find(entry.getKey()));
-            });
+    feeds.values().removeIf(feed -> !feed.partition.equals(replicas.find(feed.partition.id())));
     // A lease that comes back is announced by nothing else.
     beats.request();
   }

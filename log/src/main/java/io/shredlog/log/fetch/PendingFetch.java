@@ -2,6 +2,7 @@ package io.shredlog.log.fetch;
 
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keys.Restoring;
 import io.shredlog.log.Fetch;
 import io.shredlog.log.Outcome;
 import io.shredlog.runtime.Timer;
@@ -124,6 +125,9 @@ final class PendingFetch implements Fetch.Answer {
   }
 
   private long gather(long beat) {
+    if (Restoring.hidesEvents(path.node.metadata().image())) {
+      return 0;
+    }
     long bytes = 0;
     for (Cursor cursor : cursors) {
       bytes += cursor == null ? 0 : cursor.bytes();

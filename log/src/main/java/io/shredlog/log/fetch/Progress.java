@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** How far one consumer has come on one partition, as its leader sees it. Thread-safe. */
-final class Progress {
+public final class Progress {
   /** No event of these types lies from one offset up to another, under this many policies. */
   record Unwanted(List<String> types, int policies, long from, long to) {}
 
-  final String consumer;
+  private final String consumer;
 
   private final Map<String, long[]> delivered = new HashMap<>();
   private Unwanted unwanted = new Unwanted(List.of(), 0, 0, 0);
@@ -42,13 +42,22 @@ final class Progress {
     }
   }
 
+  public String consumer() {
+    return consumer;
+  }
+
+  /** Takes the position that another node, the leader, has seen. */
+  public synchronized void standAt(long offset) {
+    position = offset;
+  }
+
   /** The consumer has all that it wants before this offset; -1 if it has not fetched. */
-  synchronized long position() {
+  public synchronized long position() {
     return position;
   }
 
   /** Events sent, by entity type. One that was fetched twice counts twice. */
-  synchronized Map<String, Long> delivered() {
+  public synchronized Map<String, Long> delivered() {
     Map<String, Long> counts = new TreeMap<>();
     delivered.forEach((type, count) -> counts.put(type, count[0]));
     return counts;

@@ -138,7 +138,7 @@ public final class LocalPartition implements Partition {
 
   @Override
   public StreamRules rules(AttachedPolicy policy) {
-    return host.rulebook.rules(streamId, policy);
+    return host.rulebook.rules(streamId, policy.text());
   }
 
   /**

@@ -43,7 +43,7 @@ public final class Replicas {
   public Replicas(NodeContext node, Keys keys, long segmentBytes) {
     this.node = node;
     layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
-    rulebook = new Rulebook(keys);
+    rulebook = new Rulebook(node.metadata(), keys);
     pageMakers =
         new Pool<>(2 * node.env().threads().cores() + 2, 9 << 20, () -> new PageMaker(keys));
   }

@@ -1,39 +1,34 @@
 package io.shredlog.log.replica;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.keys.Keys;
-import io.shredlog.log.PartitionState.AttachedPolicy;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Parses each attached policy once for all the partitions of its stream. Thread-safe. */
+/** Parses each policy once for all the partitions of its stream. Thread-safe. */
 final class Rulebook {
-  private static final int LIMIT = 4096;
-
-  private record Key(String streamId, AttachedPolicy policy) {}
+  private static final int LIMIT = 1024;
 
   private final Keys keys;
-  private final Map<Key, StreamRules> parsed = new ConcurrentHashMap<>();
+  private final Quarantines quarantines;
+  private final Map<String, Policy> parsed = new ConcurrentHashMap<>();
 
-  Rulebook(Keys keys) {
+  Rulebook(Metadata metadata, Keys keys) {
     this.keys = keys;
+    quarantines = new Quarantines(metadata, keys);
   }
 
-  /** Refuses as unavailable until the node has heard from the keepers. */
-  StreamRules rules(String streamId, AttachedPolicy policy) {
+  /** Don't keep the result: the quarantine key moves on when it is destroyed. */
+  StreamRules rules(String streamId, String policy) {
     if (parsed.size() > LIMIT) {
       parsed.clear();
     }
-    return parsed.computeIfAbsent(
-        new Key(streamId, policy),
-        _ -> {
-          PersonHasher hasher = keys.hasher();
-          return new StreamRules(
-              Policy.parse(policy.text()),
-              hasher,
-              hasher.quarantine(streamId, policy.generation()));
-        });
+    return new StreamRules(
+        parsed.computeIfAbsent(policy, Policy::parse),
+        keys.hasher(),
+        quarantines.currentKey(streamId));
   }
 }

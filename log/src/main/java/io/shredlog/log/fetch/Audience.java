@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
-/** The consumers that have lately fetched one partition from this node. Thread-safe. */
-final class Followers {
-  private static final int LIMIT = 2048;
+/** The consumers that have lately fetched one partition. Thread-safe. */
+public final class Audience {
+  private static final int LIMIT = 4096;
 
   /** Least recently seen first. */
   private final LinkedHashMap<String, Progress> byName = new LinkedHashMap<>(16, 0.75f, true);
 
-  synchronized Progress of(String consumer) {
+  public synchronized Progress of(String consumer) {
     Progress progress = byName.computeIfAbsent(consumer, Progress::new);
     if (byName.size() > LIMIT) {
       byName.pollFirstEntry();
@@ -19,7 +19,7 @@ final class Followers {
     return progress;
   }
 
-  synchronized List<Progress> all() {
+  public synchronized List<Progress> all() {
     return new ArrayList<>(byName.values());
   }
 }
