@@ -38,12 +38,17 @@ public final class Admin {
 
   /** Declares a consumer. No types means all of them. */
   public void declare(String consumer, boolean sealed, List<String> types) {
-    var words = new ArrayList<>(List.of("consumer", "set", consumer, "--stream", stream));
-    words.addAll(List.of("--reads", sealed ? "sealed" : "open"));
-    if (!types.isEmpty()) {
-      words.addAll(List.of("--types", String.join(",", types)));
-    }
-    shredlog.run(words.toArray());
+    http.post(
+        "consumer/set",
+        Map.of(
+            "stream",
+            stream,
+            "name",
+            consumer,
+            "reads",
+            sealed ? "sealed" : "open",
+            "types",
+            types));
   }
 
   public void readers(String policy) {

@@ -82,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts every process that is down, and returns when the cluster is ready. */
-  public void restart() {
+  public synchronized void restart() {
     var words = new ArrayList<Object>(List.of("local", "start", folder, "--port", port));
     words.addAll(options);
     starter.run(words.toArray());
@@ -144,7 +144,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private synchronized void cleanUp() {
-    Server.killTogether(servers());
+    Server.killAny(servers());
     if (keepFiles) {
       System.err.println("The cluster's data and logs are kept in " + folder);
     } else {

@@ -46,7 +46,7 @@ public record Server(Path folder) {
     } catch (IOException notLinux) {
       commandLine = process.info().commandLine().orElse("");
     }
-    return commandLine.contains(folder.toString());
+    return commandLine.contains(folder.getParent() + "/");
   }
 
   /** Ends the process with no chance to tidy up, and waits until it is gone. */
@@ -56,7 +56,16 @@ public record Server(Path folder) {
 
   /** Kills all of them before waiting for any. */
   public static void killTogether(List<Server> servers) {
-    var processes = servers.stream().flatMap(server -> server.process().stream()).toList();
+    var processes = servers.stream().map(Server::running).toList();
+    kill(servers, processes);
+  }
+
+  /** Kills those that are running. */
+  static void killAny(List<Server> servers) {
+    kill(servers, servers.stream().flatMap(server -> server.process().stream()).toList());
+  }
+
+  private static void kill(List<Server> servers, List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
     Time.within(
         Duration.ofSeconds(30),
@@ -75,6 +84,13 @@ public record Server(Path folder) {
   }
 
   private void signal(String signal) {
-    process().ifPresent(p -> Shredlog.execute("sh", "-c", "kill -" + signal + " " + p.pid()));
+    Shredlog.execute("sh", "-c", "kill -" + signal + " " + running().pid()).orThrow();
+  }
+
+  /**
+   * The process. A server that ended by itself is a failure, and so is a fault that hits nothing.
+   */
+  public ProcessHandle running() {
+    return process().orElseThrow(() -> new RunFailed(name() + " has stopped by itself."));
   }
 }

@@ -46,11 +46,12 @@ public final class PlantedMismatch {
             .formatted(seconds, kind, type.label(), reported));
     // Left alone, the backfill goes as far as it can, so that only the mismatch bars the cutover.
     quayside.admin().awaitStatus(status -> !status.required("state").asString().equals("running"));
+    var cutover = cluster.shredlog().attempt("migrate", "cutover", quayside.stream(), "--all");
     violations.require(
-        cluster.shredlog().attempt("migrate", "cutover", quayside.stream(), "--all").exitCode()
-            != 0,
+        cutover.exitCode() == 1
+            && quayside.admin().status().required("consumers_moved").asInt() == 0,
         Rule.STREAMS_MATCH,
-        "cutover was allowed in spite of a mismatch");
+        "in spite of a mismatch, cutover said: " + cutover.text());
     quayside.redoMismatched();
     return seconds;
   }

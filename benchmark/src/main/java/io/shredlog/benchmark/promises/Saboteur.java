@@ -67,6 +67,7 @@ public final class Saboteur {
       case RESTORE_OLD_BACKUP -> backup.restoreAndRead();
     }
     quayside.truth().transcript().add("mended", fault.label());
+    cluster.servers().forEach(Server::running);
     awaitRecovery(fault);
     return quayside.live().longestDelaySinceLastAsked() / 1e9;
   }
@@ -83,6 +84,8 @@ public final class Saboteur {
   private void crash(List<Server> servers) {
     Server.killTogether(servers);
     Time.sleep(DOWN);
+    // The restart would hide a server that the fault had brought down with it.
+    cluster.servers().stream().filter(server -> !servers.contains(server)).forEach(Server::running);
     cluster.restart();
   }
 
