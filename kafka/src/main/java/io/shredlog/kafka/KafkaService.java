@@ -10,20 +10,20 @@ import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.OffsetBook;
 import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.source.ImportService;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.KafkaServer;
 import io.shredlog.kafka.wire.Limits;
 import io.shredlog.log.Partitions;
-import io.shredlog.runtime.Futures;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A log node's Kafka listener and its share of the consumer groups. */
+/** A log node's Kafka listener, and its share of the consumer groups and the imports. */
 public final class KafkaService implements AutoCloseable {
   /**
    * Where and how to listen.
@@ -34,9 +34,11 @@ public final class KafkaService implements AutoCloseable {
   public record Listener(InetSocketAddress address, @Nullable Supplier<SslContext> tls) {}
 
   private final Coordinator coordinator;
+  private final ImportService imports;
   private final KafkaServer server;
 
-  private KafkaService(Coordinator coordinator, KafkaServer server) {
+  private KafkaService(Coordinator coordinator, ImportService imports, KafkaServer server) {
+    this.imports = imports;
     this.coordinator = coordinator;
     this.server = server;
   }
@@ -49,7 +51,8 @@ public final class KafkaService implements AutoCloseable {
     var guard = new Guard(node.metadata());
     var coordinator = new Coordinator(node);
     var offsets = new OffsetBook(node, coordinator);
-    var gate = new GroupGate(coordinator, guard, Futures::done);
+    var imports = new ImportService(node, partitions, offsets);
+    var gate = new GroupGate(coordinator, guard, imports::refreshGroups);
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
     shared.addAll(new TopicAdminApi(node, guard).apis());
@@ -70,8 +73,10 @@ public final class KafkaService implements AutoCloseable {
     try {
       return new KafkaService(
           coordinator,
+          imports,
           new KafkaServer(listener.address(), security, Limits.standard(), forOneConnection));
     } catch (RuntimeException e) {
+      imports.close();
       coordinator.close();
       throw e;
     }
@@ -80,6 +85,7 @@ public final class KafkaService implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    imports.close();
     coordinator.close();
   }
 }

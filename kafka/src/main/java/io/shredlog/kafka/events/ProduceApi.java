@@ -5,6 +5,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.source.Import;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
@@ -79,7 +80,7 @@ public final class ProduceApi {
     List<Appender.Batch> batches = new ArrayList<>();
     List<Line> lines = new ArrayList<>();
     for (var topic : data.topicData()) {
-      Errors refusal = check(request, topic.name());
+      Errors refusal = check(request, image, topic.name());
       for (var partition : topic.partitionData()) {
         var id = new PartitionId(topic.name(), partition.index());
         if (refusal != Errors.NONE) {
@@ -113,13 +114,17 @@ public final class ProduceApi {
             });
   }
 
-  private Errors check(Request<ProduceRequest> request, String topic) {
+  private Errors check(Request<ProduceRequest> request, Image image, String topic) {
     ProduceRequestData data = request.body().data();
     if (!guard.allows(request, Grant.WRITE, topic)) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
     if (data.transactionalId() != null) {
       return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    }
+    // Retriable, so that producers can be moved here first, and wait for the promotion.
+    if (Import.refusesAppends(image, topic)) {
+      return Errors.NOT_ENOUGH_REPLICAS;
     }
     return data.acks() < -1 || data.acks() > 1 ? Errors.INVALID_REQUIRED_ACKS : Errors.NONE;
   }

@@ -63,8 +63,10 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
             RecordBatch.NO_PRODUCER_EPOCH,
             serde.deserialize(ByteBuffer.wrap(row.key()), Utils.wrapNullable(row.value())));
       }
-      playback.updateLastWrittenOffset(offset);
-      playback.updateLastCommittedOffset(offset);
+      if (offset > 0) {
+        playback.updateLastWrittenOffset(offset);
+        playback.updateLastCommittedOffset(offset);
+      }
       loaded.put(shard.partition(), tenure);
       return CompletableFuture.completedFuture(new LoadSummary(0, 0, 0, offset, 0));
     } catch (RuntimeException e) {

@@ -1,0 +1,400 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.Http;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Time;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Bringing topics over from a real Apache Kafka. */
+class ImportTest {
+  private static LocalCluster cluster;
+  private static Shredlog shredlog;
+  private static ApacheKafka kafka;
+  private static Admin source;
+  private static Path policy;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = Clusters.start();
+    shredlog = cluster.shredlog();
+    policy = Orders.policyIn(cluster.scratch());
+    kafka = new ApacheKafka(cluster.scratch());
+    source = kafka.account("admin").admin();
+  }
+
+  @AfterAll
+  static void stop() {
+    source.close(Duration.ZERO);
+    kafka.close();
+    cluster.close();
+  }
+
+  @Test
+  void transactionsLeaveGapsThatSurviveAMigration() throws Exception {
+    TopicPartition partition = create("gaps", 1);
+    try (var producer = kafka.account("w").producer("transactional.id=t")) {
+      producer.initTransactions();
+      transact(producer, "gaps", 2, true);
+      transact(producer, "gaps", 3, false);
+      transact(producer, "gaps", 1, true);
+    }
+    importTopic("gaps");
+    awaitCaughtUp("gaps");
+    shredlog.run("migrate", "run", "gaps", "--policy", policy, "--yes");
+
+    assertThat(read(Account.on(cluster, "r"), "gaps", 1, 3))
+        .isEqualTo(read(kafka.account("r"), "gaps", 1, 3));
+    try (var consumer = Account.on(cluster, "r").consumer()) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 3);
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(7);
+    }
+    shredlog.run("stream", "promote", "gaps", "--yes");
+    assertThat(write(Account.on(cluster, "w"), "gaps", 0, 1)).isEqualTo(9);
+    for (StockClient client :
+        List.of(StockClient.KAFKAJS, StockClient.KAFKA_PYTHON, StockClient.KCAT)) {
+      try (Program reader = client.consume(Account.on(cluster, client.id()), "gaps")) {
+        assertThat(reader.awaitLines(4)).hasSize(4);
+      }
+    }
+    assertThat(alarmsOn("gaps")).isEmpty();
+  }
+
+  @Test
+  void aLiveTopicIsSealedOnTheWayInThroughCrashesAndPromoted() throws Exception {
+    create("live", 3);
+    var stopping = new AtomicBoolean();
+    CompletableFuture<Integer> written =
+        CompletableFuture.supplyAsync(() -> load("live", stopping));
+    try {
+      shredlog.run(
+          "stream",
+          "import",
+          "live",
+          "--from",
+          kafka.securedAddress(),
+          "--topic",
+          "live",
+          "--source-config",
+          kafka.securedSettings("right"),
+          "--policy",
+          policy);
+      for (int node = 0; node < 3; node++) {
+        long before = checked("live");
+        cluster.nodes().get(node).kill();
+        Program.await(() -> checked("live") > before + 3000, () -> status("live").toString());
+        cluster.restart();
+      }
+      assertThat(shredlog.attempt("stream", "promote", "live", "--yes").exitCode()).isNotZero();
+    } finally {
+      stopping.set(true);
+    }
+    int count = written.get();
+    try (var moved = Account.on(cluster, "w").producer()) {
+      Future<RecordMetadata> waiting = moved.send(order("live", 0, count));
+      awaitCaughtUp("live");
+      assertThat(waiting).isNotDone();
+      assertThat(read(Account.on(cluster, "r"), "live", 3, count))
+          .isEqualTo(read(kafka.account("r"), "live", 3, count));
+
+      shredlog.run("stream", "promote", "live", "--yes");
+
+      assertThat(waiting.get().offset()).isEqualTo((count + 2) / 3);
+    }
+    assertThat(checked("live")).isEqualTo(count);
+    assertThat(new DiskScan(Orders.CANARY + " live").all(cluster.folder())).isEmpty();
+    assertThat(shredlog.json("copy", "list").toString()).contains("import-source");
+
+    write(kafka.account("straggler"), "live", 1, 1);
+    awaitAlarm("live", "source-written");
+  }
+
+  @Test
+  void aGroupResumesAtItsSourceOffsetAndStopsFollowingOnceItCommitsHere() throws Exception {
+    TopicPartition partition = create("moving", 1);
+    write(kafka.account("w"), "moving", 0, 100);
+    importTopic("moving");
+    awaitCaughtUp("moving");
+
+    commitAtSource("mover", partition, 40);
+    try (var consumer = Account.on(cluster, "mover").consumer("max.poll.records=1")) {
+      consumer.subscribe(List.of("moving"));
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(40);
+      consumer.commitSync();
+    }
+    commitAtSource("mover", partition, 7);
+    commitAtSource("stayer", partition, 9);
+
+    assertThat(committedHere("stayer", partition)).isEqualTo(9);
+    assertThat(committedHere("mover", partition)).isEqualTo(41);
+  }
+
+  @Test
+  void aGroupAheadOfTheImportWaitsAndPromotionIsRefusedUntilCaughtUp() throws Exception {
+    TopicPartition partition = create("ahead", 1);
+    write(kafka.account("w"), "ahead", 0, 4);
+    try (var open = kafka.account("w").producer("transactional.id=open");
+        var consumer = Account.on(cluster, "eager").consumer()) {
+      open.initTransactions();
+      open.beginTransaction();
+      open.send(order("ahead", 0, 4)).get();
+      write(kafka.account("w"), "ahead", 0, 6);
+      commitAtSource("eager", partition, 10);
+      importTopic("ahead");
+      consumer.subscribe(List.of("ahead"));
+      Program.await(() -> checked("ahead") == 4, () -> status("ahead").toString());
+
+      assertThat(consumer.poll(Duration.ofSeconds(3))).isEmpty();
+      assertThat(shredlog.attempt("stream", "promote", "ahead", "--yes").text())
+          .contains("7 offsets behind");
+
+      open.commitTransaction();
+      assertThat(Polls.records(consumer, 1))
+          .extracting(ConsumerRecord::offset)
+          .containsExactly(10L);
+    }
+  }
+
+  @Test
+  void emptyPartitionsKeepTheirOffsets() throws Exception {
+    TopicPartition trimmed = create("empty", 2);
+    write(kafka.account("w"), "empty", 0, 50);
+    source.deleteRecords(Map.of(trimmed, RecordsToDelete.beforeOffset(50))).all().get();
+    importTopic("empty");
+    shredlog.run("stream", "promote", "empty", "--yes");
+    shredlog.run("migrate", "run", "empty", "--policy", policy, "--yes");
+
+    assertThat(write(Account.on(cluster, "w"), "empty", 0, 1)).isEqualTo(50);
+    assertThat(write(Account.on(cluster, "w"), "empty", 1, 1)).isZero();
+    assertThat(read(Account.on(cluster, "r"), "empty", 2, 2)).hasSize(2);
+  }
+
+  @Test
+  void aSourceThatWasTrimmedOrRecreatedStopsTheImport() throws Exception {
+    TopicPartition trimmed = create("trimmed", 1);
+    create("recreated", 1);
+    for (String topic : List.of("trimmed", "recreated")) {
+      write(kafka.account("w"), topic, 0, 100);
+      importTopic(topic);
+      awaitCaughtUp(topic);
+    }
+
+    Server.killTogether(cluster.nodes());
+    write(kafka.account("w"), "trimmed", 0, 200);
+    source.deleteRecords(Map.of(trimmed, RecordsToDelete.beforeOffset(200))).all().get();
+    source.deleteTopics(List.of("recreated")).all().get();
+    create("recreated", 1);
+    write(kafka.account("w"), "recreated", 0, 300);
+    cluster.restart();
+
+    assertThat(awaitAlarm("trimmed", "import-stopped")).contains("no longer has offset 100");
+    assertThat(awaitAlarm("recreated", "import-stopped")).contains("made again");
+    try (var consumer = Account.on(cluster, "r").consumer()) {
+      var both = List.of(trimmed, new TopicPartition("recreated", 0));
+      assertThat(consumer.endOffsets(both).values()).containsOnly(100L);
+    }
+  }
+
+  @Test
+  void anEventThatThePolicyRefusesStopsTheImportAndNamesItsOffset() throws Exception {
+    create("untidy", 1);
+    write(kafka.account("w"), "untidy", 0, 5);
+    try (var producer = kafka.account("w").producer()) {
+      producer.send(new ProducerRecord<>("untidy", "{" + Orders.CANARY)).get();
+    }
+
+    importTopic("untidy", "--policy", policy);
+
+    assertThat(awaitAlarm("untidy", "import-stopped"))
+        .contains("offset 5 of partition 0")
+        .doesNotContain(Orders.CANARY);
+  }
+
+  @Test
+  void aWrongTopicOrPasswordIsNamedAndMakesNoStream() throws Exception {
+    create("guarded", 1);
+
+    var noTopic =
+        shredlog.attempt(
+            "stream", "import", "none", "--from", kafka.account("").bootstrap(), "--topic", "typo");
+    var noLogin =
+        shredlog.attempt(
+            "stream",
+            "import",
+            "none",
+            "--from",
+            kafka.securedAddress(),
+            "--topic",
+            "guarded",
+            "--source-config",
+            kafka.securedSettings("hunter2"));
+
+    assertThat(noTopic.text()).contains("There is no topic 'typo'");
+    assertThat(noLogin.text()).contains("login").doesNotContain("hunter2");
+    assertThat(shredlog.json("stream", "list").toString()).doesNotContain("\"none\"");
+  }
+
+  @Test
+  void anUnreachableSourceRaisesAnAlarmAndTheImportGoesOnWhenItReturns() throws Exception {
+    create("outage", 1);
+    importTopic("outage");
+
+    kafka.stop();
+    try {
+      assertThat(awaitAlarm("outage", "import-stalled")).contains("Check that it is up");
+    } finally {
+      kafka.start();
+    }
+    write(kafka.account("w"), "outage", 0, 10);
+
+    assertThat(read(Account.on(cluster, "r"), "outage", 1, 10)).hasSize(10);
+  }
+
+  private static TopicPartition create(String topic, int partitions) throws Exception {
+    source.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    return new TopicPartition(topic, 0);
+  }
+
+  private static void importTopic(String topic, Object... options) {
+    String from = kafka.account("").bootstrap();
+    var words =
+        new ArrayList<Object>(List.of("stream", "import", topic, "--from", from, "--topic", topic));
+    words.addAll(List.of(options));
+    shredlog.run(words.toArray());
+  }
+
+  private static ProducerRecord<String, String> order(String topic, int partition, int number) {
+    String value = Orders.order("w", number, topic + "-" + number % 500);
+    return new ProducerRecord<>(topic, partition, 1_600_000_000_000L - number, "k" + number, value);
+  }
+
+  /** Returns the first event's offset. */
+  private static long write(Account account, String topic, int partition, int count)
+      throws Exception {
+    try (var producer = account.producer()) {
+      var sent =
+          IntStream.range(0, count)
+              .mapToObj(n -> producer.send(order(topic, partition, n)))
+              .toList();
+      sent.getLast().get();
+      return sent.getFirst().get().offset();
+    }
+  }
+
+  private static int load(String topic, AtomicBoolean stopping) {
+    int count = 0;
+    try (var producer = kafka.account("load").producer("compression.type=lz4")) {
+      while (!stopping.get()) {
+        for (int i = 0; i < 20; i++, count++) {
+          producer.send(order(topic, count % 3, count));
+        }
+        Time.sleep(Duration.ofMillis(5));
+      }
+    }
+    return count;
+  }
+
+  private static void transact(
+      Producer<String, String> producer, String topic, int count, boolean commit) {
+    producer.beginTransaction();
+    for (int i = 0; i < count; i++) {
+      ProducerRecord<String, String> order = order(topic, 0, i);
+      order.headers().add("trace", new byte[] {(byte) i}).add("empty", null);
+      producer.send(order);
+    }
+    producer.flush();
+    if (commit) {
+      producer.commitTransaction();
+    } else {
+      producer.abortTransaction();
+    }
+  }
+
+  /** Everything that a consumer can see of each event, by partition and then as delivered. */
+  private static List<String> read(Account account, String topic, int partitions, int count) {
+    try (var consumer = account.consumer("isolation.level=read_committed")) {
+      consumer.assign(
+          IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList());
+      return Polls.records(consumer, count).stream()
+          .sorted(Comparator.comparing(ConsumerRecord::partition))
+          .map(
+              r ->
+                  List.of(r.partition(), r.offset(), r.timestamp(), r.key(), r.value(), r.headers())
+                      .toString())
+          .toList();
+    }
+  }
+
+  private static void commitAtSource(String group, TopicPartition partition, long offset)
+      throws Exception {
+    source
+        .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset)))
+        .all()
+        .get();
+  }
+
+  private static long committedHere(String group, TopicPartition partition) {
+    try (var consumer = Account.on(cluster, group).consumer()) {
+      return consumer.committed(Set.of(partition)).get(partition).offset();
+    }
+  }
+
+  private static JsonNode status(String stream) {
+    return new Http(cluster.profile()).post("stream/import-status", Map.of("name", stream));
+  }
+
+  private static long checked(String stream) {
+    return status(stream).path("events_checked").valueStream().mapToLong(JsonNode::asLong).sum();
+  }
+
+  private static void awaitCaughtUp(String stream) {
+    Program.await(
+        () -> status(stream).path("offsets_behind").asLong(-1) == 0,
+        () -> status(stream).toString());
+  }
+
+  private static List<JsonNode> alarmsOn(String stream) {
+    return new Http(cluster.profile())
+        .post("alarms", Map.of())
+        .valueStream()
+        .filter(alarm -> alarm.path("stream").asString("").equals(stream))
+        .toList();
+  }
+
+  private static String awaitAlarm(String stream, String kind) {
+    Predicate<JsonNode> wanted = alarm -> alarm.path("kind").asString().equals(kind);
+    Program.await(
+        () -> alarmsOn(stream).stream().anyMatch(wanted), () -> kind + ": " + status(stream));
+    return alarmsOn(stream).stream().filter(wanted).toList().toString();
+  }
+}

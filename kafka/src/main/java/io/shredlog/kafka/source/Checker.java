@@ -1,0 +1,137 @@
+package io.shredlog.kafka.source;
+
+import io.shredlog.cluster.Metadata;
+import io.shredlog.kafka.source.SourceReader.Run;
+import io.shredlog.log.Partition;
+import io.shredlog.log.View;
+import io.shredlog.log.ViewPage;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the source a second time, and compares it with what this node's disk gives a consumer. It
+ * shares nothing with the copier but the log, and promotion waits for it.
+ */
+final class Checker implements Task {
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final long SAVE_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Source source;
+  private final Import row;
+  private final LedPartitions led;
+  private final Metadata metadata;
+  private final EventBatch ours = new EventBatch();
+  private final Map<Integer, Checked> progress = new HashMap<>();
+  private Map<Integer, Partition> partitions = Map.of();
+  private @Nullable SourceReader reader;
+  private long savedAtNanos = System.nanoTime();
+
+  Checker(Source source, LedPartitions led, Metadata metadata) {
+    this.source = source;
+    this.row = led.row();
+    this.led = led;
+    this.metadata = metadata;
+  }
+
+  @Override
+  public void step() throws InterruptedException {
+    Map<Integer, Partition> now = led.now();
+    if (reader == null || !now.equals(partitions)) {
+      reset();
+      partitions = now;
+      if (now.isEmpty()) {
+        Thread.sleep(100);
+        return;
+      }
+      reader = new SourceReader(source, row, resumePoints());
+    }
+    try {
+      reader.poll(this::check);
+    } catch (OffsetOutOfRangeException trimmed) {
+      reset();
+      Thread.sleep(1000);
+    }
+    if (System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
+      save();
+      savedAtNanos = System.nanoTime();
+    }
+  }
+
+  private Map<Integer, Long> resumePoints() {
+    List<Long> earliest = source.offsets(row.startOffsets().size(), OffsetSpec.earliest());
+    Map<Integer, Long> points = new HashMap<>();
+    partitions.forEach(
+        (index, partition) -> {
+          // Only what was copied may be skipped: the copier must be left to notice a loss.
+          long trimmed = Math.min(earliest.get(index), partition.state().endOffset());
+          Checked checked =
+              Checked.of(metadata.image(), row, index)
+                  .skippedTo(Math.max(trimmed, partition.state().startOffset()));
+          progress.put(index, checked);
+          points.put(index, checked.through());
+        });
+    return points;
+  }
+
+  private void check(Run run) {
+    Partition partition = Objects.requireNonNull(partitions.get(run.partition()));
+    awaitCopied(partition, run.to());
+    var view = new View(partition.state().oldestGeneration(), true, true);
+    var comparison = new Comparison(run.partition(), run.events());
+    for (long offset = run.from(); offset < run.to(); ) {
+      ViewPage page = source.await(partition.read(view, offset, run.to(), PAGE_BYTES));
+      comparison.add(ours.clear().readAll(page.batch()), page.types());
+      offset = page.endOffset();
+    }
+    Map<String, Long> equal = comparison.finish();
+    progress.computeIfPresent(
+        run.partition(), (_, checked) -> checked.advanced(run.to(), equal, comparison.unmatched()));
+  }
+
+  private static void awaitCopied(Partition partition, long offset) {
+    while (partition.state().endOffset() < offset) {
+      if (!partition.replica().status().leading() || Thread.currentThread().isInterrupted()) {
+        throw Refusal.notLeader(null);
+      }
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
+  }
+
+  private void save() {
+    List<Checked> news =
+        progress.values().stream()
+            .filter(c -> c.through() > Checked.of(metadata.image(), row, c.partition()).through())
+            .toList();
+    if (news.isEmpty()) {
+      return;
+    }
+    source.await(
+        metadata.update(
+            tx -> {
+              for (Checked checked : news) {
+                if (checked.through() > Checked.of(tx, row, checked.partition()).through()) {
+                  tx.put(Checked.TABLE, checked.key(), checked);
+                }
+              }
+            }));
+  }
+
+  @Override
+  public void reset() {
+    progress.clear();
+    SourceReader old = reader;
+    reader = null;
+    if (old != null) {
+      old.close();
+    }
+  }
+}

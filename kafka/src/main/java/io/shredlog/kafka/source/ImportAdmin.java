@@ -1,0 +1,245 @@
+package io.shredlog.kafka.source;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.kafka.source.ImportRoutes.Promotion;
+import io.shredlog.kafka.source.ImportRoutes.Start;
+import io.shredlog.kafka.source.ImportRoutes.State;
+import io.shredlog.kafka.source.ImportRoutes.Status;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@link ImportRoutes}. Each call blocks on the source, on a thread of its own. */
+final class ImportAdmin {
+  private static final Duration DRAIN_WAIT = Duration.ofSeconds(5);
+
+  private final NodeContext node;
+  private final Metadata metadata;
+
+  private ImportAdmin(NodeContext node) {
+    this.node = node;
+    this.metadata = node.metadata();
+  }
+
+  static void serve(NodeContext node) {
+    var imports = new ImportAdmin(node);
+    Workers own = task -> Thread.ofVirtual().name("import-admin").start(task);
+    node.admin().serve(ImportRoutes.START, (_, start) -> own.submit(() -> imports.start(start)));
+    node.admin().serve(ImportRoutes.STATUS, (_, q) -> own.submit(() -> imports.status(q.name())));
+    node.admin().serve(ImportRoutes.PROMOTE, (_, q) -> own.submit(() -> imports.promote(q)));
+  }
+
+  private Status start(Start start) {
+    if (start.policy() != null) {
+      Policy.parse(start.policy());
+    }
+    var address =
+        new Import.Address(
+            start.from(),
+            start.topic(),
+            Objects.requireNonNullElse(start.sourceConfig(), Map.of()));
+    try (var source = new Source(address)) {
+      Import begun = Import.of(metadata.latest().join(), start.name());
+      Import row = begun == null ? create(start, address, source) : begun;
+      try {
+        source.requireUnchanged(row);
+      } catch (ImportStopped other) {
+        throw Refusal.conflict(
+            "Stream '%s' began as a copy of another topic, or this one has changed. Import it into a new stream."
+                .formatted(start.name()));
+      }
+      metadata.update(tx -> follow(tx, start, address)).join();
+    }
+    return status(start.name());
+  }
+
+  /** Claims the name, then makes the stream. Running the command again finishes a half-made one. */
+  private Import create(Start start, Import.Address address, Source source) {
+    TopicDescription topic = source.describe();
+    int partitions = topic.partitions().size();
+    Contents contents = start.policy() == null ? Contents.PLAINTEXT : Contents.SEALED;
+    var stream = new NewStream(start.name(), partitions, contents, start.policy(), 0, 0);
+    node.streams().check(stream);
+    var claim =
+        new Import(
+            start.name(),
+            null,
+            node.env().clock().epochMillis(),
+            address,
+            topic.topicId().toString(),
+            source.offsets(partitions, OffsetSpec.earliest()),
+            null,
+            null);
+    metadata
+        .update(
+            tx -> {
+              if (tx.get(StreamInfo.TABLE, start.name()) != null) {
+                throw Refusal.conflict(
+                    "Stream '" + start.name() + "' exists. Choose another name.");
+              }
+              tx.put(Import.TABLE, start.name(), claim);
+            })
+        .join();
+    node.streams().create(stream).join();
+    return claim;
+  }
+
+  private static void follow(Transaction tx, Start start, Import.Address address) {
+    Import row = require(tx, start.name());
+    StreamInfo stream = StreamInfo.require(tx, start.name());
+    if (row.finalOffsets() != null) {
+      throw Refusal.conflict(
+          "Stream '" + stream.name() + "' has been promoted. Choose another name.");
+    }
+    if ((start.policy() != null && stream.policy() == null)
+        || stream.partitions() != row.startOffsets().size()) {
+      throw Refusal.conflict(
+          "Stream '%s' was not made this way. Delete it, or choose another name."
+              .formatted(stream.name()));
+    }
+    Import following = row.following(stream.id(), address);
+    tx.put(Import.TABLE, stream.name(), following);
+    String id = following.copyId();
+    if (tx.get(PlaintextCopy.TABLE, id) == null) {
+      String description = "The source of stream '" + stream.name() + "': " + address;
+      // It names no stream id, since it outlives the stream and no scrub of ours can clean it.
+      tx.put(
+          PlaintextCopy.TABLE,
+          id,
+          new PlaintextCopy(
+              id, "import-source", description, stream.name(), null, null, null, 0, null));
+    }
+  }
+
+  private Status status(String name) {
+    Import row = requireStarted(name);
+    if (row.finalOffsets() != null) {
+      return describe(row, null, 0L);
+    }
+    try (var source = new Source(row.source())) {
+      return describe(row, row.stopped(), behind(row, ends(source, row)));
+    } catch (Refusal unreachable) {
+      return describe(
+          row, Objects.requireNonNullElse(row.stopped(), unreachable.getMessage()), null);
+    }
+  }
+
+  private Status promote(Promotion promotion) throws InterruptedException {
+    Import row = requireStarted(promotion.name());
+    if (row.finalOffsets() == null) {
+      List<Long> ends =
+          promotion.sourceLost() ? checks(row).stream().map(Checked::through).toList() : drain(row);
+      Import promoted = row.promotedAt(ends);
+      metadata
+          .update(
+              tx -> {
+                Import now = require(tx, row.stream());
+                if (!now.equals(row) && !now.equals(promoted)) {
+                  throw Refusal.conflict("The import has just changed. Try again.");
+                }
+                tx.put(Import.TABLE, row.stream(), promoted);
+              })
+          .thenCompose(_ -> metadata.awaitSpread())
+          .join();
+      return describe(promoted, null, 0L);
+    }
+    return describe(row, null, 0L);
+  }
+
+  /** The source's ends, once all below them is copied and compared and they have stopped moving. */
+  private List<Long> drain(Import row) throws InterruptedException {
+    if (row.stopped() != null) {
+      throw Refusal.conflict("The import has stopped. " + row.stopped());
+    }
+    try (var source = new Source(row.source())) {
+      List<Long> ends = ends(source, row);
+      long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
+      while (behind(row, ends) > 0 && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(20);
+      }
+      if (behind(row, ends) > 0) {
+        throw Refusal.conflict(
+            "The import is %d offsets behind its source. Let it catch up, and end any open transaction there."
+                .formatted(behind(row, ends)));
+      }
+      source.requireUnchanged(row);
+      if (!ends(source, row).equals(ends)) {
+        throw Refusal.conflict("A producer is still writing to the source. Stop it first.");
+      }
+      return ends;
+    } catch (ImportStopped changed) {
+      throw Refusal.conflict(changed.getMessage());
+    }
+  }
+
+  private static List<Long> ends(Source source, Import row) {
+    return source.offsets(row.startOffsets().size(), OffsetSpec.latest());
+  }
+
+  private long behind(Import row, List<Long> ends) {
+    return checks(row).stream()
+        .mapToLong(c -> Math.max(0, ends.get(c.partition()) - c.through()))
+        .sum();
+  }
+
+  private List<Checked> checks(Import row) {
+    Image image = metadata.image();
+    return IntStream.range(0, row.startOffsets().size())
+        .mapToObj(partition -> Checked.of(image, row, partition))
+        .toList();
+  }
+
+  private Status describe(Import row, @Nullable String problem, @Nullable Long behind) {
+    Map<String, Long> events = new TreeMap<>();
+    long skipped = 0;
+    for (Checked checked : checks(row)) {
+      checked.events().forEach((type, count) -> events.merge(type, count, Long::sum));
+      skipped += checked.skipped();
+    }
+    State unpromoted = row.stopped() == null ? State.FOLLOWING : State.STOPPED;
+    return new Status(
+        row.stream(),
+        row.source().servers(),
+        row.source().topic(),
+        row.finalOffsets() == null ? unpromoted : State.PROMOTED,
+        problem,
+        behind,
+        events,
+        skipped,
+        row.copyId());
+  }
+
+  private Import requireStarted(String name) {
+    Import row = require(metadata.latest().join(), name);
+    if (row.streamId() == null) {
+      throw Refusal.conflict("The import was cut short. Run `shredlog stream import` again.");
+    }
+    return row;
+  }
+
+  private static Import require(Rows rows, String name) {
+    Import row = Import.of(rows, name);
+    if (row == null) {
+      throw Refusal.notFound(
+          "No import feeds a stream '" + name + "'. See `shredlog stream list`.");
+    }
+    return row;
+  }
+}

@@ -1,0 +1,105 @@
+package io.shredlog.kafka.source;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.kafka.groups.OffsetBook;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs this node's part of every import, as the metadata says. */
+public final class ImportService implements AutoCloseable {
+  private static final Duration REFRESH_WAIT = Duration.ofSeconds(3);
+  private static final Duration CLAIM_LIFE = Duration.ofMinutes(1);
+
+  private final NodeContext node;
+  private final Partitions partitions;
+  private final OffsetBook book;
+  private final Loop loop;
+  private final Map<String, ImportWork> running = new ConcurrentHashMap<>();
+  private final Timer watch;
+  private boolean closed;
+
+  /** Starts serving {@link ImportRoutes}, and resumes the imports that are under way. */
+  public ImportService(NodeContext node, Partitions partitions, OffsetBook book) {
+    this.node = node;
+    this.partitions = partitions;
+    this.book = book;
+    this.loop = node.env().threads().sharedLoop();
+    ImportAdmin.serve(node);
+    watch = node.metadata().watch(loop, this::reconcile);
+    node.metadata().whileLeading(loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
+  }
+
+  /** Completes once groups here have their sources' latest commits, or after a short wait. */
+  public CompletableFuture<?> refreshGroups() {
+    var passes = running.values().stream().map(ImportWork::refreshGroups).toList();
+    return loop.within(REFRESH_WAIT, Futures.all(passes), "").exceptionally(_ -> List.of());
+  }
+
+  private synchronized void reconcile(Image image) {
+    for (ImportWork work : List.copyOf(running.values())) {
+      if (!work.row().equals(Import.of(image, work.row().stream()))) {
+        running.remove(work.row().stream());
+        work.end();
+      }
+    }
+    for (Import row : image.all(Import.TABLE)) {
+      if (!closed
+          && row.streamId() != null
+          && row.stopped() == null
+          && Import.of(image, row.stream()) != null) {
+        running.computeIfAbsent(row.stream(), _ -> new ImportWork(node, partitions, book, row));
+      }
+    }
+  }
+
+  /** Keeps stopped imports' alarms up, and forgets the rows of finished ones. */
+  private void oversee() {
+    Image image = node.metadata().image();
+    for (Import row : image.all(Import.TABLE)) {
+      if (finished(image, row)) {
+        node.metadata()
+            .update(
+                tx -> {
+                  if (row.equals(tx.get(Import.TABLE, row.stream())) && finished(tx, row)) {
+                    tx.delete(Import.TABLE, row.stream());
+                    tx.withPrefix(Checked.TABLE, row.streamId() + "/")
+                        .forEach(checked -> tx.delete(Checked.TABLE, checked.key()));
+                  }
+                });
+      } else if (row.stopped() != null) {
+        Alarm alarm = Alarm.of("import-stopped", row.stopped()).onStream(row.stream());
+        node.alarms().raise(alarm, Duration.ofSeconds(5));
+      }
+    }
+  }
+
+  private boolean finished(Rows rows, Import row) {
+    if (Import.of(rows, row.stream()) == null) {
+      long ageMillis = node.env().clock().epochMillis() - row.claimedAtMillis();
+      return row.streamId() != null || ageMillis > CLAIM_LIFE.toMillis();
+    }
+    if (row.finalOffsets() == null) {
+      return false;
+    }
+    PlaintextCopy source = rows.get(PlaintextCopy.TABLE, row.copyId());
+    return source == null || source.writtenOff() != null;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    watch.cancel();
+    running.values().forEach(ImportWork::end);
+  }
+}

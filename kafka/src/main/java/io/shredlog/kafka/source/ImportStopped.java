@@ -1,0 +1,28 @@
+package io.shredlog.kafka.source;
+
+import org.jspecify.annotations.Nullable;
+
+/** Going on would lose or change events, so the import waits for an operator. */
+final class ImportStopped extends RuntimeException {
+  private final @Nullable String entityType;
+
+  /** The message gives the cause and the next step, and no personal value. */
+  ImportStopped(String message) {
+    this(message, null);
+  }
+
+  ImportStopped(String message, @Nullable String entityType) {
+    super(message, null, false, false);
+    this.entityType = entityType;
+  }
+
+  /** The type whose events differ from the source's, if that is the cause. */
+  @Nullable String entityType() {
+    return entityType;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

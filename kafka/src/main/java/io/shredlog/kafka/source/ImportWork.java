@@ -1,0 +1,136 @@
+package io.shredlog.kafka.source;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.kafka.groups.OffsetBook;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's threads for one version of an import's row. A task that fails starts again a second
+ * later, and raises an alarm if it keeps failing.
+ */
+final class ImportWork {
+  private static final Logger LOG = LoggerFactory.getLogger(ImportWork.class);
+  private static final Duration RETRY = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final NodeContext node;
+  private final Import row;
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("import-", 1).factory());
+  private volatile @Nullable GroupFollower groups;
+  private volatile boolean ended;
+
+  ImportWork(NodeContext node, Partitions partitions, OffsetBook book, Import row) {
+    this.node = node;
+    this.row = row;
+    threads.execute(() -> repeat(() -> runTasks(partitions, book), () -> {}));
+  }
+
+  Import row() {
+    return row;
+  }
+
+  /** Completes once this node's groups have the offsets that the source holds now, if they can. */
+  CompletableFuture<Void> refreshGroups() {
+    GroupFollower follower = groups;
+    return follower == null ? Futures.done() : follower.refresh();
+  }
+
+  /** Returns at once. */
+  void end() {
+    ended = true;
+    threads.shutdownNow();
+  }
+
+  private void runTasks(Partitions partitions, OffsetBook book) throws InterruptedException {
+    try (var source = new Source(row.source())) {
+      var led = new LedPartitions(partitions, row);
+      var follower = new GroupFollower(source, row, book);
+      groups = follower;
+      List<Task> tasks = new ArrayList<>(List.of(follower));
+      if (row.finalOffsets() == null) {
+        tasks.add(new Copier(source, led));
+        tasks.add(new Checker(source, led, node.metadata()));
+      } else {
+        tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
+      }
+      tasks.forEach(task -> threads.execute(() -> repeat(() -> step(source, task), task::reset)));
+      Thread.sleep(Long.MAX_VALUE);
+    }
+  }
+
+  private static void step(Source source, Task task) throws InterruptedException {
+    try {
+      task.step();
+    } catch (KafkaException e) {
+      throw source.explain(e);
+    }
+  }
+
+  private interface Step {
+    void run() throws InterruptedException;
+  }
+
+  private void repeat(Step step, Runnable reset) {
+    long workedAtNanos = System.nanoTime();
+    try {
+      while (!ended) {
+        try {
+          step.run();
+          workedAtNanos = System.nanoTime();
+        } catch (RuntimeException e) {
+          if (!ended) {
+            report(e, System.nanoTime() - workedAtNanos > PATIENCE.toNanos());
+            reset.run();
+            Thread.sleep(RETRY);
+          }
+        }
+      }
+    } catch (InterruptedException | InterruptException e) {
+      LOG.debug("An import task of {} has ended", row.stream());
+    } finally {
+      // Kafka's client can't be closed on an interrupted thread.
+      Thread.interrupted();
+      reset.run();
+    }
+  }
+
+  private void report(RuntimeException failure, boolean lasting) {
+    // After promotion, the source is expected to go away.
+    if (row.finalOffsets() != null) {
+      return;
+    }
+    if (failure instanceof ImportStopped stopped) {
+      if (stopped.entityType() != null) {
+        Alarm mismatch = Alarm.of("import-mismatch", stopped.getMessage()).onStream(row.stream());
+        node.alarms().raise(mismatch.onType(stopped.entityType()), Duration.ofHours(1));
+      }
+      node.metadata()
+          .update(
+              tx -> {
+                if (row.equals(tx.get(Import.TABLE, row.stream()))) {
+                  tx.put(Import.TABLE, row.stream(), row.stoppedBy(stopped.getMessage()));
+                }
+              });
+    } else if (lasting) {
+      String cause = Refusal.of(failure).getMessage();
+      LOG.warn("The import of {} is stalled: {}", row.stream(), cause);
+      node.alarms()
+          .raise(Alarm.of("import-stalled", cause).onStream(row.stream()), Duration.ofSeconds(20));
+    }
+  }
+}

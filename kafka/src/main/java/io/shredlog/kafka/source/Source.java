@@ -1,0 +1,223 @@
+package io.shredlog.kafka.source;
+
+import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/** A topic of another Kafka cluster, which is only ever read. Calls block. Thread-safe. */
+final class Source implements AutoCloseable {
+  // Other settings can make the client load classes or call other hosts, so they aren't offered.
+  private static final Set<String> SETTINGS =
+      Set.of(
+          "client.rack",
+          "sasl.jaas.config",
+          "sasl.mechanism",
+          "security.protocol",
+          "ssl.endpoint.identification.algorithm",
+          "ssl.key.password",
+          "ssl.keystore.certificate.chain",
+          "ssl.keystore.key",
+          "ssl.keystore.location",
+          "ssl.keystore.password",
+          "ssl.keystore.type",
+          "ssl.truststore.certificates",
+          "ssl.truststore.location",
+          "ssl.truststore.password",
+          "ssl.truststore.type");
+  private static final Pattern LOGIN =
+      Pattern.compile(
+          "\\s*org\\.apache\\.kafka\\.common\\.security\\.(plain\\.Plain|scram\\.Scram)LoginModule\\s.*",
+          Pattern.DOTALL);
+
+  private final Import.Address address;
+  private final Admin admin;
+
+  /** Refuses settings that are wrong. It does not wait for a connection. */
+  Source(Import.Address address) {
+    for (String name : address.settings().keySet()) {
+      if (!SETTINGS.contains(name)) {
+        throw Refusal.invalid(
+            "An import takes only TLS and SASL settings. Remove %s from the source's settings."
+                .formatted(name));
+      }
+    }
+    String login = address.settings().get("sasl.jaas.config");
+    if (login != null && !LOGIN.matcher(login).matches()) {
+      throw Refusal.invalid("An import logs in by PlainLoginModule or ScramLoginModule. Use one.");
+    }
+    this.address = address;
+    try {
+      this.admin = Admin.create(settings(Map.of("default.api.timeout.ms", 8000)));
+    } catch (KafkaException e) {
+      // The client's own message can quote a password.
+      throw Refusal.invalid(
+          "Can't make a client for %s. Check the host name, and the source's settings."
+              .formatted(address));
+    }
+  }
+
+  TopicPartition partition(int index) {
+    return new TopicPartition(address.topic(), index);
+  }
+
+  TopicDescription describe() {
+    String topic = address.topic();
+    return await(
+        Objects.requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)));
+  }
+
+  /** Stops the import unless the topic is the one that it began with. */
+  void requireUnchanged(Import row) {
+    TopicDescription now = describe();
+    if (!now.topicId().toString().equals(row.topicId())) {
+      throw new ImportStopped(
+          "The source's topic was deleted and made again. Import it into a new stream.");
+    }
+    if (now.partitions().size() > row.startOffsets().size()) {
+      throw new ImportStopped("The source's topic has more partitions now. Import it again.");
+    }
+  }
+
+  /** Each partition's offset. The latest is the high watermark, past any open transaction. */
+  List<Long> offsets(int partitions, OffsetSpec which) {
+    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+    IntStream.range(0, partitions).forEach(index -> asked.put(partition(index), which));
+    var found = await(admin.listOffsets(asked).all());
+    return IntStream.range(0, partitions)
+        .mapToObj(index -> Objects.requireNonNull(found.get(partition(index))).offset())
+        .toList();
+  }
+
+  /** The wanted groups' offsets on the topic, under the stream's name. */
+  List<Committed> groupOffsets(Import row, Predicate<String> wanted) {
+    var spec =
+        new ListConsumerGroupOffsetsSpec()
+            .topicPartitions(
+                IntStream.range(0, row.startOffsets().size()).mapToObj(this::partition).toList());
+    Map<String, ListConsumerGroupOffsetsSpec> groups = new HashMap<>();
+    await(admin.listGroups(ListGroupsOptions.forConsumerGroups()).all()).stream()
+        .filter(group -> wanted.test(group.groupId()))
+        .forEach(group -> groups.put(group.groupId(), spec));
+    List<Committed> all = new ArrayList<>();
+    if (groups.isEmpty()) {
+      return all;
+    }
+    for (var group : await(admin.listConsumerGroupOffsets(groups).all()).entrySet()) {
+      group
+          .getValue()
+          .forEach(
+              (partition, at) -> {
+                if (at != null) {
+                  all.add(
+                      new Committed(
+                          group.getKey(),
+                          row.stream(),
+                          partition.partition(),
+                          at.offset(),
+                          at.metadata()));
+                }
+              });
+    }
+    return all;
+  }
+
+  /** A consumer of committed events that belongs to no group and never resets its position. */
+  KafkaConsumer<ByteBuffer, ByteBuffer> consumer() {
+    var reading =
+        Map.of(
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "none",
+            "allow.auto.create.topics",
+            false,
+            "default.api.timeout.ms",
+            8000,
+            "fetch.max.bytes",
+            8 << 20,
+            "fetch.max.wait.ms",
+            100,
+            "max.partition.fetch.bytes",
+            2 << 20,
+            "max.poll.records",
+            20_000,
+            "receive.buffer.bytes",
+            -1);
+    return new KafkaConsumer<>(
+        settings(reading), new ByteBufferDeserializer(), new ByteBufferDeserializer());
+  }
+
+  /** A failure of the Kafka client, in words that are safe to show. */
+  Refusal explain(Throwable failure) {
+    return switch (Futures.cause(failure)) {
+      case Refusal ours -> ours;
+      case UnknownTopicOrPartitionException _ ->
+          Refusal.notFound("There is no " + address + ". Check its name.");
+      case AuthenticationException _ ->
+          Refusal.invalid(
+              "The login or TLS handshake for "
+                  + address
+                  + " failed. Check the source's settings.");
+      case AuthorizationException _ ->
+          Refusal.invalid(
+              "Reading " + address + " was denied. Allow Read on it, and Describe on its groups.");
+      case Throwable other ->
+          Refusal.conflict(
+              "Can't read %s (%s). Check that it is up, and the source's settings."
+                  .formatted(address, other.getClass().getSimpleName()));
+    };
+  }
+
+  /** Waits for a future. Being interrupted is a failure, and leaves the thread interrupted. */
+  <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw explain(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Refusal.unavailable("The node is stopping. Try another.");
+    }
+  }
+
+  private Map<String, Object> settings(Map<String, ?> more) {
+    Map<String, Object> all = new HashMap<>(address.settings());
+    all.put("bootstrap.servers", address.servers());
+    all.put("client.id", "shredlog-import");
+    all.put("request.timeout.ms", 5000);
+    all.put("enable.metrics.push", false);
+    all.put("metric.reporters", "");
+    all.putAll(more);
+    return all;
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

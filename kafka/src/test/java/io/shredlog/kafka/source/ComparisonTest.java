@@ -1,0 +1,83 @@
+package io.shredlog.kafka.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ComparisonTest {
+  private static final Event ORDER = Event.of(3, "k", "an order");
+  private static final Event REFUND = Event.of(9, "k", "a refund").withHeader("trace", "7");
+
+  private final Comparison comparison = new Comparison(0, EventBatch.of(List.of(ORDER, REFUND)));
+
+  @Test
+  void equalEventsAreCountedByTypeAcrossPages() {
+    serve(ORDER, "order");
+    serve(REFUND, "refund");
+
+    assertThat(comparison.finish()).isEqualTo(Map.of("order", 1L, "refund", 1L));
+    assertThat(comparison.unmatched()).isZero();
+  }
+
+  @Test
+  void aChangedValueHeaderOrTimestampIsReportedWithItsTypeAndNoValue() {
+    for (Event changed :
+        List.of(
+            Event.of(9, "k", "a refunD").withHeader("trace", "7"),
+            Event.of(9, "k", "a refund"),
+            new Event(9, REFUND.timestamp() + 1, REFUND.key(), REFUND.value(), REFUND.headers()))) {
+      var one = new Comparison(2, EventBatch.of(List.of(REFUND)));
+
+      assertThatThrownBy(() -> one.add(EventBatch.of(List.of(changed)), List.of("refund")))
+          .isInstanceOfSatisfying(
+              ImportStopped.class, e -> assertThat(e.entityType()).isEqualTo("refund"))
+          .hasMessageContaining("offset 9 of partition 2")
+          .hasMessageNotContaining("a refun");
+    }
+  }
+
+  @Test
+  void anEventMissingInTheMiddleIsReported() {
+    assertThatThrownBy(() -> serve(REFUND, "refund")).hasMessageContaining("offset 3");
+  }
+
+  @Test
+  void anEventMissingAtTheEndIsReported() {
+    serve(ORDER, "order");
+
+    assertThatThrownBy(comparison::finish).hasMessageContaining("offset 9");
+  }
+
+  @Test
+  void anEventThatTheSourceNoLongerHasIsCountedAsUnmatched() {
+    serve(ORDER, "order");
+    serve(Event.of(5, "k", "compacted since"), "order");
+    serve(REFUND, "refund");
+
+    assertThat(comparison.finish()).containsEntry("order", 1L);
+    assertThat(comparison.unmatched()).isOne();
+  }
+
+  @Test
+  void erasureAndRenamedHeadersAreNoDifference() {
+    var theirs = List.of(ORDER, REFUND.withHeader("shredlog-x", "y"));
+    var ours =
+        List.of(
+            Event.of(3, null, "masked").withHeader("shredlog-erased", "[\"key\"]"),
+            REFUND.withHeader("copied-shredlog-x", "y"));
+    var masked = new Comparison(0, EventBatch.of(theirs));
+
+    masked.add(EventBatch.of(ours), List.of("order", "order"));
+
+    assertThat(masked.finish()).isEqualTo(Map.of("order", 2L));
+  }
+
+  private void serve(Event event, String type) {
+    comparison.add(EventBatch.of(List.of(event)), List.of(type));
+  }
+}
