@@ -346,7 +346,7 @@ class ImportTest {
       consumer.assign(
           IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList());
       return Polls.records(consumer, count).stream()
-          .sorted(Comparator.comparing(ConsumerRecord::partition))
+          .sorted(Comparator.comparingInt(ConsumerRecord::partition))
           .map(
               r ->
                   List.of(r.partition(), r.offset(), r.timestamp(), r.key(), r.value(), r.headers())
