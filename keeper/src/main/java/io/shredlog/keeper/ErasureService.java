@@ -9,6 +9,7 @@ import io.shredlog.keeper.erasure.HoldDesk;
 import io.shredlog.keeper.erasure.KeeperDesk;
 import io.shredlog.keeper.erasure.Notices;
 import io.shredlog.keeper.erasure.People;
+import io.shredlog.keeper.erasure.ReceiptDesk;
 
 /** The cluster's side of erasure: the operators' routes, and the step to {@code erased}. */
 public final class ErasureService {
@@ -23,6 +24,7 @@ public final class ErasureService {
     new HoldDesk(ledger, people, notices).serve(node.admin());
     new CopyDesk(node.metadata(), ledger).serve(node.admin());
     new KeeperDesk(node, ledger).serve();
+    new ReceiptDesk(node, ledger, keys).serve();
     watch(node);
   }
 

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import io.shredlog.keeper.custody.Recovery;
 
 /** Runs a keeper: a replica of the erasure ledger, and a share of the master key. */
 public final class KeeperService {
@@ -44,6 +45,7 @@ public final class KeeperService {
                 alarm -> node.alarms().raise(alarm)));
     custodian.start();
     machine.serve();
+    Recovery.serve(node.env(), machine::replica, custodian.vault());
     node.hosting()
         .register(
             GroupKind.LEDGER,

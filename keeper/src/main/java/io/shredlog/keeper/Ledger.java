@@ -49,6 +49,15 @@ public interface Ledger {
   /** Starts holding a lease, and following the ledger. */
   LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start);
 
+  /**
+   * Asks once for a lease on behalf of a holder outside the cluster, which has applied the ledger
+   * to a position. If granted, it lasts 5 s from when that holder asked.
+   */
+  CompletableFuture<Boolean> renewFor(String holder, long position);
+
+  /** Everyone through this position is {@code key-destroyed}. */
+  CompletableFuture<Long> keyDestroyedThrough();
+
   /** The first tombstones of a range: some, if there are any, but perhaps not all. */
   CompletableFuture<Tombstones> tombstones(long after, long through);
 

@@ -14,8 +14,6 @@ import java.time.Duration;
  */
 final class Lease implements LeaseHolder {
   private static final Duration RENEW_EVERY = Duration.ofMillis(400);
-  private static final Duration RENEWAL_TRY = Duration.ofMillis(700);
-  private static final Duration RENEWAL_LIMIT = Duration.ofMillis(1500);
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
   private static final long WIPE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -93,9 +91,8 @@ final class Lease implements LeaseHolder {
     long askedAtNanos = clock.nanos();
     reportedPosition = position;
     renewalsInFlight++;
-    var renewal = new LedgerCalls.Renewal(ledger.cluster(), holder, reportedPosition);
     loop.when(
-        ledger.call(LedgerCalls.RENEW, renewal, RENEWAL_TRY, RENEWAL_LIMIT),
+        ledger.renew(holder, reportedPosition),
         reply -> {
           renewalsInFlight--;
           if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ErasureState;
 
 /** Calls the ledger's leader on behalf of one cluster. */
 public final class LedgerClient implements Ledger {
@@ -28,6 +30,8 @@ public final class LedgerClient implements Ledger {
   private static final Duration LIMIT = Duration.ofSeconds(10);
   private static final Duration PER_SLOW_TRY = Duration.ofSeconds(8);
   private static final Duration SLOW_LIMIT = Duration.ofSeconds(20);
+  private static final Duration RENEWAL_TRY = Duration.ofMillis(700);
+  private static final Duration RENEWAL_LIMIT = Duration.ofMillis(1500);
   private static final int PAGES_PER_CALL = 1024;
 
   private final Env env;
@@ -52,7 +56,7 @@ public final class LedgerClient implements Ledger {
     return call(method, request, PER_TRY, LIMIT);
   }
 
-  <Q, R> CompletableFuture<R> call(
+  private <Q, R> CompletableFuture<R> call(
       Method<Q, R> method, Q request, Duration perTry, Duration limit) {
     return leaders.call(GroupKind.LEDGER.group(0), method, request, perTry, limit);
   }
@@ -79,6 +83,26 @@ public final class LedgerClient implements Ledger {
   @Override
   public LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start) {
     return Lease.start(env, this, sink, start);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> renewFor(String holder, long position) {
+    return renew(holder, position).thenApply(LedgerCalls.Renewed::granted);
+  }
+
+  CompletableFuture<LedgerCalls.Renewed> renew(String holder, long position) {
+    var renewal = new LedgerCalls.Renewal(cluster, holder, position);
+    return call(LedgerCalls.RENEW, renewal, RENEWAL_TRY, RENEWAL_LIMIT);
+  }
+
+  @Override
+  public CompletableFuture<Long> keyDestroyedThrough() {
+    return progress().thenApply(LedgerQueries.Progress::keyDestroyed);
+  }
+
+  /** The watermarks, and what holds up the last tombstone. */
+  public CompletableFuture<LedgerQueries.Progress> progress() {
+    return call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(Long.MAX_VALUE, ErasureState.ACCEPTED));
   }
 
   @Override

@@ -63,7 +63,7 @@ public final class CopyDesk {
   }
 
   private CompletableFuture<Copy[]> list(boolean all) {
-    return progress()
+    return ledger.progress()
         .thenCombine(
             metadata.latest(),
             (progress, image) ->
@@ -88,7 +88,7 @@ public final class CopyDesk {
         "written off by "
             + principal
             + (request.reason() == null ? "" : " (" + request.reason() + ")");
-    return progress()
+    return ledger.progress()
         .thenCompose(
             progress ->
                 metadata
@@ -120,9 +120,5 @@ public final class CopyDesk {
               + " remove its node with `shredlog node remove`, or start the node on an empty folder.");
     }
     return copy;
-  }
-
-  private CompletableFuture<Progress> progress() {
-    return ledger.call(LedgerQueries.PROGRESS, new Awaited(0, ErasureState.ACCEPTED));
   }
 }

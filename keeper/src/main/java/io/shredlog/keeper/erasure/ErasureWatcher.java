@@ -99,7 +99,7 @@ public final class ErasureWatcher implements Timer {
 
   private void checkAlarms() {
     ledger
-        .call(LedgerQueries.PROGRESS, new Awaited(Long.MAX_VALUE, ErasureState.ACCEPTED))
+        .progress()
         .thenAccept(
             progress -> {
               if (progress.erased() < progress.end()) {

@@ -19,6 +19,7 @@ import io.shredlog.runtime.Refusal;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import io.shredlog.keeper.custody.Recovery;
 
 /** Answers the {@code keeper} commands. */
 public final class KeeperDesk {
@@ -44,6 +45,14 @@ public final class KeeperDesk {
           WriteOff.class,
           Nothing.class);
 
+  public static final Route<Nothing, Recovery.Recovered> RECOVER =
+      Route.action(
+          "keeper/recover",
+          "Restart the ledger from the keepers that are left, when half are lost for good.",
+          Grant.ADMIN,
+          Nothing.class,
+          Recovery.Recovered.class);
+
   /** Two nodes with the keeper role, by name. */
   public record Replace(String keeper, String with) {}
 
@@ -59,6 +68,7 @@ public final class KeeperDesk {
 
   public void serve() {
     node.admin().serve(STATUS, (_, _) -> status());
+    node.admin().serve(RECOVER, (_, _) -> Recovery.run(node.env(), KeeperService.intended(node.metadata().image())));
     node.admin().serve(WRITE_OFF, this::writeOff);
     node.admin()
         .serve(

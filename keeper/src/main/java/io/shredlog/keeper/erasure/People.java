@@ -18,9 +18,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Turns the ids that operators type into the key ids that the registry knows. */
 public final class People {
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
+
   private final NodeContext node;
   private final LedgerClient ledger;
   private volatile @Nullable PersonHasher hasher;
@@ -32,7 +36,7 @@ public final class People {
 
   /**
    * Some people's key ids. A person has two where a stream ignores letter case and their id isn't
-   * in lower case.
+   * in lower case; and where it is like {@code 17.0}, which as a JSON number is person 17.
    *
    * @param forms the text of each key id
    * @param starts where each person's forms start, and then where the last one's end
@@ -94,6 +98,10 @@ public final class People {
       forms.add(id.text());
       if (lowerCaseToo && !id.lowerCase().equals(id)) {
         forms.add(id.lowerCase().text());
+      }
+      Matcher whole = WHOLE_NUMBER.matcher(id.text());
+      if (id.text().endsWith("0") && whole.matches()) {
+        forms.add(whole.group(1));
       }
       starts[person + 1] = forms.size();
     }

@@ -39,12 +39,14 @@ final class Keepers {
   }
 
   private final Term term;
+  private final MasterKey master;
   private final SortedMap<NodeId, Peer> peers = new TreeMap<>();
   private final Map<DiskId, Long> settled = new HashMap<>();
   private @Nullable Candidate latest;
 
-  Keepers(Term term) {
+  Keepers(Term term, MasterKey master) {
     this.term = term;
+    this.master = master;
   }
 
   /** This node, the intended keepers, and whoever may hold a share that still matters. */
@@ -105,7 +107,8 @@ final class Keepers {
       return;
     }
     peer.settling = true;
-    Root root = term.state().roots().root();
+    // Only a root that has been opened condemns the ones before it: they may be all that is left.
+    Root root = master.root();
     boolean believedToHold = latest != null && latest.root.equals(root) && holds(latest, node);
     term.when(
         term.env()
@@ -120,7 +123,7 @@ final class Keepers {
           if (believedToHold && !answer.holdsRoot() && latest != null && latest.root.equals(root)) {
             latest.holders.removeIf(holder -> holder.node().equals(node));
           }
-          if (!Objects.equals(root, term.state().roots().root())) {
+          if (!Objects.equals(root, master.root())) {
             settle(node);
           }
           deliver();

@@ -53,7 +53,7 @@ final class Leadership {
             registry == null ? setup.shards() : registry.shards(),
             root == null ? 0 : root.puncturedThrough());
     this.master = new MasterKey(term);
-    this.keepers = new Keepers(term);
+    this.keepers = new Keepers(term, master);
     this.changer = new RootChanger(term, keepers, master, punctures);
   }
 

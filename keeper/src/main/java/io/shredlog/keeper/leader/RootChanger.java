@@ -70,7 +70,7 @@ final class RootChanger {
     } else if (drawn != null && roots.generation() >= drawn.candidate.root.generation()) {
       conclude(drawn, root);
     } else if (root != null && !root.equals(master.root())) {
-      run(master.open(root, keepers.nodes()), _ -> {});
+      run(master.open(root, keepers.nodes()), _ -> keepers.poll());
     } else if (intended != null && !intended.equals(roots.custody())) {
       LOG.info("The keepers are now {}", intended.keepers());
       run(term.propose(new Command.ChangeCustody(roots.generation() + 1, intended)), _ -> {});

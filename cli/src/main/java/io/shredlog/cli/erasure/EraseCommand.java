@@ -1,0 +1,233 @@
+package io.shredlog.cli.erasure;
+
+import io.shredlog.cli.AdminClient;
+import io.shredlog.cli.ClusterCommand;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.erasure.ErasureRoutes;
+import io.shredlog.keeper.erasure.ErasureRoutes.Accepted;
+import io.shredlog.keeper.erasure.ErasureRoutes.Preview;
+import io.shredlog.keeper.erasure.ErasureRoutes.Reached;
+import io.shredlog.runtime.Refusal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "erase",
+    description = "Erase people, for ever. Exits with 0 only once they reach the state asked for.")
+final class EraseCommand extends ClusterCommand {
+  private static final long WAIT_MILLIS = 1000;
+
+  /** What the ids were before, and where they are now. */
+  record Result(
+      ErasureState state,
+      long position,
+      int accepted,
+      int held,
+      int known,
+      int neverSeen,
+      int alreadyErased,
+      List<String> waitingFor) {}
+
+  static final class Goal implements ITypeConverter<ErasureState> {
+    @Override
+    public ErasureState convert(String word) {
+      return Stream.of(ErasureState.values())
+          .filter(state -> state.reached(ErasureState.ACCEPTED) && state.word().equals(word))
+          .findAny()
+          .orElseThrow(() -> Refusal.invalid("--until is accepted, key-destroyed or erased."));
+    }
+  }
+
+  @Mixin private IdOptions people = new IdOptions();
+
+  @Option(names = "--yes", description = "Don't ask first.")
+  private boolean yes;
+
+  @Option(names = "--until", paramLabel = "STATE", converter = Goal.class, description = "Wait for accepted, key-destroyed or erased (the default).")
+  private ErasureState until = ErasureState.ERASED;
+
+  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Stop waiting then. An accepted erasure still finishes.")
+  private @Nullable Duration timeout;
+
+  @Option(names = "--ref", paramLabel = "TICKET", description = "Your reference, for the receipt. It is kept for ever, so not a name.")
+  private @Nullable String ref;
+
+  @Option(names = "--dry-run", description = "Show the counts, and change nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--exact-case", description = "Go on even if a never-seen id is known in another letter case.")
+  private boolean exactCase;
+
+  private long startedAtNanos;
+
+  @Override
+  protected void run() throws IOException {
+    List<String> ids = people.read(this::say);
+    List<List<String>> batches = IdOptions.batches(ids);
+    startedAtNanos = System.nanoTime();
+    Preview preview = preview(batches, "Nobody was erased.");
+    if (dryRun) {
+      print(preview, () -> describe(preview));
+      refuseOtherCase(preview);
+      return;
+    }
+    say(describe(preview));
+    refuseOtherCase(preview);
+    long askedAtNanos = System.nanoTime();
+    confirm(yes, "Erasing " + count(ids.size()) + " can't be undone.");
+    startedAtNanos += System.nanoTime() - askedAtNanos;
+
+    Accepted accepted = submit(batches);
+    // A hold may last for months, so it is waited for only within a time limit.
+    if (accepted.held() > 0 && timeout != null && releasedInTime(batches)) {
+      accepted = submit(batches);
+    }
+    report(preview, accepted, await(accepted));
+  }
+
+  private boolean releasedInTime(List<List<String>> batches) {
+    int held =
+        AdminClient.poll(
+            () -> {
+              progress("Waiting for a legal hold to be released.");
+              return preview(batches, "The request is kept.").held();
+            },
+            left -> left == 0 || nanosLeft() < TimeUnit.SECONDS.toNanos(1));
+    return held == 0;
+  }
+
+  private Preview preview(List<List<String>> batches, String otherwise) {
+    var sum = new Preview(0, 0, 0, 0, false, List.of());
+    for (List<String> batch : batches) {
+      Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
+      sum =
+          new Preview(
+              sum.known() + one.known(),
+              sum.neverSeen() + one.neverSeen(),
+              sum.held() + one.held(),
+              sum.alreadyErased() + one.alreadyErased(),
+              one.historyUnsealed(),
+              Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList());
+    }
+    return sum;
+  }
+
+  private void refuseOtherCase(Preview preview) {
+    if (!exactCase && !preview.otherCase().isEmpty()) {
+      preview.otherCase().forEach(id -> say("'%s' was never seen, but '%s' is known.".formatted(id.id(), id.knownAs())));
+      throw Refusal.invalid(
+          "Letter case counts in ids, so nobody was erased. Correct them, or add --exact-case.");
+    }
+  }
+
+  private Accepted submit(List<List<String>> batches) {
+    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of());
+    for (List<String> batch : batches) {
+      Accepted one =
+          inTime(
+              ErasureRoutes.ERASE,
+              new ErasureRoutes.Erase(batch, ref, ErasureState.ACCEPTED),
+              "The request may or may not have been accepted: run it again.");
+      sum =
+          new Accepted(
+              ErasureState.ACCEPTED,
+              Math.max(sum.position(), one.position()),
+              sum.accepted() + one.accepted(),
+              sum.held() + one.held(),
+              List.of());
+    }
+    return sum;
+  }
+
+  private Reached await(Accepted accepted) {
+    var reached = new Reached(ErasureState.ACCEPTED, List.of());
+    while (accepted.position() > 0 && !reached.state().reached(until) && nanosLeft() > 0) {
+      try {
+        long millis = reached.waitingFor().isEmpty() ? 0 : WAIT_MILLIS;
+        reached = inTime(ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
+        if (!reached.state().reached(until)) {
+          progress(reached.state().word() + ", and waiting for: " + String.join("; ", reached.waitingFor()));
+        }
+      } catch (Refusal refusal) {
+        if (!refusal.retriable()) {
+          throw refusal;
+        }
+        progress(refusal.getMessage());
+      }
+    }
+    return reached;
+  }
+
+  private void report(Preview before, Accepted accepted, Reached reached) {
+    var waitingFor = new ArrayList<>(reached.waitingFor());
+    if (accepted.held() > 0) {
+      waitingFor.addFirst("a legal hold");
+    }
+    var result =
+        new Result(
+            accepted.held() > 0 ? ErasureState.HELD : reached.state(),
+            accepted.position(),
+            accepted.accepted(),
+            accepted.held(),
+            before.known(),
+            before.neverSeen(),
+            before.alreadyErased(),
+            waitingFor);
+    print(result, () -> accepted.accepted() == 0 ? "Held: " + count(accepted.held()) + "." : reached.state().word() + ": " + count(accepted.accepted()) + ".");
+    if (accepted.held() > 0) {
+      throw Refusal.conflict(
+          "A legal hold covers %s. The request is kept, and runs on `shredlog hold release`."
+              .formatted(count(accepted.held())));
+    }
+    if (!reached.state().reached(until)) {
+      throw Refusal.timedOut(
+          "Not %s in time. It goes on by itself, and is waiting for: %s. See `shredlog erasure show ID`."
+              .formatted(until.word(), waitingFor.isEmpty() ? "the keepers" : String.join("; ", waitingFor)));
+    }
+  }
+
+  private <Q, R> R inTime(Route<Q, R> route, Q request, String otherwise) {
+    try {
+      return CompletableFuture.supplyAsync(() -> client().callPatiently(route, request), Thread::startVirtualThread)
+          .orTimeout(nanosLeft(), TimeUnit.NANOSECONDS)
+          .join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw Refusal.timedOut(
+            "The key registry did not answer in time. " + otherwise + " See `shredlog cluster status`.");
+      }
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
+    }
+  }
+
+  private long nanosLeft() {
+    return (timeout == null ? Long.MAX_VALUE : timeout.toNanos()) - (System.nanoTime() - startedAtNanos);
+  }
+
+  private static String describe(Preview preview) {
+    return "%,d known, %,d never seen%s, %,d held, %,d already erased."
+        .formatted(
+            preview.known(),
+            preview.neverSeen(),
+            preview.historyUnsealed() ? " (or not yet: some history is unsealed)" : "",
+            preview.held(),
+            preview.alreadyErased());
+  }
+
+  static String count(long people) {
+    return people == 1 ? "1 person" : "%,d people".formatted(people);
+  }
+}
