@@ -11,6 +11,7 @@ import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.Replica;
 import io.shredlog.keeper.custody.Custodian;
+import io.shredlog.keeper.custody.Recovery;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.leader.KeeperSetup;
 import io.shredlog.keeper.leader.LedgerMachine;
@@ -20,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import io.shredlog.keeper.custody.Recovery;
 
 /** Runs a keeper: a replica of the erasure ledger, and a share of the master key. */
 public final class KeeperService {

@@ -32,16 +32,22 @@ final class CopyCommands {
                           copy.id(),
                           copy.kind(),
                           copy.blocking(),
-                          copy.description() + (copy.writtenOff() == null ? "" : ": " + copy.writtenOff()))));
+                          copy.description()
+                              + (copy.writtenOff() == null ? "" : ": " + copy.writtenOff()))));
     }
   }
 
-  @Command(name = "write-off", description = "Stop waiting for a copy that the cluster can't clean. Receipts will say so.")
+  @Command(
+      name = "write-off",
+      description = "Stop waiting for a copy that the cluster can't clean. Receipts will say so.")
   static final class WriteOff extends ClusterCommand {
     @Parameters(paramLabel = "ID", description = "From `copy list`.")
     private String id = "";
 
-    @Option(names = "--reason", paramLabel = "TEXT", description = "What became of it, for receipts.")
+    @Option(
+        names = "--reason",
+        paramLabel = "TEXT",
+        description = "What became of it, for receipts.")
     private @Nullable String reason;
 
     @Option(names = "--yes", description = "Don't ask first.")
@@ -49,8 +55,11 @@ final class CopyCommands {
 
     @Override
     protected void run() {
-      confirm(yes, "People will be reported erased although this copy may still hold their plaintext.");
-      print(client().call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(id, reason)), () -> "Written off.");
+      confirm(
+          yes, "People will be reported erased although this copy may still hold their plaintext.");
+      print(
+          client().call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(id, reason)),
+          () -> "Written off.");
     }
   }
 }

@@ -56,19 +56,31 @@ final class EraseCommand extends ClusterCommand {
   @Option(names = "--yes", description = "Don't ask first.")
   private boolean yes;
 
-  @Option(names = "--until", paramLabel = "STATE", converter = Goal.class, description = "Wait for accepted, key-destroyed or erased (the default).")
+  @Option(
+      names = "--until",
+      paramLabel = "STATE",
+      converter = Goal.class,
+      description = "Wait for accepted, key-destroyed or erased (the default).")
   private ErasureState until = ErasureState.ERASED;
 
-  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Stop waiting then. An accepted erasure still finishes.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Stop waiting then. An accepted erasure still finishes.")
   private @Nullable Duration timeout;
 
-  @Option(names = "--ref", paramLabel = "TICKET", description = "Your reference, for the receipt. It is kept for ever, so not a name.")
+  @Option(
+      names = "--ref",
+      paramLabel = "TICKET",
+      description = "Your reference, for the receipt. It is kept for ever, so not a name.")
   private @Nullable String ref;
 
   @Option(names = "--dry-run", description = "Show the counts, and change nothing.")
   private boolean dryRun;
 
-  @Option(names = "--exact-case", description = "Go on even if a never-seen id is known in another letter case.")
+  @Option(
+      names = "--exact-case",
+      description = "Go on even if a never-seen id is known in another letter case.")
   private boolean exactCase;
 
   private long startedAtNanos;
@@ -127,7 +139,11 @@ final class EraseCommand extends ClusterCommand {
 
   private void refuseOtherCase(Preview preview) {
     if (!exactCase && !preview.otherCase().isEmpty()) {
-      preview.otherCase().forEach(id -> say("'%s' was never seen, but '%s' is known.".formatted(id.id(), id.knownAs())));
+      preview
+          .otherCase()
+          .forEach(
+              id ->
+                  say("'%s' was never seen, but '%s' is known.".formatted(id.id(), id.knownAs())));
       throw Refusal.invalid(
           "Letter case counts in ids, so nobody was erased. Correct them, or add --exact-case.");
     }
@@ -157,9 +173,14 @@ final class EraseCommand extends ClusterCommand {
     while (accepted.position() > 0 && !reached.state().reached(until) && nanosLeft() > 0) {
       try {
         long millis = reached.waitingFor().isEmpty() ? 0 : WAIT_MILLIS;
-        reached = inTime(ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
+        reached =
+            inTime(
+                ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
         if (!reached.state().reached(until)) {
-          progress(reached.state().word() + ", and waiting for: " + String.join("; ", reached.waitingFor()));
+          progress(
+              reached.state().word()
+                  + ", and waiting for: "
+                  + String.join("; ", reached.waitingFor()));
         }
       } catch (Refusal refusal) {
         if (!refusal.retriable()) {
@@ -186,7 +207,12 @@ final class EraseCommand extends ClusterCommand {
             before.neverSeen(),
             before.alreadyErased(),
             waitingFor);
-    print(result, () -> accepted.accepted() == 0 ? "Held: " + count(accepted.held()) + "." : reached.state().word() + ": " + count(accepted.accepted()) + ".");
+    print(
+        result,
+        () ->
+            accepted.accepted() == 0
+                ? "Held: " + count(accepted.held()) + "."
+                : reached.state().word() + ": " + count(accepted.accepted()) + ".");
     if (accepted.held() > 0) {
       throw Refusal.conflict(
           "A legal hold covers %s. The request is kept, and runs on `shredlog hold release`."
@@ -195,26 +221,32 @@ final class EraseCommand extends ClusterCommand {
     if (!reached.state().reached(until)) {
       throw Refusal.timedOut(
           "Not %s in time. It goes on by itself, and is waiting for: %s. See `shredlog erasure show ID`."
-              .formatted(until.word(), waitingFor.isEmpty() ? "the keepers" : String.join("; ", waitingFor)));
+              .formatted(
+                  until.word(),
+                  waitingFor.isEmpty() ? "the keepers" : String.join("; ", waitingFor)));
     }
   }
 
   private <Q, R> R inTime(Route<Q, R> route, Q request, String otherwise) {
     try {
-      return CompletableFuture.supplyAsync(() -> client().callPatiently(route, request), Thread::startVirtualThread)
+      return CompletableFuture.supplyAsync(
+              () -> client().callPatiently(route, request), Thread::startVirtualThread)
           .orTimeout(nanosLeft(), TimeUnit.NANOSECONDS)
           .join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof TimeoutException) {
         throw Refusal.timedOut(
-            "The key registry did not answer in time. " + otherwise + " See `shredlog cluster status`.");
+            "The key registry did not answer in time. "
+                + otherwise
+                + " See `shredlog cluster status`.");
       }
       throw e.getCause() instanceof Refusal refusal ? refusal : e;
     }
   }
 
   private long nanosLeft() {
-    return (timeout == null ? Long.MAX_VALUE : timeout.toNanos()) - (System.nanoTime() - startedAtNanos);
+    return (timeout == null ? Long.MAX_VALUE : timeout.toNanos())
+        - (System.nanoTime() - startedAtNanos);
   }
 
   private static String describe(Preview preview) {

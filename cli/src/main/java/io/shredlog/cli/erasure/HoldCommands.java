@@ -18,11 +18,16 @@ import picocli.CommandLine.Option;
 final class HoldCommands {
   private HoldCommands() {}
 
-  @Command(name = "add", description = "Hold people. A request to erase them is kept, and runs on release.")
+  @Command(
+      name = "add",
+      description = "Hold people. A request to erase them is kept, and runs on release.")
   static final class Add extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
 
-    @Option(names = "--ref", paramLabel = "CASE", description = "The matter that the hold is for. A person may be held for several.")
+    @Option(
+        names = "--ref",
+        paramLabel = "CASE",
+        description = "The matter that the hold is for. A person may be held for several.")
     private String ref = "hold";
 
     @Option(names = "--yes", hidden = true)
@@ -31,7 +36,11 @@ final class HoldCommands {
     @Override
     protected void run() throws IOException {
       HoldsChanged changed =
-          sum(people.read(this::say), ids -> client().callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
+          sum(
+              people.read(this::say),
+              ids ->
+                  client()
+                      .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
       print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
       if (changed.erasing() > 0) {
         throw Refusal.conflict(
@@ -56,15 +65,33 @@ final class HoldCommands {
       List<String> all = people.read(this::say);
       long waiting =
           IdOptions.batches(all).stream()
-              .flatMap(ids -> client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids)).people().stream())
+              .flatMap(
+                  ids ->
+                      client()
+                          .call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids))
+                          .people()
+                          .stream())
               .filter(person -> person.state() == ErasureState.HELD)
               .count();
       if (waiting > 0) {
-        confirm(yes, "The erasure of " + EraseCommand.count(waiting) + " is waiting for this, and can't be undone.");
+        confirm(
+            yes,
+            "The erasure of "
+                + EraseCommand.count(waiting)
+                + " is waiting for this, and can't be undone.");
       }
       HoldsChanged changed =
-          sum(all, ids -> client().callPatiently(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(ids, ref)));
-      print(changed, () -> "%,d free, %,d being erased, %,d still held.".formatted(changed.free(), changed.erasing(), changed.held()));
+          sum(
+              all,
+              ids ->
+                  client()
+                      .callPatiently(
+                          ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(ids, ref)));
+      print(
+          changed,
+          () ->
+              "%,d free, %,d being erased, %,d still held."
+                  .formatted(changed.free(), changed.erasing(), changed.held()));
     }
   }
 
@@ -82,14 +109,23 @@ final class HoldCommands {
               Text.table(
                   List.of("REF", "PEOPLE", "ERASURES WAITING", "BY", "SINCE"),
                   rows,
-                  row -> List.of(row.ref(), row.people(), row.erasuresWaiting(), row.placedBy(), row.since())));
+                  row ->
+                      List.of(
+                          row.ref(),
+                          row.people(),
+                          row.erasuresWaiting(),
+                          row.placedBy(),
+                          row.since())));
     }
   }
 
   private static HoldsChanged sum(List<String> ids, Function<List<String>, HoldsChanged> change) {
     return IdOptions.batches(ids).stream()
         .map(change)
-        .reduce((a, b) -> new HoldsChanged(a.held() + b.held(), a.erasing() + b.erasing(), a.free() + b.free()))
+        .reduce(
+            (a, b) ->
+                new HoldsChanged(
+                    a.held() + b.held(), a.erasing() + b.erasing(), a.free() + b.free()))
         .orElseThrow();
   }
 }

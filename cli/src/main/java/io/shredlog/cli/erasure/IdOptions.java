@@ -20,16 +20,28 @@ final class IdOptions {
   @Parameters(paramLabel = "ID", description = "An id, such as 17 or courier:17.")
   private List<String> typed = new ArrayList<>();
 
-  @Option(names = "--file", paramLabel = "FILE", description = "A list or CSV file of ids; - for standard input.")
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "A list or CSV file of ids; - for standard input.")
   private @Nullable Path file;
 
-  @Option(names = "--column", paramLabel = "NAME", description = "The file's column of ids, by name or by number from 1.")
+  @Option(
+      names = "--column",
+      paramLabel = "NAME",
+      description = "The file's column of ids, by name or by number from 1.")
   private @Nullable String column;
 
-  @Option(names = "--header", negatable = true, description = "Whether the file's first row names its columns.")
+  @Option(
+      names = "--header",
+      negatable = true,
+      description = "Whether the file's first row names its columns.")
   private @Nullable Boolean header;
 
-  @Option(names = "--delimiter", paramLabel = "CHAR", description = "What separates the file's columns.")
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHAR",
+      description = "What separates the file's columns.")
   private @Nullable Character delimiter;
 
   @Option(names = "--kind", paramLabel = "KIND", description = "Put KIND: before every id.")
@@ -51,9 +63,13 @@ final class IdOptions {
     }
     List<String> ids;
     if (file == null) {
-      ids = IntStream.range(0, typed.size()).mapToObj(i -> IdList.checked(typed.get(i), "Argument " + (i + 1))).toList();
+      ids =
+          IntStream.range(0, typed.size())
+              .mapToObj(i -> IdList.checked(typed.get(i), "Argument " + (i + 1)))
+              .toList();
     } else {
-      byte[] bytes = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+      byte[] bytes =
+          file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
       IdList list = IdList.read(bytes, new IdList.Hints(column, header, delimiter));
       list.remarks().forEach(tell);
       ids = list.ids();

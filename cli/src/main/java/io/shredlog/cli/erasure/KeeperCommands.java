@@ -44,17 +44,23 @@ final class KeeperCommands {
     protected void run() {
       confirm(yes, keeper + " will no longer hold a share of the master key.");
       client().callPatiently(KeeperDesk.REPLACE, new KeeperDesk.Replace(keeper, spare));
-      Status status = AdminClient.poll(() -> client().callPatiently(KeeperDesk.STATUS, Nothing.NOTHING), this::replaced);
+      Status status =
+          AdminClient.poll(
+              () -> client().callPatiently(KeeperDesk.STATUS, Nothing.NOTHING), this::replaced);
       print(status, () -> describe(status) + keeper + " can now be removed.");
     }
 
     private boolean replaced(Status status) {
       progress("Giving " + spare + " the keyring, and destroying the old root.");
-      return status.settled() && status.keepers().stream().anyMatch(row -> row.name().equals(spare) && row.holdsRoot());
+      return status.settled()
+          && status.keepers().stream().anyMatch(row -> row.name().equals(spare) && row.holdsRoot());
     }
   }
 
-  @Command(name = "recover", description = "Restart the ledger from the survivors, when half of the keepers are lost for good.")
+  @Command(
+      name = "recover",
+      description =
+          "Restart the ledger from the survivors, when half of the keepers are lost for good.")
   static final class Recover extends ClusterCommand {
     @Option(names = "--yes", description = "Don't ask first.")
     private boolean yes;
@@ -72,9 +78,15 @@ final class KeeperCommands {
     }
   }
 
-  @Command(name = "write-off", description = "Stop waiting for lost keepers to destroy their shares. Receipts will say so.")
+  @Command(
+      name = "write-off",
+      description = "Stop waiting for lost keepers to destroy their shares. Receipts will say so.")
   static final class WriteOff extends ClusterCommand {
-    @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "What became of their disks.")
+    @Option(
+        names = "--reason",
+        required = true,
+        paramLabel = "TEXT",
+        description = "What became of their disks.")
     private String reason = "";
 
     @Option(names = "--yes", description = "Don't ask first.")
@@ -82,8 +94,12 @@ final class KeeperCommands {
 
     @Override
     protected void run() {
-      confirm(yes, "Whoever has the lost disks, and a copy of the data, could read people who are erased from now on.");
-      print(client().call(KeeperDesk.WRITE_OFF, new KeeperDesk.WriteOff(reason)), () -> "Written off.");
+      confirm(
+          yes,
+          "Whoever has the lost disks, and a copy of the data, could read people who are erased from now on.");
+      print(
+          client().call(KeeperDesk.WRITE_OFF, new KeeperDesk.WriteOff(reason)),
+          () -> "Written off.");
     }
   }
 
@@ -91,7 +107,13 @@ final class KeeperCommands {
     return Text.table(
             List.of("KEEPER", "ZONE", "UP", "HOLDS ROOT", "KEYRING"),
             status.keepers(),
-            row -> List.of(row.name(), row.zone(), row.up(), row.holdsRoot(), Text.bytes(row.keyringBytes())))
+            row ->
+                List.of(
+                    row.name(),
+                    row.zone(),
+                    row.up(),
+                    row.holdsRoot(),
+                    Text.bytes(row.keyringBytes())))
         + "%s leads. Root %,d, which %d shares open, is %s. %,d tombstones, %,d leases.\n"
             .formatted(
                 status.leader(),
@@ -102,6 +124,8 @@ final class KeeperCommands {
                 status.leases())
         + (status.unconfirmedShares().isEmpty()
             ? ""
-            : "An old root may survive on: " + String.join("; ", status.unconfirmedShares()) + ".\n");
+            : "An old root may survive on: "
+                + String.join("; ", status.unconfirmedShares())
+                + ".\n");
   }
 }

@@ -2,6 +2,7 @@ package io.shredlog.cli.erasure;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keeper.erasure.Receipt;
 import io.shredlog.keeper.erasure.ReceiptDesk;
@@ -21,7 +22,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
-import io.shredlog.keeper.ErasureState;
 
 /** The commands that issue and check receipts. */
 final class ReceiptCommands {
@@ -29,7 +29,8 @@ final class ReceiptCommands {
 
   @Command(
       name = "receipts",
-      description = "Issue a signed receipt for each finished request: all, or those of a reference or of some people.")
+      description =
+          "Issue a signed receipt for each finished request: all, or those of a reference or of some people.")
   static final class Issue extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
 
@@ -54,7 +55,8 @@ final class ReceiptCommands {
         Files.createDirectories(out);
         for (Receipt receipt : receipts) {
           Path file = out.resolve("receipt-" + receipt.statement().firstPosition() + ".json");
-          Files.writeString(file, Documents.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(receipt));
+          Files.writeString(
+              file, Documents.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(receipt));
         }
       }
       print(receipts, () -> table(receipts));
@@ -67,11 +69,13 @@ final class ReceiptCommands {
 
     private void fetchFor(List<String> ids) {
       for (List<String> batch : IdOptions.batches(ids)) {
-        for (var person : client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(batch)).people()) {
+        for (var person :
+            client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(batch)).people()) {
           var next = byLastPosition.ceilingEntry(person.position());
           if (person.state() != ErasureState.ERASED) {
             unfinished++;
-          } else if (next == null || next.getValue().statement().firstPosition() > person.position()) {
+          } else if (next == null
+              || next.getValue().statement().firstPosition() > person.position()) {
             fetch(person.position() - 1, person.position());
           }
         }
@@ -81,7 +85,8 @@ final class ReceiptCommands {
     private void fetch(long start, long through) {
       for (Long after = start; after != null; ) {
         var page = client().call(ReceiptDesk.RECEIPTS, new ReceiptDesk.Wanted(after, through, ref));
-        page.receipts().forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
+        page.receipts()
+            .forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
         unfinished += page.unfinished();
         after = page.next();
         progress("%,d receipts so far".formatted(byLastPosition.size()));
@@ -89,14 +94,19 @@ final class ReceiptCommands {
     }
   }
 
-  @Command(name = "verify", description = "Check a file of receipts. With --public-key it needs no cluster.")
+  @Command(
+      name = "verify",
+      description = "Check a file of receipts. With --public-key it needs no cluster.")
   static final class Verify extends ClusterCommand {
     record Verified(boolean valid, int receipts, String publicKey) {}
 
     @Parameters(paramLabel = "RECEIPT", description = "One receipt, or a list of them.")
     private Path file = Path.of("");
 
-    @Option(names = "--public-key", paramLabel = "KEY", description = "What `erasure public-key` printed, or a file that holds it.")
+    @Option(
+        names = "--public-key",
+        paramLabel = "KEY",
+        description = "What `erasure public-key` printed, or a file that holds it.")
     private @Nullable String publicKey;
 
     @Override
@@ -106,10 +116,13 @@ final class ReceiptCommands {
       for (int i = 0; i < receipts.size(); i++) {
         if (!receipts.get(i).signedBy(key)) {
           throw Refusal.invalid(
-              "Receipt %d of %d is NOT valid: it was altered, or another key signed it.".formatted(i + 1, receipts.size()));
+              "Receipt %d of %d is NOT valid: it was altered, or another key signed it."
+                  .formatted(i + 1, receipts.size()));
         }
       }
-      print(new Verified(true, receipts.size(), key), () -> table(receipts) + "Valid, and signed by " + key + ".");
+      print(
+          new Verified(true, receipts.size(), key),
+          () -> table(receipts) + "Valid, and signed by " + key + ".");
     }
 
     private List<Receipt> read() throws IOException {
@@ -122,7 +135,8 @@ final class ReceiptCommands {
       } catch (JacksonException _) {
         // Refused below.
       }
-      throw Refusal.invalid("The file is NOT a valid receipt. Use what `shredlog erasure receipts --json` printed.");
+      throw Refusal.invalid(
+          "The file is NOT a valid receipt. Use what `shredlog erasure receipts --json` printed.");
     }
 
     private String trustedKey() throws IOException {
@@ -133,7 +147,9 @@ final class ReceiptCommands {
       if (publicKey == null) {
         return client().call(ReceiptDesk.PUBLIC_KEY, Nothing.NOTHING).publicKey();
       }
-      return Files.isRegularFile(Path.of(publicKey)) ? Files.readString(Path.of(publicKey)).strip() : publicKey;
+      return Files.isRegularFile(Path.of(publicKey))
+          ? Files.readString(Path.of(publicKey)).strip()
+          : publicKey;
     }
   }
 
@@ -148,8 +164,16 @@ final class ReceiptCommands {
 
   private static String table(List<Receipt> receipts) {
     return Text.table(
-        List.of("REF", "PEOPLE", "ERASED", "EVENTS MATCHED", "WRITTEN OFF", "CONSUMERS UNCONFIRMED"),
+        List.of(
+            "REF", "PEOPLE", "ERASED", "EVENTS MATCHED", "WRITTEN OFF", "CONSUMERS UNCONFIRMED"),
         receipts.stream().map(Receipt::statement).toList(),
-        s -> Arrays.asList(s.ref(), s.people(), s.erasedAt(), s.eventsMatched(), s.writtenOff().size(), s.consumersUnconfirmed().size()));
+        s ->
+            Arrays.asList(
+                s.ref(),
+                s.people(),
+                s.erasedAt(),
+                s.eventsMatched(),
+                s.writtenOff().size(),
+                s.consumersUnconfirmed().size()));
   }
 }

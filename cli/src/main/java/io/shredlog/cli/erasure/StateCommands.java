@@ -24,7 +24,12 @@ final class StateCommands {
   @Command(name = "show", description = "Show people's erasures, and what they are waiting for.")
   static final class Show extends ClusterCommand {
     record One(
-        String id, ErasureState state, boolean hasKey, boolean held, long position, List<String> waitingFor) {}
+        String id,
+        ErasureState state,
+        boolean hasKey,
+        boolean held,
+        long position,
+        List<String> waitingFor) {}
 
     @Mixin private IdOptions people = new IdOptions();
 
@@ -41,18 +46,29 @@ final class StateCommands {
       Person first = shown.getFirst();
       print(
           people.single()
-              ? new One(first.id(), first.state(), first.hasKey(), first.held(), first.position(), waitingFor)
+              ? new One(
+                  first.id(),
+                  first.state(),
+                  first.hasKey(),
+                  first.held(),
+                  first.position(),
+                  waitingFor)
               : new Shown(shown, waitingFor),
           () ->
               Text.table(
                       List.of("ID", "STATE", "HAS KEY", "HELD"),
                       shown,
-                      person -> List.of(person.id(), person.state(), person.hasKey(), person.held()))
-                  + waitingFor.stream().map(reason -> "Waiting for " + reason + "\n").collect(Collectors.joining()));
+                      person ->
+                          List.of(person.id(), person.state(), person.hasKey(), person.held()))
+                  + waitingFor.stream()
+                      .map(reason -> "Waiting for " + reason + "\n")
+                      .collect(Collectors.joining()));
     }
   }
 
-  @Command(name = "list", description = "List erasure requests. The ledger can't name their people.")
+  @Command(
+      name = "list",
+      description = "List erasure requests. The ledger can't name their people.")
   static final class ListAll extends ClusterCommand {
     @Option(names = "--ref", paramLabel = "TICKET", description = "Only those with this reference.")
     private @Nullable String ref;
@@ -64,7 +80,8 @@ final class StateCommands {
     protected void run() {
       var requests = new ArrayList<ErasureRoutes.Request>();
       for (Long after = 0L; after != null; ) {
-        ErasureRoutes.Listed page = client().call(ErasureRoutes.LIST, new ErasureRoutes.Page(after, ref));
+        ErasureRoutes.Listed page =
+            client().call(ErasureRoutes.LIST, new ErasureRoutes.Page(after, ref));
         requests.addAll(page.erasures());
         after = page.next();
         progress("%,d requests so far".formatted(requests.size()));
@@ -76,7 +93,9 @@ final class StateCommands {
               Text.table(
                   List.of("ACCEPTED", "PEOPLE", "STATE", "REF", "BY"),
                   requests,
-                  r -> Arrays.asList(r.acceptedAt(), r.people(), r.state(), r.ref(), r.requestedBy())));
+                  r ->
+                      Arrays.asList(
+                          r.acceptedAt(), r.people(), r.state(), r.ref(), r.requestedBy())));
     }
   }
 }

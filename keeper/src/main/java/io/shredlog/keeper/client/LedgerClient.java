@@ -3,6 +3,7 @@ package io.shredlog.keeper.client;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
@@ -13,6 +14,7 @@ import io.shredlog.keeper.keyring.OpenPage;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Caller;
+import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Timer;
@@ -21,8 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import io.shredlog.keeper.ledger.LedgerQueries;
-import io.shredlog.keeper.ErasureState;
 
 /** Calls the ledger's leader on behalf of one cluster. */
 public final class LedgerClient implements Ledger {
@@ -102,7 +102,8 @@ public final class LedgerClient implements Ledger {
 
   /** The watermarks, and what holds up the last tombstone. */
   public CompletableFuture<LedgerQueries.Progress> progress() {
-    return call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(Long.MAX_VALUE, ErasureState.ACCEPTED));
+    return call(
+        LedgerQueries.PROGRESS, new LedgerQueries.Awaited(Long.MAX_VALUE, ErasureState.ACCEPTED));
   }
 
   @Override

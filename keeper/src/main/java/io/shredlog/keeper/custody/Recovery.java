@@ -48,7 +48,8 @@ public final class Recovery {
   public static void serve(Env env, Supplier<Replica<?>> replica, Vault vault) {
     env.rpc()
         .serve(SURVEY, (_, _) -> env.threads().disk().submit(() -> survey(replica.get(), vault)));
-    env.rpc().serve(RECOVER, (_, _) -> replica.get().recoverAlone().thenApply(_ -> Nothing.NOTHING));
+    env.rpc()
+        .serve(RECOVER, (_, _) -> replica.get().recoverAlone().thenApply(_ -> Nothing.NOTHING));
   }
 
   /** Recovers, or refuses and changes nothing. */

@@ -6,10 +6,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.LedgerQueries;
-import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Nothing;
@@ -63,7 +60,8 @@ public final class CopyDesk {
   }
 
   private CompletableFuture<Copy[]> list(boolean all) {
-    return ledger.progress()
+    return ledger
+        .progress()
         .thenCombine(
             metadata.latest(),
             (progress, image) ->
@@ -88,7 +86,8 @@ public final class CopyDesk {
         "written off by "
             + principal
             + (request.reason() == null ? "" : " (" + request.reason() + ")");
-    return ledger.progress()
+    return ledger
+        .progress()
         .thenCompose(
             progress ->
                 metadata

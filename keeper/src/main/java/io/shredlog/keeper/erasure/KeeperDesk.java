@@ -9,6 +9,7 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.custody.Recovery;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Custody;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -19,7 +20,6 @@ import io.shredlog.runtime.Refusal;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import io.shredlog.keeper.custody.Recovery;
 
 /** Answers the {@code keeper} commands. */
 public final class KeeperDesk {
@@ -68,7 +68,10 @@ public final class KeeperDesk {
 
   public void serve() {
     node.admin().serve(STATUS, (_, _) -> status());
-    node.admin().serve(RECOVER, (_, _) -> Recovery.run(node.env(), KeeperService.intended(node.metadata().image())));
+    node.admin()
+        .serve(
+            RECOVER,
+            (_, _) -> Recovery.run(node.env(), KeeperService.intended(node.metadata().image())));
     node.admin().serve(WRITE_OFF, this::writeOff);
     node.admin()
         .serve(

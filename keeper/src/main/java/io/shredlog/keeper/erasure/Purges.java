@@ -25,7 +25,8 @@ public record Purges(SortedMap<String, Long> purgedThrough) {
     Rows rows = node.metadata().image();
     var purged = new TreeMap<String, Long>();
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
-      if (stream.contents() != StreamInfo.Contents.NO_PERSONAL_DATA && !stream.name().equals(TOPIC)) {
+      if (stream.contents() != StreamInfo.Contents.NO_PERSONAL_DATA
+          && !stream.name().equals(TOPIC)) {
         ConsumerInfo.of(rows, stream).stream()
             .filter(c -> c.reads() == ConsumerInfo.Reads.OPEN || !c.moved(stream))
             .forEach(consumer -> purged.put(consumer.name(), 0L));

@@ -2,12 +2,12 @@ package io.shredlog.keeper.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HexFormat;
 import java.util.List;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -76,7 +76,8 @@ public record Receipt(Statement statement, String publicKey, String signature) {
   }
 
   static String publicKeyOf(byte[] seed) {
-    return HexFormat.of().formatHex(new Ed25519PrivateKeyParameters(seed).generatePublicKey().getEncoded());
+    return HexFormat.of()
+        .formatHex(new Ed25519PrivateKeyParameters(seed).generatePublicKey().getEncoded());
   }
 
   /** Whether the holder of that key signed this statement. The receipt's own key proves nothing. */
@@ -90,7 +91,8 @@ public record Receipt(Statement statement, String publicKey, String signature) {
     }
     byte[] message = bytesOf(statement);
     HexFormat hex = HexFormat.of();
-    return Ed25519.verify(hex.parseHex(signature), 0, hex.parseHex(trustedKey), 0, message, 0, message.length);
+    return Ed25519.verify(
+        hex.parseHex(signature), 0, hex.parseHex(trustedKey), 0, message, 0, message.length);
   }
 
   private static byte[] bytesOf(Statement statement) {

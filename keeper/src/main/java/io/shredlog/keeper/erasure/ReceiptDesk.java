@@ -68,7 +68,10 @@ public final class ReceiptDesk {
     node.admin()
         .serve(
             PUBLIC_KEY,
-            (_, _) -> ledger.secret(SIGNING_SECRET).thenApply(s -> new PublicKey(Receipt.publicKeyOf(s))));
+            (_, _) ->
+                ledger
+                    .secret(SIGNING_SECRET)
+                    .thenApply(s -> new PublicKey(Receipt.publicKeyOf(s))));
   }
 
   private CompletableFuture<Issued> issue(Wanted wanted) {
@@ -81,7 +84,8 @@ public final class ReceiptDesk {
               List<Story> asked =
                   page.stories().stream()
                       .filter(story -> story.run().after() < through)
-                      .filter(story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
+                      .filter(
+                          story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
                       .toList();
               List<Story> erased = asked.stream().filter(story -> story.erased() != null).toList();
               Long next = page.next() != null && page.next() < through ? page.next() : null;
@@ -106,7 +110,8 @@ public final class ReceiptDesk {
     }
     return ledger
         .secret(SIGNING_SECRET)
-        .thenCombine(Purges.read(node), (seed, purges) -> new Issuer(identity.registryId(), seed, purges));
+        .thenCombine(
+            Purges.read(node), (seed, purges) -> new Issuer(identity.registryId(), seed, purges));
   }
 
   private CompletableFuture<Receipt> receipt(Issuer issuer, Story story) {
@@ -127,7 +132,8 @@ public final class ReceiptDesk {
             batch ->
                 keys.inspect(idsOf(batch))
                     .thenApply(ReceiptDesk::countPunctured)
-                    .thenCompose(n -> countDestroyedKeys(batch.through(), through).thenApply(m -> n + m)));
+                    .thenCompose(
+                        n -> countDestroyedKeys(batch.through(), through).thenApply(m -> n + m)));
   }
 
   private static long countPunctured(byte[] answers) {

@@ -32,7 +32,8 @@ public record IdList(List<String> ids, List<String> remarks) {
       Pattern.compile("(.*:)?-?\\d+([.,]\\d+[eE][+-]?|[eE][+-])\\d+");
 
   /** What the user said about the file, where they did. */
-  public record Hints(@Nullable String column, @Nullable Boolean header, @Nullable Character delimiter) {}
+  public record Hints(
+      @Nullable String column, @Nullable Boolean header, @Nullable Character delimiter) {}
 
   /** The column of ids, and the index of the row that names it, or -1. */
   private record Layout(int column, int headerRow) {}
@@ -81,7 +82,8 @@ public record IdList(List<String> ids, List<String> remarks) {
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
       String id = row.cell(layout.column);
-      boolean repeatsHeader = header != null && header.filled() > 1 && row.cells().equals(header.cells());
+      boolean repeatsHeader =
+          header != null && header.filled() > 1 && row.cells().equals(header.cells());
       if (index <= layout.headerRow || id.isEmpty() || repeatsHeader) {
         remarks.add("Skipped line " + row.line() + ": " + String.join(", ", row.cells()));
       } else if (header != null && isWider(row, header)) {
@@ -95,7 +97,8 @@ public record IdList(List<String> ids, List<String> remarks) {
   }
 
   private static boolean isWider(Row row, Row header) {
-    return IntStream.range(header.cells().size(), row.cells().size()).anyMatch(c -> !row.cell(c).isEmpty());
+    return IntStream.range(header.cells().size(), row.cells().size())
+        .anyMatch(c -> !row.cell(c).isEmpty());
   }
 
   private static Layout layoutOf(List<Row> rows, Hints hints) {
@@ -117,7 +120,9 @@ public record IdList(List<String> ids, List<String> remarks) {
       if (people.size() == 1 && bare.isEmpty()) {
         return new Layout(people.getFirst(), index);
       }
-      if (bare.size() == 1 && people.isEmpty() && columnsNamed(row, RIVAL_COLUMN).stream().allMatch(bare::contains)) {
+      if (bare.size() == 1
+          && people.isEmpty()
+          && columnsNamed(row, RIVAL_COLUMN).stream().allMatch(bare::contains)) {
         return new Layout(bare.getFirst(), index);
       }
       throw Refusal.invalid(
@@ -134,7 +139,9 @@ public record IdList(List<String> ids, List<String> remarks) {
       return new Layout(column, -1);
     }
     int named = 0;
-    while (named < top.size() && !isUsualName(top.get(named).cell(column)) && top.get(named).cell(column).contains(" ")) {
+    while (named < top.size()
+        && !isUsualName(top.get(named).cell(column))
+        && top.get(named).cell(column).contains(" ")) {
       named++;
     }
     if (named == top.size() || !isUsualName(top.get(named).cell(column))) {
@@ -153,13 +160,16 @@ public record IdList(List<String> ids, List<String> remarks) {
       int number = Integer.parseInt(column) - 1;
       int named =
           IntStream.range(0, top.size())
-              .filter(index -> !Boolean.FALSE.equals(header) && isUsualName(top.get(index).cell(number)))
+              .filter(
+                  index ->
+                      !Boolean.FALSE.equals(header) && isUsualName(top.get(index).cell(number)))
               .findFirst()
               .orElse(Boolean.TRUE.equals(header) ? 0 : -1);
       return new Layout(number, named);
     }
     for (int index = 0; index < top.size(); index++) {
-      List<Integer> matches = columnsWhere(top.get(index), cell -> plain(cell).equals(plain(column)));
+      List<Integer> matches =
+          columnsWhere(top.get(index), cell -> plain(cell).equals(plain(column)));
       if (matches.size() > 1) {
         throw Refusal.invalid("Two columns are named '" + column + "'. Give --column NUMBER.");
       }
@@ -188,7 +198,10 @@ public record IdList(List<String> ids, List<String> remarks) {
   }
 
   private static List<Integer> columnsWhere(Row row, Predicate<String> test) {
-    return IntStream.range(0, row.cells().size()).filter(c -> test.test(row.cell(c))).boxed().toList();
+    return IntStream.range(0, row.cells().size())
+        .filter(c -> test.test(row.cell(c)))
+        .boxed()
+        .toList();
   }
 
   private static String plain(String name) {

@@ -101,7 +101,8 @@ final class Sheet {
         line = parser.getCurrentLineNumber() + 1;
       }
     } catch (IOException | UncheckedIOException _) {
-      throw Refusal.invalid("Line " + line + " has a quotation mark out of place. Correct the file.");
+      throw Refusal.invalid(
+          "Line " + line + " has a quotation mark out of place. Correct the file.");
     }
     return rows;
   }

@@ -57,7 +57,9 @@ class IdListTest {
   @ParameterizedTest
   @MethodSource("refused")
   void aDoubtfulFileIsRefusedWithItsCause(String file, String cause) {
-    assertThatThrownBy(() -> read(file, NONE)).isInstanceOf(Refusal.class).hasMessageContaining(cause);
+    assertThatThrownBy(() -> read(file, NONE))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(cause);
   }
 
   @Test
@@ -65,7 +67,8 @@ class IdListTest {
     assertThat(read("ada\nuser\n12e45\nauth0|7\nJo Roe\n", NONE).ids())
         .containsExactly("ada", "user", "12e45", "auth0|7", "Jo Roe");
     assertThat(read("Kunde\n17\n", new Hints(null, true, null)).ids()).containsExactly("17");
-    assertThat(read("user\n17\n", new Hints(null, false, null)).ids()).containsExactly("user", "17");
+    assertThat(read("user\n17\n", new Hints(null, false, null)).ids())
+        .containsExactly("user", "17");
   }
 
   @Test
@@ -89,9 +92,12 @@ class IdListTest {
 
   @Test
   void anotherEncodingMattersOnlyWhereItChangesAnId() {
-    assertThat(IdList.read("\ufeffid\tname\r\nzoë\tZ\r\n".getBytes(UTF_16LE), NONE).ids()).containsExactly("zoë");
-    assertThat(IdList.read("id;name\n17;Zoë\n".getBytes(ISO_8859_1), NONE).ids()).containsExactly("17");
-    assertThatThrownBy(() -> IdList.read("17\nzoë\n".getBytes(ISO_8859_1), NONE)).hasMessageContaining("Line 2");
+    assertThat(IdList.read("\ufeffid\tname\r\nzoë\tZ\r\n".getBytes(UTF_16LE), NONE).ids())
+        .containsExactly("zoë");
+    assertThat(IdList.read("id;name\n17;Zoë\n".getBytes(ISO_8859_1), NONE).ids())
+        .containsExactly("17");
+    assertThatThrownBy(() -> IdList.read("17\nzoë\n".getBytes(ISO_8859_1), NONE))
+        .hasMessageContaining("Line 2");
   }
 
   private static IdList read(String file, Hints hints) {
