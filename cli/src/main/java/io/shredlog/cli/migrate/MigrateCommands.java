@@ -1,10 +1,32 @@
 package io.shredlog.cli.migrate;
 
 import io.shredlog.cli.CommandTree;
+import java.util.List;
 
 /** The commands for migrations. */
 public final class MigrateCommands {
   private MigrateCommands() {}
 
-  public static void addTo(CommandTree tree) {}
+  public static void addTo(CommandTree tree) {
+    tree.add(
+        "migrate",
+        "Turn a live plaintext stream into a sealed one.",
+        List.of(
+            RunCommand.class,
+            StepCommands.Readers.class,
+            StepCommands.Writers.class,
+            StepCommands.Backfill.class,
+            StepCommands.Cutover.class,
+            StepCommands.Retire.class,
+            ControlCommands.Status.class,
+            ControlCommands.Pause.class,
+            ControlCommands.Resume.class,
+            ControlCommands.Rollback.class,
+            ReportCommand.class));
+    tree.add(
+        "findings",
+        "See the history that a policy cannot attribute.",
+        List.of(FindingCommands.ListAll.class));
+    tree.add("policy", "Draft, check and amend policies.", List.of(FindingCommands.Amend.class));
+  }
 }

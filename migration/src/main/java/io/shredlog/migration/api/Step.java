@@ -22,6 +22,11 @@ public enum Step {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** The step after this one, which is not the last. */
+  public Step next() {
+    return values()[ordinal() + 1];
+  }
+
   public boolean isBefore(Step other) {
     return compareTo(other) < 0;
   }

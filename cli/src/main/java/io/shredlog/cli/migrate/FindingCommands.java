@@ -1,0 +1,59 @@
+package io.shredlog.cli.migrate;
+
+import io.shredlog.cli.Text;
+import io.shredlog.migration.api.FindingGroup;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Listing findings, and amending the policy to settle them. */
+final class FindingCommands {
+  private FindingCommands() {}
+
+  static String describe(List<FindingGroup> findings) {
+    if (findings.isEmpty()) {
+      return "No findings.\n";
+    }
+    return Text.table(
+        List.of("PARTITION", "FIRST OFFSET", "EVENTS", "TYPE", "AT", "REASON", "QUARANTINED"),
+        findings,
+        f ->
+            List.of(
+                f.partition(),
+                Long.toString(f.firstOffset()),
+                f.events(),
+                f.entityType(),
+                f.path(),
+                f.reason(),
+                f.quarantined()));
+  }
+
+  @Command(name = "list", description = "List what the backfill could not attribute, without its content.")
+  static final class ListAll extends MigrationCommand {
+    @Override
+    protected void run() {
+      FindingGroup[] findings = client().call(MigrationRoutes.FINDINGS, of());
+      print(findings, () -> describe(List.of(findings)));
+    }
+  }
+
+  @Command(name = "apply", description = "Amend a policy, to attribute what it could not.")
+  static final class Amend extends MigrationCommand {
+    @Option(names = "--policy", required = true, paramLabel = "FILE", description = "The whole amended policy.")
+    Path policy = Path.of("");
+
+    @Option(names = "--yes", description = "Don't ask.")
+    boolean yes;
+
+    @Override
+    protected void run() {
+      var request = new MigrationRoutes.Amend(stream, policyIn(policy));
+      confirm(yes, "An amendment to the policy of '" + stream + "' can't be taken back.");
+      MigrationStatus status = client().callPatiently(MigrationRoutes.AMEND, request);
+      print(status, () -> "Every partition of '" + stream + "' has the amended policy.");
+    }
+  }
+}
