@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.keeper.ErasureState;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationReport;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -35,7 +35,9 @@ class MigrationTest {
     assertEquals(first, quayside.read("lake", 0, 0), "no change before its own cutover");
     MigrationStatus done = quayside.cutover().retire();
 
-    assertEquals(List.of(1500L, 1500L, 1500L), List.of(done.eventsTotal(), done.eventsSealed(), done.eventsVerified()));
+    assertEquals(
+        List.of(1500L, 1500L, 1500L),
+        List.of(done.eventsTotal(), done.eventsSealed(), done.eventsVerified()));
     assertEquals(first, quayside.read("app", 0, 0));
     assertEquals(second, quayside.read("app", 1, 0));
     assertEquals(Orders.redacted(first), Orders.without(quayside.read("lake", 0, 0)));
@@ -55,10 +57,14 @@ class MigrationTest {
     quayside.writers();
     var rollback = new MigrationRoutes.Rollback(STREAM, null, null);
     assertTrue(quayside.refusal(MigrationRoutes.ROLLBACK, rollback).contains("final"));
-    assertTrue(quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving()).contains("migrate backfill"));
+    assertTrue(
+        quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving()).contains("migrate backfill"));
     quayside.backfill();
     assertTrue(quayside.refusal(MigrationRoutes.RETIRE, ORDERS).contains("migrate cutover"));
-    assertTrue(quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving("ap")).contains("no consumer 'ap'"));
+    assertTrue(
+        quayside
+            .refusal(MigrationRoutes.CUTOVER, Quayside.moving("ap"))
+            .contains("no consumer 'ap'"));
     quayside.cutover("app");
     assertTrue(quayside.refusal(MigrationRoutes.RETIRE, ORDERS).contains("lake"));
     quayside.cutover("lake").retire();
@@ -84,7 +90,12 @@ class MigrationTest {
   @Test
   void gapsEmptyPartitionsAndLateStartsKeepTheirOffsets() {
     var quayside = new Quayside(4, 4);
-    List<Event> sparse = List.of(Orders.order(0, 1, 2), Orders.order(3, 1, 2), Orders.order(4, 2, 3), Orders.order(9, 3, 1));
+    List<Event> sparse =
+        List.of(
+            Orders.order(0, 1, 2),
+            Orders.order(3, 1, 2),
+            Orders.order(4, 2, 3),
+            Orders.order(9, 3, 1));
     quayside.load(0, 0, 12, sparse);
     quayside.load(1, 50, 50, List.of());
     List<Event> farApart = List.of(Orders.order(5, 1, 2), Orders.order(2_000_000_000, 1, 2));
@@ -164,10 +175,14 @@ class MigrationTest {
     MigrationReport report = quayside.call(MigrationRoutes.REPORT, ORDERS);
     assertEquals(
         List.of("order 594 594", "refund 6 6"),
-        report.history().stream().map(t -> t.entityType() + " " + t.oldCount() + " " + t.newCount()).toList());
+        report.history().stream()
+            .map(t -> t.entityType() + " " + t.oldCount() + " " + t.newCount())
+            .toList());
     report.history().forEach(type -> assertEquals(type.oldChecksum(), type.newChecksum()));
     assertEquals(List.of(new MigrationReport.Consumer("app", "open", true)), report.consumers());
-    assertEquals(List.of("deleted", "deleted", "deleted"), report.copies().stream().map(MigrationReport.Copy::state).toList());
+    assertEquals(
+        List.of("deleted", "deleted", "deleted"),
+        report.copies().stream().map(MigrationReport.Copy::state).toList());
     assertEquals("finished the retire step", report.journal().getLast().what());
   }
 
@@ -180,7 +195,8 @@ class MigrationTest {
     quayside.erase(ErasureState.ERASED, "3");
     assertEquals(LOG_NODES, quayside.disksShowing("city-"));
 
-    String stricter = Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
+    String stricter =
+        Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
     quayside.readers(stricter);
     assertEquals(3, quayside.copies().size(), "the cities are plaintext now");
     quayside.writers();
@@ -189,7 +205,9 @@ class MigrationTest {
 
     assertEquals(List.of(2L, 700L), List.of((long) done.generation(), done.eventsVerified()));
     assertEquals(
-        Orders.without(events, 3).stream().map(text -> text.replace("\"city-3-\"", "null")).toList(),
+        Orders.without(events, 3).stream()
+            .map(text -> text.replace("\"city-3-\"", "null"))
+            .toList(),
         Orders.without(quayside.read("app", 0, 0)));
     assertEquals(List.of(), quayside.disksShowing("city-"));
   }

@@ -31,7 +31,8 @@ final class Orders {
   /** Events numbered from {@code first}, among that many people. One in a hundred is a refund. */
   static List<Event> history(int first, int count, int people) {
     return IntStream.range(first, first + count)
-        .mapToObj(n -> n % 100 == 57 ? refund(n, n % people) : order(n, n % people, (7 * n + 3) % people))
+        .mapToObj(
+            n -> n % 100 == 57 ? refund(n, n % people) : order(n, n % people, (7 * n + 3) % people))
         .toList();
   }
 
@@ -71,7 +72,14 @@ final class Orders {
     return events.stream()
         .map(
             event -> {
-              String text = event.offset() + " " + event.timestamp() + " " + event.keyText() + " " + event.valueText();
+              String text =
+                  event.offset()
+                      + " "
+                      + event.timestamp()
+                      + " "
+                      + event.keyText()
+                      + " "
+                      + event.valueText();
               for (int person : erased) {
                 text = text.replace("\"" + secretOf(person) + "\"", "null");
               }
@@ -82,7 +90,9 @@ final class Orders {
 
   /** The same, for everyone. */
   static List<String> redacted(List<Event> events) {
-    return without(events).stream().map(text -> text.replaceAll("\"secret-\\d+-\"", "null")).toList();
+    return without(events).stream()
+        .map(text -> text.replaceAll("\"secret-\\d+-\"", "null"))
+        .toList();
   }
 
   private static String person(int id) {

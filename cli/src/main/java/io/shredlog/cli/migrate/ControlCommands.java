@@ -36,7 +36,8 @@ final class ControlCommands {
 
   @Command(
       name = "rollback",
-      description = "Undo the present step: move consumers back or, before any cutover, discard the backfill.")
+      description =
+          "Undo the present step: move consumers back or, before any cutover, discard the backfill.")
   static final class Rollback extends MigrationCommand {
     @Option(names = "--consumer", paramLabel = "NAME", description = "Move only this one back.")
     @Nullable List<String> consumers;
@@ -44,7 +45,9 @@ final class ControlCommands {
     @Option(names = "--backfill", description = "Undo both the cutover and the backfill.")
     boolean backfill;
 
-    @Option(names = "--yes", description = "Changes nothing: a rollback loses no data, so never asks.")
+    @Option(
+        names = "--yes",
+        description = "Changes nothing: a rollback loses no data, so never asks.")
     boolean yes;
 
     @Override

@@ -31,7 +31,9 @@ final class FindingCommands {
                 f.quarantined()));
   }
 
-  @Command(name = "list", description = "List what the backfill could not attribute, without its content.")
+  @Command(
+      name = "list",
+      description = "List what the backfill could not attribute, without its content.")
   static final class ListAll extends MigrationCommand {
     @Override
     protected void run() {
@@ -42,7 +44,11 @@ final class FindingCommands {
 
   @Command(name = "apply", description = "Amend a policy, to attribute what it could not.")
   static final class Amend extends MigrationCommand {
-    @Option(names = "--policy", required = true, paramLabel = "FILE", description = "The whole amended policy.")
+    @Option(
+        names = "--policy",
+        required = true,
+        paramLabel = "FILE",
+        description = "The whole amended policy.")
     Path policy = Path.of("");
 
     @Option(names = "--yes", description = "Don't ask.")

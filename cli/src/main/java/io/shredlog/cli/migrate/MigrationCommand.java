@@ -29,7 +29,7 @@ abstract class MigrationCommand extends ClusterCommand {
 
   /** A policy file's text. A wrong one is refused here, before anything is asked or changed. */
   static String policyIn(Path file) {
-    return Policy.parse(Documents.readText(file)).text();
+    return Policy.parse(Documents.text(file)).text();
   }
 
   /** Shows progress until a step is done. It fails if the step is blocked or rolled back. */
@@ -47,7 +47,8 @@ abstract class MigrationCommand extends ClusterCommand {
           }
           if (status.state() == State.BLOCKED) {
             throw Refusal.conflict(
-                "The %s step is blocked. %s".formatted(step.word(), status.waitingFor().getFirst()));
+                "The %s step is blocked. %s"
+                    .formatted(step.word(), status.waitingFor().getFirst()));
           }
           progress(progressOf(status));
           return false;
@@ -101,7 +102,8 @@ abstract class MigrationCommand extends ClusterCommand {
             status.consumersTotal()));
     status.waitingFor().forEach(line -> text.append(line).append('\n'));
     if (status.state() == State.DONE && status.step() != Step.RETIRE) {
-      text.append("Next: shredlog migrate %s %s".formatted(status.step().next().word(), status.stream()));
+      text.append(
+          "Next: shredlog migrate %s %s".formatted(status.step().next().word(), status.stream()));
     }
     return text.toString();
   }

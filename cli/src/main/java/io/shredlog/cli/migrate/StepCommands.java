@@ -76,7 +76,10 @@ final class StepCommands {
 
     @Override
     protected void run() {
-      take(Step.BACKFILL, MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(stream, maxRate, redo));
+      take(
+          Step.BACKFILL,
+          MigrationRoutes.BACKFILL,
+          new MigrationRoutes.Backfill(stream, maxRate, redo));
     }
   }
 

@@ -165,7 +165,7 @@ final class Steps {
     if (present.equals(amended.text())) {
       return;
     }
-    // AMENDS
+    amended.checkAmends(Policy.parse(present));
     order(stream.amended(amended.text()), amended.text());
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
