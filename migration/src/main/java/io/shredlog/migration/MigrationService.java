@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.export.PersonSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.keys.Keys;
@@ -68,7 +69,8 @@ public final class MigrationService {
     new Scrubber(node, loop, keys, histories).start();
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
-    Readiness.serve(node.env(), histories);
+    new PersonSearch(node, keys, histories).start();
+Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);
     }

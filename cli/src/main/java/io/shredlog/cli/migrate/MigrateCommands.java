@@ -27,6 +27,7 @@ public final class MigrateCommands {
         "findings",
         "See the history that a policy cannot attribute.",
         List.of(FindingCommands.ListAll.class));
-    tree.add("policy", "Draft, check and amend policies.", List.of(FindingCommands.Amend.class));
+    tree.add("person", "Answer an access request.", List.of(ExportCommand.class));
+tree.add("policy", "Draft, check and amend policies.", List.of(FindingCommands.Amend.class));
   }
 }

@@ -12,7 +12,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.KeyIdFile;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
-import io.shredlog.migration.model.Rules;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
@@ -59,22 +59,24 @@ public final class Sealer {
 
   private final Env env;
   private final Keys keys;
+private final Quarantines quarantines;
   private final Pool<Scratch> scratches = new Pool<>(Scratch::new);
 
   public Sealer(NodeContext node, Keys keys) {
 
     this.env = node.env();
     this.keys = keys;
+this.quarantines = new Quarantines(node.metadata(), keys);
   }
 
   /** Seals a range. The file is then synced on this replica, and on no other. */
   public CompletableFuture<Outcome> seal(
-      History history, String streamId, Build build, int index, AttachedPolicy policy) {
+      History history, Build build, int index, AttachedPolicy policy) {
     return scratches.lend(
         scratch ->
             env.threads()
                 .bulk()
-                .compose(() -> new Run(history, streamId, build, index, policy, scratch).start()));
+                .compose(() -> new Run(history, build, index, policy, scratch).start()));
   }
 
   /** Lets go of the buffers. */
@@ -99,9 +101,7 @@ public final class Sealer {
     private boolean blocked;
 
     Run(
-        History history,
-        String streamId,
-        Build build,
+        History history, Build build,
         int index,
         AttachedPolicy policy,
         Scratch scratch) {
@@ -110,7 +110,7 @@ public final class Sealer {
       this.index = index;
       this.policyVersion = policy.version();
       this.scratch = scratch;
-      this.rules = Rules.of(keys, streamId, policy);
+      this.rules = history.partition().rules(policy);
       this.source =
           new OldEvents(
               history.partition(), build.generation() - 1, build.from(index), build.to(index));
@@ -142,7 +142,7 @@ public final class Sealer {
         // The rest is still read, so that one amendment can answer every finding.
         return Repeat.AGAIN;
       }
-      return keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK)
+      return declareQuarantine(parts).thenCompose(_ -> keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK))
           .thenRunAsync(() -> write(parts), env.threads().bulk())
           .thenCompose(
               _ -> draft.syncIsDue() ? env.threads().disk().run(draft::sync) : Futures.done())
@@ -163,7 +163,12 @@ public final class Sealer {
       return parts;
     }
 
-    private void record(List<Finding> found) {
+    private CompletableFuture<Void> declareQuarantine(int parts) {
+  return scratch.parts.stream().limit(parts).anyMatch(part -> part.plan.usesQuarantineKey())
+    ? quarantines.declare(history.streamId(), rules.quarantineKey()) : Futures.done();
+}
+
+private void record(List<Finding> found) {
       if (!found.isEmpty()) {
         var all = new ArrayList<>(findings);
         found.forEach(one -> all.add(FindingGroup.of(history.partition().id().index(), one)));

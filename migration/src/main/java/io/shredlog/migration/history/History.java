@@ -50,10 +50,8 @@ public final class History implements PartitionHistory {
     return partition.replica().id();
   }
 
-  /** The stream's id, unless the stream has been deleted. */
-  public @Nullable String streamId() {
-    Placement placement = Placement.find(node.metadata().image(), group());
-    return placement == null ? null : placement.streamId();
+  public String streamId() {
+    return partition.streamId();
   }
 
   /** The replica's files. */

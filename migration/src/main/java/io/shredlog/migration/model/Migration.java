@@ -64,8 +64,8 @@ public record Migration(
     return new Migration(streamId, generation, Stage.ATTACHING, orders, List.of(), List.of());
   }
 
-  public static @Nullable Migration find(Rows rows, @Nullable String streamId) {
-    return streamId == null ? null : rows.get(TABLE, streamId);
+  public static @Nullable Migration find(Rows rows, String streamId) {
+    return rows.get(TABLE, streamId);
   }
 
   /** Whether ranges are to be sealed now. */

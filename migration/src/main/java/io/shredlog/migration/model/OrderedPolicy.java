@@ -11,8 +11,8 @@ public record OrderedPolicy(String streamId, AttachedPolicy policy) {
   /** By stream id. */
   public static final Table<OrderedPolicy> TABLE = new Table<>("policies", OrderedPolicy.class);
 
-  public static @Nullable OrderedPolicy find(Rows rows, @Nullable String streamId) {
-    return streamId == null ? null : rows.get(TABLE, streamId);
+  public static @Nullable OrderedPolicy find(Rows rows, String streamId) {
+    return rows.get(TABLE, streamId);
   }
 
   /** The version of the stream's newest policy, or 0 if it has none. */

@@ -7,7 +7,7 @@ import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.migration.flow.Repeat;
 import io.shredlog.migration.history.History;
-import io.shredlog.migration.model.Rules;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
@@ -45,11 +45,13 @@ final class ScrubPass {
   private final KeyBatch people = new KeyBatch();
   private final Plan plan = new Plan();
   private final BatchWriter writer = new BatchWriter(Compression.ZSTD);
-  private boolean attributed = true;
+  private final Quarantines quarantines;
+private boolean attributed = true;
 
   ScrubPass(LocalCopy copy, Keys keys, long position, int policyVersion, BooleanSupplier yielding) {
     this.copy = copy;
     this.keys = keys;
+this.quarantines = new Quarantines(copy.node().metadata(), keys);
     this.position = position;
     this.policyVersion = policyVersion;
     this.yielding = yielding;
@@ -77,7 +79,7 @@ final class ScrubPass {
     if (reached < marker) {
       throw behind();
     }
-    StreamRules rules = Rules.of(keys, copy.stream().id(), policy);
+    StreamRules rules = partition.rules(policy);
     return Repeat.forEach(
         bulk,
         segments.stream().filter(segment -> segment.cleanThrough() < position).toList(),
@@ -105,6 +107,7 @@ final class ScrubPass {
       return CompletableFuture.failedFuture(Refusal.unavailable("The scrub gives way."));
     }
     var result = new ArrayList<StoredBatch>(page.size());
+boolean namesNobody = false;
     for (StoredBatch batch : page) {
       plan.scan(
           rules, events.clear().read(batch.bytes().duplicate()), batch.form(), people.clear());
@@ -118,8 +121,10 @@ final class ScrubPass {
       boolean changed =
           people.count(KeyBatch.Outcome.ERASED) > 0 && plan.scrub(scrubbed.clear()) > 0;
       result.add(changed ? replacementFor(batch) : batch);
+namesNobody |= plan.usesQuarantineKey();
     }
-    return CompletableFuture.completedFuture(result);
+    // No scrub reaches an event that names nobody, so something else must hold erasures for it.
+return namesNobody ? quarantines.declare(copy.stream().id(), rules.quarantineKey()).thenApply(_ -> result) : CompletableFuture.completedFuture(result);
   }
 
   private StoredBatch replacementFor(StoredBatch batch) {

@@ -93,7 +93,7 @@ public final class Crew {
     if (image.all(Migration.TABLE).stream().anyMatch(Migration::auditable)) {
       for (History history : histories.all()) {
         String streamId = history.streamId();
-        if (streamId != null && isActive(image, streamId)) {
+        if (isActive(image, streamId)) {
           posts.computeIfAbsent(history.group(), _ -> new Post(history, streamId, now()));
         }
       }
@@ -169,7 +169,7 @@ public final class Crew {
 
   private CompletableFuture<?> perform(Post post, Task task) {
     GroupId group = post.history.group();
-    return jobs.perform(post.history, post.streamId, task, limit(post.streamId))
+    return jobs.perform(post.history, task, limit(post.streamId))
         .thenCompose(
             note ->
                 node.leaders()

@@ -46,12 +46,12 @@ public final class Jobs {
   }
 
   CompletableFuture<Optional<Note>> perform(
-      History history, String streamId, Task task, RateLimit limit) {
+      History history, Task task, RateLimit limit) {
     return Repeat.until(loop, CATCH_UP, () -> isReady(history, task), "This replica is behind.")
         .thenCompose(
             _ ->
                 switch (task.kind()) {
-                  case SEAL -> seal(history, streamId, task, limit).thenApply(Optional::of);
+                  case SEAL -> seal(history, task, limit).thenApply(Optional::of);
                   case AUDIT -> audit(history, task).thenApply(Optional::of);
                   case AUDIT_TAIL -> auditTail(history, task).thenApply(Optional::of);
                   case CONFIRM_KEYS -> confirmKeys(history, task);
@@ -93,10 +93,10 @@ public final class Jobs {
   }
 
   private CompletableFuture<Note> seal(
-      History history, String streamId, Task task, RateLimit limit) {
+      History history, Task task, RateLimit limit) {
     AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
     return sealer
-        .seal(history, streamId, build(history, task), task.index(), policy)
+        .seal(history, build(history, task), task.index(), policy)
         .thenCompose(
             outcome -> {
               RangeRef file = outcome.file();

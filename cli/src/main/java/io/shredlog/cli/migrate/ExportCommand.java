@@ -1,0 +1,72 @@
+package io.shredlog.cli.migrate;
+
+import io.shredlog.cli.AdminClient;
+import io.shredlog.cli.ClusterCommand;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.ExportRoutes.Exported;
+import io.shredlog.migration.api.ExportRoutes.Found;
+import io.shredlog.migration.api.ExportRoutes.Place;
+import io.shredlog.migration.api.ExportRoutes.Search;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "export",
+    description = "Print every event that names a person, with other people's values left out.")
+final class ExportCommand extends ClusterCommand {
+  private static final int PARTITIONS_AT_ONCE = 16;
+
+  record Export(String id, List<Exported> events, List<String> unsearchable, long unattributed) {}
+
+  @Parameters(paramLabel = "ID", description = "The person, such as 17 or courier:17.")
+  String id = "";
+
+  @Override
+  protected void run() {
+    Found first = client().call(ExportRoutes.EXPORT, new Search(id, null));
+    var events = new ArrayList<Exported>();
+    long unattributed = 0;
+    for (List<Place> left = first.next(); !left.isEmpty(); ) {
+      progress("%,d events found; %,d partitions left to search".formatted(events.size(), left.size()));
+      List<Found> answers =
+          left.stream().gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::search)).toList();
+      answers.forEach(answer -> events.addAll(answer.events()));
+      unattributed += answers.stream().mapToLong(Found::unattributed).sum();
+      left = answers.stream().flatMap(answer -> answer.next().stream()).toList();
+    }
+    events.sort(
+        Comparator.comparing(Exported::stream)
+            .thenComparing(Exported::partition)
+            .thenComparing(Exported::offset));
+    var export = new Export(id, events, first.unsearchable(), unattributed);
+    print(export, () -> describe(export));
+  }
+
+  private Found search(Place place) {
+    return new AdminClient(client().profile()).callPatiently(ExportRoutes.EXPORT, new Search(id, place));
+  }
+
+  private static String describe(Export export) {
+    var text = new StringBuilder();
+    for (Exported e : export.events()) {
+      text.append("%s  %s-%d@%d  %s\n".formatted(e.time(), e.stream(), e.partition(), e.offset(), e.entityType()));
+      text.append("  key: ").append(e.key()).append("\n  value: ").append(e.value()).append('\n');
+      e.headers().forEach(header -> text.append("  header %s: %s\n".formatted(header.name(), header.value())));
+      if (e.withheld() != null) {
+        text.append("  other people's, or erased: ").append(e.withheld()).append('\n');
+      }
+    }
+    text.append("%,d events name %s.\n".formatted(export.events().size(), export.id()));
+    if (!export.unsearchable().isEmpty()) {
+      text.append("Not searched, for want of a policy: %s.\n".formatted(String.join(", ", export.unsearchable())));
+    }
+    if (export.unattributed() > 0) {
+      text.append("The policy cannot say whose %,d other events are.\n".formatted(export.unattributed()));
+    }
+    return text.toString();
+  }
+}

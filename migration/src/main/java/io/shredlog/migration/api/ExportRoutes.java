@@ -1,0 +1,59 @@
+package io.shredlog.migration.api;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.admin.Route;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The admin operation that finds what the log holds about one person. */
+public final class ExportRoutes {
+  /** Ask first with no place, and then once for each place that an answer leaves to search. */
+  public static final Route<Search, Found> EXPORT =
+      Route.query(
+          "person/export", "Find one person's events.", Grant.EXPORT, Search.class, Found.class);
+
+  /** Whom to look for, and where. */
+  public record Search(String id, @Nullable Place from) {
+    /** Leaves the id out, so that it cannot reach a log by accident. */
+    @Override
+    public String toString() {
+      return "Search from " + from;
+    }
+  }
+
+  /** Part of a partition. Without an end, it is all that the partition has when first asked. */
+  public record Place(String stream, int partition, long offset, @Nullable Long endOffset) {}
+
+  /**
+   * Some of the answer.
+   *
+   * @param next what is left to search, in any order
+   * @param unsearchable plaintext streams with no policy to say whose their events are
+   * @param unattributed events passed over because the policy cannot say whose they are
+   */
+  public record Found(
+      List<Exported> events, List<Place> next, List<String> unsearchable, long unattributed) {}
+
+  /**
+   * An event that names the person. Other people's values in it are null.
+   *
+   * @param encoding {@code utf-8}, or {@code base64} if the key, value or a header is not text
+   * @param withheld a JSON list of the paths that are null because they are others', or erased
+   */
+  public record Exported(
+      String stream,
+      int partition,
+      long offset,
+      String time,
+      String entityType,
+      String encoding,
+      @Nullable String key,
+      @Nullable String value,
+      List<Header> headers,
+      @Nullable String withheld) {}
+
+  /** A record header. */
+  public record Header(String name, @Nullable String value) {}
+
+  private ExportRoutes() {}
+}

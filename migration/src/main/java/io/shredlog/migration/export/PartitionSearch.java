@@ -1,0 +1,174 @@
+package io.shredlog.migration.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.keys.Keys;
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.View;
+import io.shredlog.log.ViewPage;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.ExportRoutes.Exported;
+import io.shredlog.migration.api.ExportRoutes.Found;
+import io.shredlog.migration.api.ExportRoutes.Place;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Finding;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Plan;
+import io.shredlog.sealing.StreamRules;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads some of one partition as an open consumer would, and keeps one person's share of it. */
+final class PartitionSearch {
+  private static final String ERASED_HEADER = "shredlog-erased";
+  private static final int PAGE_BYTES = 384 << 10;
+  private static final int ENOUGH_BYTES = 4 << 20;
+  private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
+
+  private final Env env;
+  private final Keys keys;
+private final Partition partition;
+  private final KeyId person;
+  private final View view;
+  private final StreamRules rules;
+  private final long end;
+  private final long deadlineNanos;
+  private final EventBatch events = new EventBatch();
+  private final EventBatch masked = new EventBatch();
+  private final KeyBatch people = new KeyBatch();
+  private final Plan plan = new Plan();
+  private final List<Exported> found = new ArrayList<>();
+  private final List<KeyTicket> tickets = new ArrayList<>();
+  private long next;
+  private long foundBytes;
+  private long unattributed;
+
+  PartitionSearch(Env env, Keys keys, Partition partition, KeyId person, Place place) {
+    PartitionState state = partition.state();
+    PartitionState.AttachedPolicy policy = state.policy();
+    if (policy == null) {
+      throw Refusal.unavailable("The partition has yet to attach its policy. Try again.");
+    }
+    this.env = env;
+this.keys = keys;
+    this.partition = partition;
+    this.person = person;
+    this.view = new View(state.oldestGeneration(), true, true);
+    this.rules = partition.rules(policy);
+    this.next = Math.max(place.offset(), state.startOffset());
+    this.end = Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.endOffset());
+    this.deadlineNanos = env.clock().nanos() + ENOUGH_TIME.toNanos();
+  }
+
+  CompletableFuture<Found> run() {
+    return Repeat.on(env.threads().bulk(), this::step).thenApply(_ -> result());
+  }
+
+  private CompletableFuture<Boolean> step() {
+    if (next >= end) {
+      return Repeat.STOP;
+    }
+    return partition
+        .read(view, next, end, PAGE_BYTES)
+        .thenApply(
+            page -> {
+              take(page);
+              return foundBytes < ENOUGH_BYTES && env.clock().nanos() - deadlineNanos < 0;
+            });
+  }
+
+  private void take(ViewPage page) {
+    next = page.endOffset();
+    plan.scan(rules, events.clear().readAll(page.batch().duplicate()), Form.MASKED, people.clear());
+    var unclear = new BitSet();
+    plan.findings().stream().filter(f -> !f.quarantined()).map(Finding::event).forEach(unclear::set);
+    unattributed += unclear.cardinality();
+    boolean isMasked = false;
+    for (int event = 0; event < events.count(); event++) {
+      if (plan.names(event, person) && !unclear.get(event)) {
+        if (!isMasked) {
+          maskEveryoneElse(page);
+          isMasked = true;
+        }
+        found.add(export(masked.event(event), plan.type(event)));
+        foundBytes += masked.bodyLength(event);
+      }
+    }
+  }
+
+  /** An access request gives no right to anyone else's data. */
+  private void maskEveryoneElse(ViewPage page) {
+    for (int entry = 0; entry < people.size(); entry++) {
+      if (people.id(entry).equals(person)) {
+        people.setNotErased(entry);
+      } else {
+        people.setErased(entry, Long.MAX_VALUE);
+      }
+    }
+    plan.mask(masked.clear());
+    if (page.ticket() != null) {
+      tickets.add(page.ticket());
+    }
+  }
+
+  private Found result() {
+    // A stale page matters only if it is this person who was erased, since the others are masked.
+    if (erasedMeanwhile()) {
+      throw Refusal.unavailable("An erasure may have overtaken the search. Try again.");
+    }
+    var rest = new Place(partition.id().stream(), partition.id().index(), next, end);
+    return new Found(found, next < end ? List.of(rest) : List.of(), List.of(), unattributed);
+  }
+
+  private boolean erasedMeanwhile() {
+    long erasedAt = keys.erasedAt(person.hi(), person.lo());
+    return !keys.leased() || tickets.stream().anyMatch(ticket -> ticket.position() < erasedAt);
+  }
+
+  private Exported export(Event event, String type) {
+    List<Event.Header> headers =
+        event.headers().stream().filter(header -> !header.name().equals(ERASED_HEADER)).toList();
+    boolean text =
+        isText(event.key())
+            && isText(event.value())
+            && headers.stream().allMatch(header -> isText(header.value()));
+    return new Exported(
+        partition.id().stream(),
+        partition.id().index(),
+        event.offset(),
+        Instant.ofEpochMilli(event.timestamp()).toString(),
+        type,
+        text ? "utf-8" : "base64",
+        encode(event.key(), text),
+        encode(event.value(), text),
+        headers.stream().map(h -> new ExportRoutes.Header(h.name(), encode(h.value(), text))).toList(),
+        event.headerText(ERASED_HEADER));
+  }
+
+  private static boolean isText(byte @Nullable [] bytes) {
+    return bytes == null || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
+  }
+
+  private static @Nullable String encode(byte @Nullable [] bytes, boolean text) {
+    if (bytes == null) {
+      return null;
+    }
+    return text ? new String(bytes, UTF_8) : Base64.getEncoder().encodeToString(bytes);
+  }
+}

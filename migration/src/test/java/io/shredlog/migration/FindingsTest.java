@@ -1,0 +1,102 @@
+package io.shredlog.migration;
+
+import static io.shredlog.migration.Quayside.ORDERS;
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.FindingGroup;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Step;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** History that the policy cannot attribute. */
+class FindingsTest {
+  private static final String WITH_REVIEWS =
+      Orders.POLICY
+          + """
+            review:
+              clear: [key, $.type, $.by]
+              people:
+                - id: $.by
+                  owns: [$.text]
+          """;
+
+  private static List<Event> historyWith(Quayside quayside, Event odd) {
+    var events = new ArrayList<>(Orders.history(0, 1000, 50));
+    events.set(300, odd);
+    return quayside.append(0, events);
+  }
+
+  @Test
+  void aFindingHoldsItsRangeAndErasuresUntilAnAmendmentSaysWhoseItIs() {
+    var quayside = new Quayside(31, 1);
+    List<Event> events = historyWith(quayside, Orders.event(300, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}"));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+
+    MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
+    assertEquals(List.of(1L, 750L), List.of(blocked.findings(), blocked.eventsVerified()));
+    FindingGroup finding = quayside.call(MigrationRoutes.FINDINGS, ORDERS)[0];
+    assertEquals(List.of(300L, "unknown-type"), List.of(finding.firstOffset(), finding.reason()));
+    assertTrue(quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving()).contains("backfill"));
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(30));
+    assertEquals(ErasureState.KEY_DESTROYED, quayside.erasure("7").state());
+    assertTrue(quayside.alarms().stream().anyMatch(alarm -> alarm.kind().equals("erasure-held-by-finding")));
+
+    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
+    assertEquals(0, quayside.await(Step.BACKFILL).findings());
+    quayside.awaitErasure("7", ErasureState.ERASED);
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+    quayside.cutover().retire();
+    assertEquals(Orders.without(events, 7), Orders.without(quayside.read("app", 0, 0)));
+  }
+
+  @Test
+  void brokenJsonIsReportedWithoutItsContentAndKeptOnceQuarantined() {
+    var quayside = new Quayside(32, 1);
+    List<Event> events = historyWith(quayside, Event.of(300, "canary", "{\"canary").withHeader("canary", "canary"));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
+    quayside.world.runFor(Duration.ofSeconds(3));
+    String told = blocked + " " + quayside.alarms() + " " + quayside.call(MigrationRoutes.REPORT, ORDERS);
+    assertTrue(told.contains("not valid JSON"));
+    assertFalse(told.contains("canary"));
+
+    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, Orders.POLICY + "unattributed: quarantine\n"));
+    assertEquals(1, quayside.await(Step.BACKFILL).quarantined());
+    quayside.cutover().retire();
+
+    assertEquals(List.of(), quayside.disksShowing("canary"));
+    assertEquals(List.of("quarantine"), quayside.copies().stream().map(PlaintextCopy::kind).toList());
+    assertEquals(Orders.without(events), Orders.without(quayside.read("app", 0, 0)));
+  }
+
+  @Test
+  void anAmendmentCannotMakeAClearFieldPersonal() {
+    var quayside = new Quayside(33, 1).readers(Orders.POLICY);
+    String stricter = Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
+    assertTrue(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, stricter)).contains("city"));
+    assertTrue(quayside.refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, stricter, null)).contains("another policy"));
+  }
+
+  @Test
+  void aSealedStreamTakesANewTypeOnceAmended() {
+    var quayside = new Quayside(34, 1);
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
+    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
+
+    List<Event> review = quayside.append(0, List.of(Orders.event(0, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}")));
+    assertEquals(review, quayside.read("app", 0, 0));
+    assertEquals(List.of(), quayside.disksShowing(Orders.SECRET));
+  }
+}
