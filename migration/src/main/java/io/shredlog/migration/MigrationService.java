@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.export.PersonSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.keys.Keys;
@@ -8,6 +7,7 @@ import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.Partitions;
 import io.shredlog.migration.control.Coordinator;
 import io.shredlog.migration.control.MigrationAdmin;
+import io.shredlog.migration.export.PersonSearch;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Patrol;
@@ -70,7 +70,7 @@ public final class MigrationService {
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
     new PersonSearch(node, keys, histories).start();
-Readiness.serve(node.env(), histories);
+    Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);
     }

@@ -29,12 +29,18 @@ class AuditTest {
   private static final Duration MINUTE = Duration.ofSeconds(60);
 
   private static void plant(Quayside quayside, String line) {
-    LOG_NODES.forEach(id -> quayside.machine(id).disk().overwrite(InsecurePlantedFault.FILE, line.getBytes(UTF_8)));
+    LOG_NODES.forEach(
+        id ->
+            quayside.machine(id).disk().overwrite(InsecurePlantedFault.FILE, line.getBytes(UTF_8)));
   }
 
   private static boolean alarmed(Quayside quayside, String kind, String type) {
     return quayside.alarms().stream()
-        .anyMatch(a -> a.kind().equals(kind) && STREAM.equals(a.stream()) && (type.isEmpty() || type.equals(a.entityType())));
+        .anyMatch(
+            a ->
+                a.kind().equals(kind)
+                    && STREAM.equals(a.stream())
+                    && (type.isEmpty() || type.equals(a.entityType())));
   }
 
   @ParameterizedTest
@@ -64,14 +70,19 @@ class AuditTest {
     var quayside = new Quayside(12, 1);
     quayside.append(0, Orders.history(0, 600, 30));
     plant(quayside, STREAM + " drop refund");
-    quayside.readers(Orders.POLICY).writers().beginBackfill(0).awaitStatus(s -> s.mismatches() == 2);
+    quayside
+        .readers(Orders.POLICY)
+        .writers()
+        .beginBackfill(0)
+        .awaitStatus(s -> s.mismatches() == 2);
     LOG_NODES.forEach(id -> quayside.machine(id).cutPower());
     quayside.cluster.startAll();
 
     quayside.eventually("the alarm", MINUTE, () -> alarmed(quayside, "mismatch", "refund"));
     assertFalse(alarmed(quayside, "mismatch", "order"));
     var first = quayside.call(MigrationRoutes.REPORT, ORDERS).mismatches().getFirst();
-    assertEquals(List.of(57L, 3L, 2L), List.of(first.firstOffset(), first.oldCount(), first.newCount()));
+    assertEquals(
+        List.of(57L, 3L, 2L), List.of(first.firstOffset(), first.oldCount(), first.newCount()));
   }
 
   @Test
@@ -79,7 +90,8 @@ class AuditTest {
     var quayside = new Quayside(13, 1);
     quayside.append(0, Orders.history(0, 100, 30));
     plant(quayside, "another drop refund");
-    assertEquals(100, quayside.readers(Orders.POLICY).writers().backfill().status().eventsVerified());
+    assertEquals(
+        100, quayside.readers(Orders.POLICY).writers().backfill().status().eventsVerified());
   }
 
   @Test
@@ -114,7 +126,9 @@ class AuditTest {
     quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
     int leader = quayside.leader(0);
     // The first batch's base offset, which Kafka's own checksum leaves out.
-    quayside.rangeFiles(leader).forEach(path -> quayside.machine(leader).disk().flipBit(path, 8 * 15));
+    quayside
+        .rangeFiles(leader)
+        .forEach(path -> quayside.machine(leader).disk().flipBit(path, 8 * 15));
 
     assertEquals(events, quayside.read("app", 0, 0));
   }

@@ -30,7 +30,11 @@ class ErasureTest {
   void aPersonErasedMidBackfillNeverGetsAKeyAndTheirCounterpartsStillOpen() {
     var quayside = new Quayside(21, 1);
     List<Event> events = quayside.append(0, Orders.history(0, 2000, 5000));
-    quayside.readers(Orders.POLICY).writers().beginBackfill(200).awaitStatus(s -> s.eventsSealed() > 0);
+    quayside
+        .readers(Orders.POLICY)
+        .writers()
+        .beginBackfill(200)
+        .awaitStatus(s -> s.eventsSealed() > 0);
     quayside.call(MigrationRoutes.PAUSE, ORDERS);
     assertTrue(quayside.erasure("10").hasKey());
     quayside.erase(KEY_DESTROYED, "10", "1999");
@@ -131,7 +135,11 @@ class ErasureTest {
     assertTrue(obstacle.contains("node-2") && obstacle.contains(lost.id()), obstacle);
     assertEquals(quayside.rangeFiles(1), quayside.rangeFiles(2));
 
-    quayside.world.await(quayside.anyNode().metadata().update(tx -> tx.put(PlaintextCopy.TABLE, lost.id(), lost.writeOff("shredded"))));
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(tx -> tx.put(PlaintextCopy.TABLE, lost.id(), lost.writeOff("shredded"))));
     quayside.await(Step.RETIRE);
     assertEquals(events, quayside.read("app", 0, 0));
   }
@@ -140,7 +148,9 @@ class ErasureTest {
   void anExportHasAllOfOnePersonsEventsAndNobodyElsesValues() {
     var quayside = new Quayside(27, 2);
     var events = new ArrayList<>(quayside.append(0, Orders.history(0, 300, 50)));
-    assertEquals(List.of("orders"), quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search("7", null)).unsearchable());
+    assertEquals(
+        List.of("orders"),
+        quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search("7", null)).unsearchable());
     quayside.readers(Orders.POLICY).writers();
     events.addAll(quayside.append(1, Orders.history(300, 100, 50)));
     List<String> theirs =
@@ -159,7 +169,9 @@ class ErasureTest {
 
   private static List<String> export(Quayside quayside, String id) {
     var values = new ArrayList<String>();
-    var left = new ArrayDeque<>(quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search(id, null)).next());
+    var left =
+        new ArrayDeque<>(
+            quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search(id, null)).next());
     while (!left.isEmpty()) {
       var found = quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search(id, left.pop()));
       found.events().forEach(event -> values.add(event.value()));

@@ -39,7 +39,8 @@ class FaultsTest {
     var first = new ArrayList<>(quayside.append(0, Orders.history(0, 1500, 200)));
     List<Event> second = quayside.append(1, Orders.history(1500, 500, 200));
 
-    quayside.call(MigrationRoutes.READERS, new MigrationRoutes.Readers(Quayside.STREAM, Orders.POLICY, null));
+    quayside.call(
+        MigrationRoutes.READERS, new MigrationRoutes.Readers(Quayside.STREAM, Orders.POLICY, null));
     strike(quayside);
     quayside.await(Step.READERS);
     quayside.call(MigrationRoutes.WRITERS, ORDERS);

@@ -40,7 +40,9 @@ class FindingsTest {
   @Test
   void aFindingHoldsItsRangeAndErasuresUntilAnAmendmentSaysWhoseItIs() {
     var quayside = new Quayside(31, 1);
-    List<Event> events = historyWith(quayside, Orders.event(300, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}"));
+    List<Event> events =
+        historyWith(
+            quayside, Orders.event(300, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}"));
     quayside.readers(Orders.POLICY).writers().beginBackfill(0);
 
     MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
@@ -51,7 +53,9 @@ class FindingsTest {
     quayside.erase(ErasureState.KEY_DESTROYED, "7");
     quayside.world.runFor(Duration.ofSeconds(30));
     assertEquals(ErasureState.KEY_DESTROYED, quayside.erasure("7").state());
-    assertTrue(quayside.alarms().stream().anyMatch(alarm -> alarm.kind().equals("erasure-held-by-finding")));
+    assertTrue(
+        quayside.alarms().stream()
+            .anyMatch(alarm -> alarm.kind().equals("erasure-held-by-finding")));
 
     quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
     assertEquals(0, quayside.await(Step.BACKFILL).findings());
@@ -64,29 +68,41 @@ class FindingsTest {
   @Test
   void brokenJsonIsReportedWithoutItsContentAndKeptOnceQuarantined() {
     var quayside = new Quayside(32, 1);
-    List<Event> events = historyWith(quayside, Event.of(300, "canary", "{\"canary").withHeader("canary", "canary"));
+    List<Event> events =
+        historyWith(quayside, Event.of(300, "canary", "{\"canary").withHeader("canary", "canary"));
     quayside.readers(Orders.POLICY).writers().beginBackfill(0);
     MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
     quayside.world.runFor(Duration.ofSeconds(3));
-    String told = blocked + " " + quayside.alarms() + " " + quayside.call(MigrationRoutes.REPORT, ORDERS);
+    String told =
+        blocked + " " + quayside.alarms() + " " + quayside.call(MigrationRoutes.REPORT, ORDERS);
     assertTrue(told.contains("not valid JSON"));
     assertFalse(told.contains("canary"));
 
-    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, Orders.POLICY + "unattributed: quarantine\n"));
+    quayside.call(
+        MigrationRoutes.AMEND,
+        new MigrationRoutes.Amend(STREAM, Orders.POLICY + "unattributed: quarantine\n"));
     assertEquals(1, quayside.await(Step.BACKFILL).quarantined());
     quayside.cutover().retire();
 
     assertEquals(List.of(), quayside.disksShowing("canary"));
-    assertEquals(List.of("quarantine"), quayside.copies().stream().map(PlaintextCopy::kind).toList());
+    assertEquals(
+        List.of("quarantine"), quayside.copies().stream().map(PlaintextCopy::kind).toList());
     assertEquals(Orders.without(events), Orders.without(quayside.read("app", 0, 0)));
   }
 
   @Test
   void anAmendmentCannotMakeAClearFieldPersonal() {
     var quayside = new Quayside(33, 1).readers(Orders.POLICY);
-    String stricter = Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
-    assertTrue(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, stricter)).contains("city"));
-    assertTrue(quayside.refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, stricter, null)).contains("another policy"));
+    String stricter =
+        Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
+    assertTrue(
+        quayside
+            .refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, stricter))
+            .contains("city"));
+    assertTrue(
+        quayside
+            .refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, stricter, null))
+            .contains("another policy"));
   }
 
   @Test
@@ -95,7 +111,9 @@ class FindingsTest {
     quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
     quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
 
-    List<Event> review = quayside.append(0, List.of(Orders.event(0, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}")));
+    List<Event> review =
+        quayside.append(
+            0, List.of(Orders.event(0, "{\"type\":\"review\",\"by\":7,\"text\":\"secret-7-\"}")));
     assertEquals(review, quayside.read("app", 0, 0));
     assertEquals(List.of(), quayside.disksShowing(Orders.SECRET));
   }

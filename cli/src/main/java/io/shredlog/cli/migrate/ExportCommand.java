@@ -31,7 +31,8 @@ final class ExportCommand extends ClusterCommand {
     var events = new ArrayList<Exported>();
     long unattributed = 0;
     for (List<Place> left = first.next(); !left.isEmpty(); ) {
-      progress("%,d events found; %,d partitions left to search".formatted(events.size(), left.size()));
+      progress(
+          "%,d events found; %,d partitions left to search".formatted(events.size(), left.size()));
       List<Found> answers =
           left.stream().gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::search)).toList();
       answers.forEach(answer -> events.addAll(answer.events()));
@@ -47,25 +48,33 @@ final class ExportCommand extends ClusterCommand {
   }
 
   private Found search(Place place) {
-    return new AdminClient(client().profile()).callPatiently(ExportRoutes.EXPORT, new Search(id, place));
+    return new AdminClient(client().profile())
+        .callPatiently(ExportRoutes.EXPORT, new Search(id, place));
   }
 
   private static String describe(Export export) {
     var text = new StringBuilder();
     for (Exported e : export.events()) {
-      text.append("%s  %s-%d@%d  %s\n".formatted(e.time(), e.stream(), e.partition(), e.offset(), e.entityType()));
+      text.append(
+          "%s  %s-%d@%d  %s\n"
+              .formatted(e.time(), e.stream(), e.partition(), e.offset(), e.entityType()));
       text.append("  key: ").append(e.key()).append("\n  value: ").append(e.value()).append('\n');
-      e.headers().forEach(header -> text.append("  header %s: %s\n".formatted(header.name(), header.value())));
+      e.headers()
+          .forEach(
+              header -> text.append("  header %s: %s\n".formatted(header.name(), header.value())));
       if (e.withheld() != null) {
         text.append("  other people's, or erased: ").append(e.withheld()).append('\n');
       }
     }
     text.append("%,d events name %s.\n".formatted(export.events().size(), export.id()));
     if (!export.unsearchable().isEmpty()) {
-      text.append("Not searched, for want of a policy: %s.\n".formatted(String.join(", ", export.unsearchable())));
+      text.append(
+          "Not searched, for want of a policy: %s.\n"
+              .formatted(String.join(", ", export.unsearchable())));
     }
     if (export.unattributed() > 0) {
-      text.append("The policy cannot say whose %,d other events are.\n".formatted(export.unattributed()));
+      text.append(
+          "The policy cannot say whose %,d other events are.\n".formatted(export.unattributed()));
     }
     return text.toString();
   }

@@ -3,6 +3,7 @@ package io.shredlog.migration.backfill;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.flow.Pool;
 import io.shredlog.migration.flow.Repeat;
@@ -12,7 +13,6 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.KeyIdFile;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
-import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
@@ -59,14 +59,14 @@ public final class Sealer {
 
   private final Env env;
   private final Keys keys;
-private final Quarantines quarantines;
+  private final Quarantines quarantines;
   private final Pool<Scratch> scratches = new Pool<>(Scratch::new);
 
   public Sealer(NodeContext node, Keys keys) {
 
     this.env = node.env();
     this.keys = keys;
-this.quarantines = new Quarantines(node.metadata(), keys);
+    this.quarantines = new Quarantines(node.metadata(), keys);
   }
 
   /** Seals a range. The file is then synced on this replica, and on no other. */
@@ -100,11 +100,7 @@ this.quarantines = new Quarantines(node.metadata(), keys);
     private List<FindingGroup> findings = List.of();
     private boolean blocked;
 
-    Run(
-        History history, Build build,
-        int index,
-        AttachedPolicy policy,
-        Scratch scratch) {
+    Run(History history, Build build, int index, AttachedPolicy policy, Scratch scratch) {
       this.history = history;
       this.build = build;
       this.index = index;
@@ -142,7 +138,8 @@ this.quarantines = new Quarantines(node.metadata(), keys);
         // The rest is still read, so that one amendment can answer every finding.
         return Repeat.AGAIN;
       }
-      return declareQuarantine(parts).thenCompose(_ -> keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK))
+      return declareQuarantine(parts)
+          .thenCompose(_ -> keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK))
           .thenRunAsync(() -> write(parts), env.threads().bulk())
           .thenCompose(
               _ -> draft.syncIsDue() ? env.threads().disk().run(draft::sync) : Futures.done())
@@ -164,11 +161,12 @@ this.quarantines = new Quarantines(node.metadata(), keys);
     }
 
     private CompletableFuture<Void> declareQuarantine(int parts) {
-  return scratch.parts.stream().limit(parts).anyMatch(part -> part.plan.usesQuarantineKey())
-    ? quarantines.declare(history.streamId(), rules.quarantineKey()) : Futures.done();
-}
+      return scratch.parts.stream().limit(parts).anyMatch(part -> part.plan.usesQuarantineKey())
+          ? quarantines.declare(history.streamId(), rules.quarantineKey())
+          : Futures.done();
+    }
 
-private void record(List<Finding> found) {
+    private void record(List<Finding> found) {
       if (!found.isEmpty()) {
         var all = new ArrayList<>(findings);
         found.forEach(one -> all.add(FindingGroup.of(history.partition().id().index(), one)));

@@ -2,8 +2,8 @@ package io.shredlog.migration.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.keys.Keys;
 import io.shredlog.keys.KeyTicket;
+import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
@@ -43,7 +43,7 @@ final class PartitionSearch {
 
   private final Env env;
   private final Keys keys;
-private final Partition partition;
+  private final Partition partition;
   private final KeyId person;
   private final View view;
   private final StreamRules rules;
@@ -66,13 +66,14 @@ private final Partition partition;
       throw Refusal.unavailable("The partition has yet to attach its policy. Try again.");
     }
     this.env = env;
-this.keys = keys;
+    this.keys = keys;
     this.partition = partition;
     this.person = person;
     this.view = new View(state.oldestGeneration(), true, true);
     this.rules = partition.rules(policy);
     this.next = Math.max(place.offset(), state.startOffset());
-    this.end = Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.endOffset());
+    this.end =
+        Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.endOffset());
     this.deadlineNanos = env.clock().nanos() + ENOUGH_TIME.toNanos();
   }
 
@@ -97,7 +98,10 @@ this.keys = keys;
     next = page.endOffset();
     plan.scan(rules, events.clear().readAll(page.batch().duplicate()), Form.MASKED, people.clear());
     var unclear = new BitSet();
-    plan.findings().stream().filter(f -> !f.quarantined()).map(Finding::event).forEach(unclear::set);
+    plan.findings().stream()
+        .filter(f -> !f.quarantined())
+        .map(Finding::event)
+        .forEach(unclear::set);
     unattributed += unclear.cardinality();
     boolean isMasked = false;
     for (int event = 0; event < events.count(); event++) {
@@ -157,7 +161,9 @@ this.keys = keys;
         text ? "utf-8" : "base64",
         encode(event.key(), text),
         encode(event.value(), text),
-        headers.stream().map(h -> new ExportRoutes.Header(h.name(), encode(h.value(), text))).toList(),
+        headers.stream()
+            .map(h -> new ExportRoutes.Header(h.name(), encode(h.value(), text)))
+            .toList(),
         event.headerText(ERASED_HEADER));
   }
 

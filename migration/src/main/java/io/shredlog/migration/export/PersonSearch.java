@@ -85,6 +85,7 @@ public final class PersonSearch {
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
-    return new PartitionSearch(node.env(), keys, partition, request.person(), request.place()).run();
+    return new PartitionSearch(node.env(), keys, partition, request.person(), request.place())
+        .run();
   }
 }

@@ -2,7 +2,6 @@ package io.shredlog.migration.history;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Placement;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionHistory;

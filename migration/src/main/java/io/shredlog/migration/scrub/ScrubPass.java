@@ -5,9 +5,9 @@ import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredBatch;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.flow.Repeat;
 import io.shredlog.migration.history.History;
-import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
@@ -46,12 +46,12 @@ final class ScrubPass {
   private final Plan plan = new Plan();
   private final BatchWriter writer = new BatchWriter(Compression.ZSTD);
   private final Quarantines quarantines;
-private boolean attributed = true;
+  private boolean attributed = true;
 
   ScrubPass(LocalCopy copy, Keys keys, long position, int policyVersion, BooleanSupplier yielding) {
     this.copy = copy;
     this.keys = keys;
-this.quarantines = new Quarantines(copy.node().metadata(), keys);
+    this.quarantines = new Quarantines(copy.node().metadata(), keys);
     this.position = position;
     this.policyVersion = policyVersion;
     this.yielding = yielding;
@@ -107,7 +107,7 @@ this.quarantines = new Quarantines(copy.node().metadata(), keys);
       return CompletableFuture.failedFuture(Refusal.unavailable("The scrub gives way."));
     }
     var result = new ArrayList<StoredBatch>(page.size());
-boolean namesNobody = false;
+    boolean namesNobody = false;
     for (StoredBatch batch : page) {
       plan.scan(
           rules, events.clear().read(batch.bytes().duplicate()), batch.form(), people.clear());
@@ -121,10 +121,12 @@ boolean namesNobody = false;
       boolean changed =
           people.count(KeyBatch.Outcome.ERASED) > 0 && plan.scrub(scrubbed.clear()) > 0;
       result.add(changed ? replacementFor(batch) : batch);
-namesNobody |= plan.usesQuarantineKey();
+      namesNobody |= plan.usesQuarantineKey();
     }
     // No scrub reaches an event that names nobody, so something else must hold erasures for it.
-return namesNobody ? quarantines.declare(copy.stream().id(), rules.quarantineKey()).thenApply(_ -> result) : CompletableFuture.completedFuture(result);
+    return namesNobody
+        ? quarantines.declare(copy.stream().id(), rules.quarantineKey()).thenApply(_ -> result)
+        : CompletableFuture.completedFuture(result);
   }
 
   private StoredBatch replacementFor(StoredBatch batch) {

@@ -45,8 +45,7 @@ public final class Jobs {
     this.keyCheck = new KeyCheck(node, loop, keys);
   }
 
-  CompletableFuture<Optional<Note>> perform(
-      History history, Task task, RateLimit limit) {
+  CompletableFuture<Optional<Note>> perform(History history, Task task, RateLimit limit) {
     return Repeat.until(loop, CATCH_UP, () -> isReady(history, task), "This replica is behind.")
         .thenCompose(
             _ ->
@@ -92,8 +91,7 @@ public final class Jobs {
     };
   }
 
-  private CompletableFuture<Note> seal(
-      History history, Task task, RateLimit limit) {
+  private CompletableFuture<Note> seal(History history, Task task, RateLimit limit) {
     AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
     return sealer
         .seal(history, build(history, task), task.index(), policy)
