@@ -38,7 +38,7 @@ final class FindingCommands {
     @Override
     protected void run() {
       FindingGroup[] findings = client().call(MigrationRoutes.FINDINGS, of());
-      print(findings, () -> describe(List.of(findings)));
+      print(findings, () -> FindingCommands.describe(List.of(findings)));
     }
   }
 
