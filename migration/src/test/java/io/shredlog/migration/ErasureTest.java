@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.migration.api.ExportRoutes;
@@ -49,7 +50,7 @@ class ErasureTest {
 
   @Test
   void theScrubErasesAPersonWhileAConsumerStillReadsTheOldStream() {
-    var quayside = new Quayside(22, 2);
+    var quayside = new Quayside(22, 2).declare("app", Reads.OPEN);
     List<Event> events = quayside.append(0, Orders.history(0, 1000, 50));
     quayside.append(1, Orders.history(1000, 200, 50));
     quayside.readers(Orders.POLICY).writers();

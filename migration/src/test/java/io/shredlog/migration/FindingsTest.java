@@ -69,14 +69,15 @@ class FindingsTest {
   void brokenJsonIsReportedWithoutItsContentAndKeptOnceQuarantined() {
     var quayside = new Quayside(32, 1);
     List<Event> events =
-        historyWith(quayside, Event.of(300, "canary", "{\"canary").withHeader("canary", "canary"));
+        historyWith(
+            quayside, Event.of(300, "clear-key", "{\"canary").withHeader("canary", "canary"));
     quayside.readers(Orders.POLICY).writers().beginBackfill(0);
     MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
     quayside.world.runFor(Duration.ofSeconds(3));
     String told =
         blocked + " " + quayside.alarms() + " " + quayside.call(MigrationRoutes.REPORT, ORDERS);
     assertTrue(told.contains("not valid JSON"));
-    assertFalse(told.contains("canary"));
+    assertFalse(told.contains("canary") || told.contains("clear-key"));
 
     quayside.call(
         MigrationRoutes.AMEND,

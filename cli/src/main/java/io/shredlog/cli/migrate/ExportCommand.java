@@ -41,8 +41,8 @@ final class ExportCommand extends ClusterCommand {
     }
     events.sort(
         Comparator.comparing(Exported::stream)
-            .thenComparing(Exported::partition)
-            .thenComparing(Exported::offset));
+            .thenComparingInt(Exported::partition)
+            .thenComparingLong(Exported::offset));
     var export = new Export(id, events, first.unsearchable(), unattributed);
     print(export, () -> describe(export));
   }

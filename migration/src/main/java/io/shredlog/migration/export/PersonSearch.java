@@ -10,11 +10,13 @@ import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.history.Histories;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.UnopenableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +88,12 @@ public final class PersonSearch {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     return new PartitionSearch(node.env(), keys, partition, request.person(), request.place())
-        .run();
+        .run()
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    Futures.cause(error) instanceof UnopenableException broken
+                        ? Refusal.conflict(broken.getMessage() + " See `shredlog alarms`.")
+                        : error));
   }
 }

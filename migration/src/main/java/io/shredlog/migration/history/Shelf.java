@@ -3,6 +3,7 @@ package io.shredlog.migration.history;
 import io.shredlog.log.StoredPage;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat.DamagedException;
@@ -26,6 +27,10 @@ import java.util.function.Predicate;
 public final class Shelf {
   private static final String KEY_IDS = ".ids";
   private static final long NEVER = Long.MIN_VALUE;
+
+  // Twice what the log keeps free, so that the backfill stops well before appends must.
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+  private static final int RESERVE_ONE_PART_IN = 12;
 
   private final Env env;
   private final Disk disk;
@@ -55,6 +60,9 @@ public final class Shelf {
   public Draft draft() {
     if (closed) {
       throw Refusal.unavailable("The replica is closing. Try another.");
+    }
+    if (disk.freeBytes() < Math.min(MAX_RESERVE_BYTES, disk.totalBytes() / RESERVE_ONE_PART_IN)) {
+      throw new DiskFullException(folder);
     }
     return new Draft(disk, path(draftPrefix + drafts.incrementAndGet() + ".tmp"));
   }
@@ -167,7 +175,7 @@ public final class Shelf {
     }
     try (RangeFile file = RangeFile.open(disk, path(ref.fileName()), ref)) {
       return read.apply(file);
-    } catch (DamagedException e) {
+    } catch (DamagedException | UncheckedIOException e) {
       synchronized (this) {
         damaged.add(ref.fileName());
         lose(ref.fileName());

@@ -11,7 +11,9 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.runtime.Workers;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -151,7 +153,16 @@ public final class Shipping {
     for (NodeId source : sources) {
       attempt = attempt.exceptionallyCompose(_ -> download(history, file, source));
     }
-    return attempt;
+    return attempt.exceptionallyCompose(error -> CompletableFuture.failedFuture(expected(error)));
+  }
+
+  /** A full disk here and a damaged copy there are failures that a later try may not meet. */
+  private static Throwable expected(Throwable error) {
+    return switch (Futures.cause(error)) {
+      case UncheckedIOException _ -> Refusal.unavailable("The disk cannot take the file.");
+      case DamagedException _ -> Refusal.unavailable("The peer's copy of the file is damaged.");
+      default -> error;
+    };
   }
 
   private CompletableFuture<Void> download(History history, RangeRef file, NodeId source) {

@@ -5,6 +5,8 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupId;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionState;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Hosts;
 import java.util.List;
@@ -31,6 +33,21 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
     List<GroupId> known = groups();
     return stream.groups().stream()
         .allMatch(group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
+  }
+
+  /** The least ledger position that any of the replicas' plaintext files is scrubbed to. */
+  public long cleanThrough() {
+    return replicas.stream()
+        .map(History::partition)
+        .flatMap(partition -> plaintextOf(partition).stream())
+        .mapToLong(Partition.Segment::cleanThrough)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static List<Partition.Segment> plaintextOf(Partition partition) {
+    PartitionState state = partition.state();
+    return partition.segmentsBelow(state.generation() == 0 ? state.endOffset() : state.marker(1));
   }
 
   private List<GroupId> groups() {

@@ -101,6 +101,10 @@ public final class Scrubber {
     }
     PlaintextCopy row = copy.row(image);
     long position = keys.ledgerPosition();
+    if (row != null && row.cleanThrough() > copy.cleanThrough()) {
+      retract(watch, copy);
+      return;
+    }
     if (row == null || row.cleanThrough() >= position) {
       watch.cleanAtNanos = now;
       return;
@@ -139,6 +143,24 @@ public final class Scrubber {
             .toList();
     return !unfinished.isEmpty()
         && unfinished.stream().allMatch(r -> r.blockedAtVersion() > 0 || !r.mismatches().isEmpty());
+  }
+
+  /** The disk has gone back to an older image, or has been sent plaintext, since it was clean. */
+  private void retract(Watch watch, LocalCopy copy) {
+    if (watch.running) {
+      return;
+    }
+    watch.running = true;
+    long truth = copy.cleanThrough();
+    node.metadata()
+        .update(
+            tx -> {
+              PlaintextCopy row = copy.row(tx);
+              if (row != null && row.cleanThrough() > truth) {
+                tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(truth));
+              }
+            })
+        .whenCompleteAsync((_, _) -> watch.running = false, loop);
   }
 
   private void run(Watch watch, LocalCopy copy, long position, int version) {

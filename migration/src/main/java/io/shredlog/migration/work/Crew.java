@@ -6,6 +6,7 @@ import io.shredlog.consensus.GroupId;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
@@ -180,7 +181,9 @@ public final class Crew {
     if (Futures.cause(error) instanceof Refusal refusal) {
       LOG.info("{} of {} will be done again: {}", task, post.history.group(), refusal.getMessage());
     } else if (!post.history.isClosed()) {
-      LOG.warn("{} of {} failed", task, post.history.group(), error);
+      if (!(error instanceof DiskFullException)) {
+        LOG.warn("{} of {} failed", task, post.history.group(), error);
+      }
       jobs.raiseFailure(post.history, error);
     }
     // Once the claim has lapsed, another replica gets the first chance at it.
