@@ -1,0 +1,194 @@
+package io.shredlog.cluster;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
+import io.shredlog.cluster.health.StatusRoutes.NodeView;
+import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Nothing;
+import io.shredlog.simulator.SimDisk;
+import io.shredlog.simulator.SimWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  private final SimWorld world = new SimWorld(11);
+  private final SimCluster<Tallies> cluster = new SimCluster<>(world, threeZones(), Tallies::new);
+  private final StreamInfo stream =
+      world.await(
+          cluster.context(1).streams().create(new NewStream("s", 12, Contents.PLAINTEXT, null, 0, 0)));
+
+  private static NodeInfo node(int id, Role... roles) {
+    return new NodeInfo(
+        new NodeId(id), "n" + id, List.of(roles), "zone" + id % 3, "h", 1, 2, 3, null, false);
+  }
+
+  private static NodeInfo logNode(int id) {
+    return node(id, Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+  }
+
+  private static ClusterSettings threeZones() {
+    var nodes = new ArrayList<NodeInfo>();
+    IntStream.rangeClosed(1, 3).forEach(id -> nodes.add(logNode(id)));
+    IntStream.rangeClosed(4, 6).forEach(id -> nodes.add(node(id, Role.LOG, Role.KEY_SHARD)));
+    IntStream.rangeClosed(101, 106).forEach(id -> nodes.add(node(id, Role.KEEPER)));
+    return new ClusterSettings("c", 6, 6, false, nodes);
+  }
+
+  private <Q, R> R call(Route<Q, R> route, Q request) {
+    return world.await(cluster.context(1).admin().call("admin", route, request));
+  }
+
+  private ClusterStatus status() {
+    return call(StatusRoutes.STATUS, Nothing.NOTHING);
+  }
+
+  private List<Placement> placements() {
+    return cluster.context(1).metadata().image().all(Placement.TABLE);
+  }
+
+  private List<PlaintextCopy> copies() {
+    return world.await(cluster.context(1).metadata().latest()).all(PlaintextCopy.TABLE);
+  }
+
+  private void countOnceInEveryPartition() {
+    var leaders = world.await(cluster.context(1).leaders().locate(stream.groups()));
+    for (GroupId group : stream.groups()) {
+      NodeContext leader = cluster.context(leaders.get(group).node().value());
+      world.await(leader.groups().find(group).orElseThrow().propose(new byte[1]));
+    }
+  }
+
+  private void assertEveryReplicaCounted(int count) {
+    world.runFor(ofSeconds(2));
+    for (GroupId group : stream.groups()) {
+      Placement placement = Placement.find(cluster.context(1).metadata().image(), group);
+      assertThat(placement.leaving()).isEmpty();
+      assertThat(placement.replicas())
+          .hasSize(3)
+          .allSatisfy(id -> assertThat(cluster.services(id.value()).count(group)).isEqualTo(count));
+    }
+  }
+
+  private void assertOneReplicaAZone() {
+    assertThat(placements())
+        .filteredOn(placement -> placement.kind() != GroupKind.LEDGER)
+        .allSatisfy(
+            p -> assertThat(p.replicas().stream().map(id -> id.value() % 3)).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void replicasSpreadOverZonesAndLeadersOverNodesAndThenStayPut() {
+    world.runFor(ofSeconds(20));
+    long version = cluster.context(1).metadata().image().versionOf(Placement.TABLE);
+
+    assertOneReplicaAZone();
+    assertThat(status().healthy()).isTrue();
+    assertThat(status().groups().stream().filter(g -> g.kind() == GroupKind.PARTITION))
+        .extracting(StatusRoutes.GroupView::leader)
+        .containsOnly("n1", "n2", "n3", "n4", "n5", "n6");
+    world.runFor(ofSeconds(30));
+    assertThat(cluster.context(1).metadata().image().versionOf(Placement.TABLE)).isEqualTo(version);
+  }
+
+  @Test
+  void aNewNodeTakesItsShareAndADrainedOneKeepsNothing() {
+    countOnceInEveryPartition();
+    cluster.add(call(NodeRoutes.ADD, logNode(8)));
+    world.runFor(ofMinutes(1));
+    assertThat(status().nodes())
+        .filteredOn(node -> List.of(2, 5, 8).contains(node.id()))
+        .extracting(NodeView::replicas)
+        .allSatisfy(count -> assertThat(count).isBetween(8, 9));
+
+    var name = new NodeRoutes.Named("n2");
+    assertThatThrownBy(() -> call(NodeRoutes.REMOVE, name)).hasMessageContaining("node drain");
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n2", false));
+    world.runFor(ofMinutes(1));
+    assertThat(call(NodeRoutes.REMOVE, name).removed()).isTrue();
+
+    assertEveryReplicaCounted(1);
+    assertOneReplicaAZone();
+    assertThat(cluster.context(2).groups().stored()).isEmpty();
+    assertThat(copies()).extracting(copy -> copy.node().value()).containsExactlyInAnyOrder(1, 3, 4, 5, 6, 8);
+  }
+
+  @Test
+  void aLostNodesReplicasAreRebuiltAndItsPlaintextStaysListed() {
+    countOnceInEveryPartition();
+    cluster.machine(5).cutPower();
+    world.runFor(ofSeconds(80));
+    assertThat(placements()).as("a short outage moves nothing").allMatch(p -> p.leaving().isEmpty());
+
+    world.runFor(ofMinutes(2));
+    assertThat(placements()).noneMatch(p -> p.hosts().contains(new NodeId(5)));
+    countOnceInEveryPartition();
+    assertEveryReplicaCounted(2);
+
+    call(NodeRoutes.REMOVE, new NodeRoutes.Named("n5"));
+    assertThat(copies())
+        .filteredOn(copy -> copy.kind().equals(PlaintextCopy.LOST_DISK))
+        .extracting(copy -> copy.node().value())
+        .containsExactly(5);
+  }
+
+  @Test
+  void anEmptiedDiskIsRefilledAndTheOldOneListedAsLost() {
+    countOnceInEveryPartition();
+    cluster.machine(4).replaceDisk(new SimDisk());
+    cluster.startAll();
+    world.runFor(ofSeconds(10));
+
+    assertEveryReplicaCounted(1);
+    assertThat(copies())
+        .filteredOn(copy -> copy.node().value() == 4)
+        .extracting(PlaintextCopy::kind)
+        .containsExactlyInAnyOrder(PlaintextCopy.DISK, PlaintextCopy.LOST_DISK);
+  }
+
+  @Test
+  void aDeletedStreamsCopyIsListedUntilItsDiskHasDeletedIt() {
+    world.runFor(ofSeconds(1));
+    cluster.machine(6).kill();
+    world.await(cluster.context(1).streams().delete("s"));
+    world.runFor(ofSeconds(5));
+    assertThat(copies()).extracting(copy -> copy.node().value()).containsExactly(6);
+
+    cluster.startAll();
+    world.runFor(ofSeconds(5));
+    assertThat(copies()).isEmpty();
+    assertThat(cluster.machine(6).disk().contents().keySet()).noneMatch(p -> p.contains(stream.id()));
+  }
+
+  @Test
+  void leadersAreFoundWithEveryControllerDown() {
+    GroupId group =
+        placements().stream()
+            .filter(p -> p.kind() == GroupKind.PARTITION)
+            .filter(p -> p.replicas().stream().allMatch(id -> id.value() > 3))
+            .findFirst()
+            .orElseThrow()
+            .group();
+    List.of(1, 2, 3).forEach(id -> cluster.machine(id).kill());
+    Leaders leaders = cluster.context(101).leaders();
+    Leaders.Leader first = world.await(leaders.locate(List.of(group))).get(group);
+
+    cluster.machine(first.node().value()).pause();
+    world.runFor(ofSeconds(3));
+
+    Leaders.Leader second = world.await(leaders.locate(List.of(group))).get(group);
+    assertThat(second.node()).isNotEqualTo(first.node());
+    assertThat(second.term()).isGreaterThan(first.term());
+  }
+}

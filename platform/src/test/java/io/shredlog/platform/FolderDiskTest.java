@@ -1,0 +1,43 @@
+package io.shredlog.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.runtime.Disk;
+import io.shredlog.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+  @Test
+  void filesArePrivateAndOutliveTheirNames(@TempDir Path root) throws IOException {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    byte[] content = new SystemEntropy().bytes(3 << 20);
+    disk.replace("a/b/file", content);
+
+    assertThat(disk.read("a/b/file")).isEqualTo(content);
+    assertThat(disk.list("a/b")).containsExactly("file");
+    assertThat(mode(root.resolve("a/b"))).isEqualTo("rwx------");
+    assertThat(mode(root.resolve("a/b/file"))).isEqualTo("rw-------");
+    try (DiskFile file = disk.open("a/b/file")) {
+      disk.delete("a");
+      var last = ByteBuffer.allocate(1);
+      file.read(content.length - 1, last);
+      assertThat(last.get(0)).isEqualTo(content[content.length - 1]);
+      assertThatThrownBy(() -> file.read(content.length, ByteBuffer.allocate(1)))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+    assertThat(disk.list("")).isEmpty();
+    assertThatThrownBy(() -> disk.create("../out")).isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static String mode(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+}

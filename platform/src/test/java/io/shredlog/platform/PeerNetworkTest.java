@@ -1,0 +1,107 @@
+package io.shredlog.platform;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeerNetworkTest {
+  private static final Method<byte[], byte[]> ECHO =
+      new Method<>("echo", Method.Lane.BULK, Codec.BYTES, Codec.BYTES);
+  private static final NodeId SERVER = new NodeId(1);
+  private static final SystemThreads THREADS = new SystemThreads(2, AssertionError::new);
+
+  private final List<PeerNetwork> networks = new ArrayList<>();
+  private final AtomicInteger handled = new AtomicInteger();
+  private InetSocketAddress address;
+
+  private PeerNetwork network(int id, String secret) {
+    var identity = new PeerIdentity(new NodeId(id), secret, null);
+    networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+    return networks.getLast();
+  }
+
+  @BeforeEach
+  void listen() throws IOException {
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) free.getLocalSocketAddress();
+    }
+    PeerNetwork server = network(1, "secret");
+    server
+        .rpc()
+        .serve(
+            ECHO,
+            (_, bytes) -> {
+              handled.incrementAndGet();
+              if (bytes.length == 0) {
+                throw Refusal.notLeader(new NodeId(9));
+              }
+              return CompletableFuture.completedFuture(bytes);
+            });
+    server.listen(address);
+  }
+
+  @AfterEach
+  void close() {
+    networks.forEach(PeerNetwork::close);
+  }
+
+  private static byte[] echo(PeerNetwork from, NodeId to, byte[] bytes) {
+    return from.rpc().call(to, ECHO, bytes, Duration.ofSeconds(60)).join();
+  }
+
+  @Test
+  void smallAndLargeMessagesAndRefusalsCrossIntact() {
+    PeerNetwork client = network(2, "secret");
+    for (int size : new int[] {1, 5000, 20 << 20}) {
+      byte[] bytes = new byte[size];
+      new Random(size).nextBytes(bytes);
+      assertThat(echo(client, SERVER, bytes)).isEqualTo(bytes);
+    }
+    assertThatThrownBy(() -> echo(client, SERVER, new byte[0]))
+        .cause()
+        .isInstanceOfSatisfying(Refusal.class, r -> assertThat(r.leader()).isEqualTo(new NodeId(9)));
+  }
+
+  @Test
+  void aWrongSecretOrAWrongAddresseeReachesNoHandler() {
+    assertThatThrownBy(() -> echo(network(2, "guess"), SERVER, new byte[1])).hasCauseInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> echo(network(2, "secret"), new NodeId(3), new byte[1]))
+        .hasCauseInstanceOf(Refusal.class);
+    assertThat(handled).hasValue(0);
+  }
+
+  @Test
+  void aStrangerWhoAnnouncesAHugeFrameIsCutOffAlone() throws IOException {
+    try (var stranger = new Socket(address.getAddress(), address.getPort())) {
+      stranger.setSoTimeout(8000);
+      stranger.getOutputStream().write(ByteBuffer.allocate(14).putInt(10, 100 << 20).array());
+      assertThat(stranger.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(echo(network(2, "secret"), SERVER, new byte[1])).hasSize(1);
+  }
+
+  @Test
+  void aTakenPortIsNamed() {
+    assertThatThrownBy(() -> network(2, "secret").listen(address))
+        .hasMessageContaining("Port " + address.getPort() + " is in use");
+  }
+}
