@@ -25,6 +25,9 @@ public interface Streams {
   /** Completes once the nodes know the stream, having waited a little for its leaders. */
   CompletableFuture<StreamInfo> create(NewStream stream);
 
+  /** The same, with the id that the stream had in a cluster that is being restored. */
+  CompletableFuture<StreamInfo> create(NewStream stream, String id);
+
   /** Its plaintext copies stay listed until each disk has deleted them. */
   CompletableFuture<Void> delete(String name);
 }

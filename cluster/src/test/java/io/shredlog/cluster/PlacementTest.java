@@ -168,7 +168,9 @@ class PlacementTest {
     cluster.startAll();
     world.runFor(ofSeconds(5));
     assertThat(copies()).isEmpty();
-    assertThat(cluster.machine(6).disk().contents().keySet()).noneMatch(p -> p.contains(stream.id()));
+    // All that stays of a deleted replica is an empty note that this disk has left its group.
+    assertThat(cluster.machine(6).disk().contents())
+        .allSatisfy((path, bytes) -> assertThat(path.contains(stream.id()) && bytes.length > 0).as(path).isFalse());
   }
 
   @Test

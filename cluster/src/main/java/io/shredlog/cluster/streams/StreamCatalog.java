@@ -66,10 +66,15 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted) {
+    return create(wanted, env.entropy().hex(16));
+  }
+
+  @Override
+  public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
     var stream =
         new StreamInfo(
             wanted.name(),
-            env.entropy().hex(16),
+            id,
             wanted.partitions(),
             wanted.contents(),
             wanted.policy(),
