@@ -25,14 +25,16 @@ class ConsumersTest {
   private final StreamInfo migrating = plain.migratingTo("policy");
 
   private void declare(Declaration... declarations) {
-    world.await(node.admin().call("a", ConsumerRoutes.APPLY, new Declarations(List.of(declarations))));
+    world.await(
+        node.admin().call("a", ConsumerRoutes.APPLY, new Declarations(List.of(declarations))));
   }
 
   private void move(String name) {
     String key = ConsumerInfo.keyOf(plain.id(), name);
     world.await(
         node.metadata()
-            .update(tx -> tx.put(ConsumerInfo.TABLE, key, tx.get(ConsumerInfo.TABLE, key).movedTo(1))));
+            .update(
+                tx -> tx.put(ConsumerInfo.TABLE, key, tx.get(ConsumerInfo.TABLE, key).movedTo(1))));
   }
 
   private Consumers secure(Grant... granted) {
@@ -58,7 +60,8 @@ class ConsumersTest {
         new Declaration("asleep", "s", Reads.SEALED, null, null));
     move("a");
 
-    assertThat(node.consumers().route("a", migrating)).isEqualTo(new View(1, true, List.of(), true));
+    assertThat(node.consumers().route("a", migrating))
+        .isEqualTo(new View(1, true, List.of(), true));
     assertThat(node.consumers().route("asleep", migrating))
         .isEqualTo(new View(0, false, List.of(), true));
     assertThat(node.consumers().route("asleep", migrating.retired()))
@@ -70,7 +73,8 @@ class ConsumersTest {
     StreamInfo sealed = migrating.retired();
     declare(new Declaration("open", "s", Reads.OPEN, null, null));
 
-    assertThat(secure(Grant.READ, Grant.OPEN).route("stranger", sealed)).isInstanceOf(Refused.class);
+    assertThat(secure(Grant.READ, Grant.OPEN).route("stranger", sealed))
+        .isInstanceOf(Refused.class);
     assertThat(secure(Grant.OPEN).route("open", sealed)).isInstanceOf(Refused.class);
     assertThat(secure(Grant.READ).route("open", sealed)).isInstanceOf(Refused.class);
     assertThat(secure(Grant.READ, Grant.OPEN).route("open", sealed))

@@ -126,7 +126,9 @@ class MetadataTest {
         .network()
         .intercept((_, to, _, reply) -> to.value() == 103 && reply ? ofMillis(400) : ofMillis(0));
 
-    world.await(enlist(cluster.context(1), "a").thenCompose(_ -> cluster.context(1).metadata().awaitSpread()));
+    world.await(
+        enlist(cluster.context(1), "a")
+            .thenCompose(_ -> cluster.context(1).metadata().awaitSpread()));
 
     assertThat(cluster.context(103).metadata().image().get(LISTS, "all")).isNotNull();
   }

@@ -27,7 +27,10 @@ class PlacementTest {
   private final SimCluster<Tallies> cluster = new SimCluster<>(world, threeZones(), Tallies::new);
   private final StreamInfo stream =
       world.await(
-          cluster.context(1).streams().create(new NewStream("s", 12, Contents.PLAINTEXT, null, 0, 0)));
+          cluster
+              .context(1)
+              .streams()
+              .create(new NewStream("s", 12, Contents.PLAINTEXT, null, 0, 0)));
 
   private static NodeInfo node(int id, Role... roles) {
     return new NodeInfo(
@@ -85,7 +88,9 @@ class PlacementTest {
     assertThat(placements())
         .filteredOn(placement -> placement.kind() != GroupKind.LEDGER)
         .allSatisfy(
-            p -> assertThat(p.replicas().stream().map(id -> id.value() % 3)).doesNotHaveDuplicates());
+            p ->
+                assertThat(p.replicas().stream().map(id -> id.value() % 3))
+                    .doesNotHaveDuplicates());
   }
 
   @Test
@@ -121,7 +126,9 @@ class PlacementTest {
     assertEveryReplicaCounted(1);
     assertOneReplicaAZone();
     assertThat(cluster.context(2).groups().stored()).isEmpty();
-    assertThat(copies()).extracting(copy -> copy.node().value()).containsExactlyInAnyOrder(1, 3, 4, 5, 6, 8);
+    assertThat(copies())
+        .extracting(copy -> copy.node().value())
+        .containsExactlyInAnyOrder(1, 3, 4, 5, 6, 8);
   }
 
   @Test
@@ -129,7 +136,9 @@ class PlacementTest {
     countOnceInEveryPartition();
     cluster.machine(5).cutPower();
     world.runFor(ofSeconds(80));
-    assertThat(placements()).as("a short outage moves nothing").allMatch(p -> p.leaving().isEmpty());
+    assertThat(placements())
+        .as("a short outage moves nothing")
+        .allMatch(p -> p.leaving().isEmpty());
 
     world.runFor(ofMinutes(2));
     assertThat(placements()).noneMatch(p -> p.hosts().contains(new NodeId(5)));
@@ -170,7 +179,9 @@ class PlacementTest {
     assertThat(copies()).isEmpty();
     // All that stays of a deleted replica is an empty note that this disk has left its group.
     assertThat(cluster.machine(6).disk().contents())
-        .allSatisfy((path, bytes) -> assertThat(path.contains(stream.id()) && bytes.length > 0).as(path).isFalse());
+        .allSatisfy(
+            (path, bytes) ->
+                assertThat(path.contains(stream.id()) && bytes.length > 0).as(path).isFalse());
   }
 
   @Test

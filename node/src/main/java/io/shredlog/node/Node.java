@@ -17,6 +17,7 @@ import io.shredlog.log.Partitions;
 import io.shredlog.migration.MigrationService;
 import io.shredlog.sealing.Policy;
 import io.shredlog.storage.SegmentLog;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,21 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
 
   /** Starts the services of a node that has joined. Blocks on the disk. */
   public static Node start(NodeContext context) {
+    return start(context, OptionalLong.empty());
+  }
+
+  /** The same, with log files of another size, so that a short simulation has many. */
+  public static Node start(NodeContext context, long segmentBytes) {
+    return start(context, OptionalLong.of(segmentBytes));
+  }
+
+  private static Node start(NodeContext context, OptionalLong segmentBytes) {
     NodeInfo self = context.self();
     if (self.has(Role.KEEPER)) {
       KeeperService.start(context);
     }
     if (self.has(Role.LOG)) {
-      return startLog(context);
+      return startLog(context, segmentBytes);
     }
     if (self.has(Role.CONTROLLER)) {
       ErasureService.watch(context);
@@ -54,11 +64,14 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
     return new Node(context, self.has(Role.KEY_SHARD) ? KeyService.start(context) : null, null);
   }
 
-  private static Node startLog(NodeContext context) {
+  private static Node startLog(NodeContext context, OptionalLong segmentBytes) {
     Keys keys = KeyService.start(context);
     ErasureService.start(context, keys.inspector());
     MigrationService migration = MigrationService.create(context, keys);
-    Partitions partitions = LogService.start(context, keys, migration.histories());
+    Partitions partitions =
+        segmentBytes.isPresent()
+            ? LogService.start(context, keys, migration.histories(), segmentBytes.getAsLong())
+            : LogService.start(context, keys, migration.histories());
     migration.start(partitions);
     PartitionRecovery.serve(context);
     if (context.settings().secure()) {

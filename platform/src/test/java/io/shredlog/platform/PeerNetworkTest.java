@@ -78,12 +78,14 @@ class PeerNetworkTest {
     }
     assertThatThrownBy(() -> echo(client, SERVER, new byte[0]))
         .cause()
-        .isInstanceOfSatisfying(Refusal.class, r -> assertThat(r.leader()).isEqualTo(new NodeId(9)));
+        .isInstanceOfSatisfying(
+            Refusal.class, r -> assertThat(r.leader()).isEqualTo(new NodeId(9)));
   }
 
   @Test
   void aWrongSecretOrAWrongAddresseeReachesNoHandler() {
-    assertThatThrownBy(() -> echo(network(2, "guess"), SERVER, new byte[1])).hasCauseInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> echo(network(2, "guess"), SERVER, new byte[1]))
+        .hasCauseInstanceOf(Refusal.class);
     assertThatThrownBy(() -> echo(network(2, "secret"), new NodeId(3), new byte[1]))
         .hasCauseInstanceOf(Refusal.class);
     assertThat(handled).hasValue(0);

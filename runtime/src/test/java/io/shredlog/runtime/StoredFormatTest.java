@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   record Sample(NodeId node, DiskId disk) {}
 
-  private static final StoredFormat<Sample> FIRST = new StoredFormat<>("TEST", 1, Codec.cbor(Sample.class));
+  private static final StoredFormat<Sample> FIRST =
+      new StoredFormat<>("TEST", 1, Codec.cbor(Sample.class));
   private static final Sample SAMPLE = new Sample(new NodeId(7), new DiskId("d"));
 
   @Test
@@ -20,8 +21,10 @@ class StoredFormatTest {
       byte[] flipped = whole.clone();
       flipped[bit / 8] ^= (byte) (1 << bit % 8);
       byte[] cut = Arrays.copyOf(whole, bit / 8);
-      assertThatThrownBy(() -> FIRST.decode("f", flipped)).isInstanceOf(StoredFormat.DamagedException.class);
-      assertThatThrownBy(() -> FIRST.decode("f", cut)).isInstanceOf(StoredFormat.DamagedException.class);
+      assertThatThrownBy(() -> FIRST.decode("f", flipped))
+          .isInstanceOf(StoredFormat.DamagedException.class);
+      assertThatThrownBy(() -> FIRST.decode("f", cut))
+          .isInstanceOf(StoredFormat.DamagedException.class);
     }
   }
 

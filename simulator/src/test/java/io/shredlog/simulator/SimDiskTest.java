@@ -70,6 +70,7 @@ class SimDiskTest {
       assertThat(outcomes(change, disk -> disk.replace("d/f", bytes("newer").array())))
           .isSubsetOf("old", "newer");
     }
-    assertThat(outcomes(0, disk -> disk.replace("d/f", bytes("newer").array()))).containsExactly("newer");
+    assertThat(outcomes(0, disk -> disk.replace("d/f", bytes("newer").array())))
+        .containsExactly("newer");
   }
 }
