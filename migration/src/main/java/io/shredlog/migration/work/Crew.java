@@ -9,6 +9,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
@@ -186,7 +187,7 @@ public final class Crew {
       }
       jobs.raiseFailure(post.history, error);
     }
-    // Once the claim has lapsed, another replica gets the first chance at it.
+    tellLeader(post, Task.ABANDON, List.of(task));
     post.failedUntilNanos = now() + REST.toNanos();
     ended(post, task);
   }
@@ -199,10 +200,15 @@ public final class Crew {
   }
 
   private void renew(Post post) {
+    if (!post.tasks.isEmpty()) {
+      tellLeader(post, Task.RENEW, List.copyOf(post.tasks));
+    }
+  }
+
+  private void tellLeader(Post post, Method<Task.Holding, ?> method, List<Task> tasks) {
     NodeId leader = post.history.partition().replica().status().leader();
-    if (leader != null && !post.tasks.isEmpty()) {
-      var holding = new Task.Holding(post.history.group(), List.copyOf(post.tasks));
-      node.env().rpc().send(leader, Task.RENEW, holding);
+    if (leader != null) {
+      node.env().rpc().send(leader, method, new Task.Holding(post.history.group(), tasks));
     }
   }
 

@@ -32,10 +32,13 @@ final class Desk {
 
   private record Slot(Task.Kind kind, int index) {}
 
+  private record Attempt(Slot slot, @Nullable NodeId worker) {}
+
   private final int generation;
   private final int round;
   private final long openedAtNanos;
   private final Map<Slot, Long> claimedUntil = new HashMap<>();
+  private final Map<Attempt, Long> shunnedUntil = new HashMap<>();
   private final Map<Integer, Long> unauditedSince = new HashMap<>();
   private final Map<NodeId, Long> lastHeard = new HashMap<>();
   private final BitSet keysConfirmed = new BitSet();
@@ -57,15 +60,16 @@ final class Desk {
   @Nullable Task claim(NodeId worker, boolean maySeal, Facts facts) {
     lastHeard.put(worker, facts.nanos);
     claimedUntil.values().removeIf(until -> until - facts.nanos < 0);
+    shunnedUntil.values().removeIf(until -> until - facts.nanos < 0);
     Task task = audit(worker, facts);
     if (task == null) {
       task = confirmation(worker, facts);
     }
     if (task == null) {
-      task = tail(facts);
+      task = tail(worker, facts);
     }
     if (task == null && maySeal) {
-      task = sealing(facts);
+      task = sealing(worker, facts);
     }
     if (task != null) {
       renew(worker, task, facts.nanos);
@@ -77,6 +81,20 @@ final class Desk {
     lastHeard.put(worker, nanos);
     if (isCurrent(task)) {
       claimedUntil.put(new Slot(task.kind(), task.index()), nanos + CLAIM_LASTS.toNanos());
+    }
+  }
+
+  /**
+   * Frees a task that failed. The others get the first chance, or one sick replica could keep it.
+   */
+  void abandon(NodeId worker, Task task, long nanos) {
+    if (isCurrent(task)) {
+      var slot = new Slot(task.kind(), task.index());
+      claimedUntil.remove(slot);
+      shunnedUntil.put(new Attempt(slot, worker), nanos + CLAIM_LASTS.toNanos());
+      if (task.kind() == Task.Kind.AUDIT_TAIL) {
+        tailDueAtNanos = nanos;
+      }
     }
   }
 
@@ -112,7 +130,7 @@ final class Desk {
       if (range.awaitsAudit()) {
         unauditedSince.putIfAbsent(index, facts.nanos);
         boolean independent = !worker.equals(range.sealedBy()) || facts.voters == 1;
-        if (found == null && independent && isFree(Task.Kind.AUDIT, index)) {
+        if (found == null && independent && isFree(worker, Task.Kind.AUDIT, index)) {
           found = task(Task.Kind.AUDIT, index, facts);
         }
       }
@@ -120,7 +138,7 @@ final class Desk {
     return found;
   }
 
-  private @Nullable Task sealing(Facts facts) {
+  private @Nullable Task sealing(NodeId worker, Facts facts) {
     long oldest = facts.nanos - MAX_AUDIT_LAG.toNanos();
     if (!facts.migration.backfilling()
         || unauditedSince.values().stream().anyMatch(since -> since - oldest < 0)) {
@@ -128,7 +146,7 @@ final class Desk {
     }
     for (int index = 0; index < facts.build.ranges().size(); index++) {
       if (facts.build.ranges().get(index).awaitsSealing(facts.policyVersion)
-          && isFree(Task.Kind.SEAL, index)) {
+          && isFree(worker, Task.Kind.SEAL, index)) {
         return task(Task.Kind.SEAL, index, facts);
       }
     }
@@ -146,20 +164,22 @@ final class Desk {
       long heard = Math.max(checkingSince, lastHeard.getOrDefault(range.sealedBy(), openedAtNanos));
       if (range.verified()
           && !keysConfirmed.get(index)
-          && isFree(Task.Kind.CONFIRM_KEYS, index)
-          && (worker.equals(range.sealedBy()) || facts.nanos - heard > SEALER_PATIENCE.toNanos())) {
+          && isFree(worker, Task.Kind.CONFIRM_KEYS, index)
+          && (worker.equals(range.sealedBy())
+              || facts.nanos - heard > SEALER_PATIENCE.toNanos()
+              || !isFree(range.sealedBy(), Task.Kind.CONFIRM_KEYS, index))) {
         return task(Task.Kind.CONFIRM_KEYS, index, facts);
       }
     }
     return null;
   }
 
-  private @Nullable Task tail(Facts facts) {
+  private @Nullable Task tail(NodeId worker, Facts facts) {
     Build.Tail tail = facts.build.tail();
     if (facts.nanos - tailDueAtNanos < 0
         || tail.verifiedTo() >= facts.endOffset
         || !tail.mismatches().isEmpty()
-        || !isFree(Task.Kind.AUDIT_TAIL, -1)) {
+        || !isFree(worker, Task.Kind.AUDIT_TAIL, -1)) {
       return null;
     }
     tailDueAtNanos = facts.nanos + TAIL_PERIOD.toNanos();
@@ -179,8 +199,9 @@ final class Desk {
         kind, generation, round, index, build.from(index), build.to(index), facts.policyVersion);
   }
 
-  private boolean isFree(Task.Kind kind, int index) {
-    return !claimedUntil.containsKey(new Slot(kind, index));
+  private boolean isFree(@Nullable NodeId worker, Task.Kind kind, int index) {
+    var slot = new Slot(kind, index);
+    return !claimedUntil.containsKey(slot) && !shunnedUntil.containsKey(new Attempt(slot, worker));
   }
 
   private boolean isCurrent(Task task) {

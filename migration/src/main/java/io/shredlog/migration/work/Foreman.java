@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -49,7 +50,14 @@ public final class Foreman {
   public void start() {
     Rpc rpc = node.env().rpc();
     rpc.serve(Task.CLAIM, (from, claim) -> loop.submit(() -> claim(from, claim)));
-    rpc.serve(Task.RENEW, (from, holding) -> loop.submit(() -> renew(from, holding)));
+    rpc.serve(
+        Task.RENEW,
+        (from, holding) ->
+            loop.submit(() -> each(holding, (desk, task) -> desk.renew(from, task, now()))));
+    rpc.serve(
+        Task.ABANDON,
+        (from, holding) ->
+            loop.submit(() -> each(holding, (desk, task) -> desk.abandon(from, task, now()))));
     rpc.serve(Task.FINISH, (_, result) -> loop.compose(() -> finish(result)));
     rpc.serve(Progress.ASK, (_, query) -> loop.submit(() -> progress(query)));
     loop.every(TIDY_PERIOD, this::forgetDesksNotLed);
@@ -84,12 +92,12 @@ public final class Foreman {
     return new Task.Offer(desk(history, build).claim(worker, claim.maySeal(), facts));
   }
 
-  private Nothing renew(NodeId worker, Task.Holding holding) {
+  private Nothing each(Task.Holding holding, BiConsumer<Desk, Task> action) {
     History history = led(holding.group());
     for (Task task : holding.tasks()) {
       Build build = history.build(task.generation());
       if (build != null) {
-        desk(history, build).renew(worker, task, now());
+        action.accept(desk(history, build), task);
       }
     }
     return NOTHING;

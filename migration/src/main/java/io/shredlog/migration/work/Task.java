@@ -21,6 +21,8 @@ record Task(
       Method.of("migration.claim", Method.Lane.LIVE, Claim.class, Offer.class);
   static final Method<Holding, Nothing> RENEW =
       Method.of("migration.renew", Method.Lane.LIVE, Holding.class, Nothing.class);
+  static final Method<Holding, Nothing> ABANDON =
+      Method.of("migration.abandon", Method.Lane.LIVE, Holding.class, Nothing.class);
   static final Method<Result, Nothing> FINISH =
       Method.of("migration.finish", Method.Lane.LIVE, Result.class, Nothing.class);
 
@@ -38,7 +40,7 @@ record Task(
   /** The work, if there is any. */
   record Offer(@Nullable Task task) {}
 
-  /** Says that the sender is still at these tasks. */
+  /** Tasks that the sender is still at, or has given up. */
   record Holding(GroupId group, List<Task> tasks) {}
 
   /** Ends a task. Confirming keys has no note unless it finds one missing. */
