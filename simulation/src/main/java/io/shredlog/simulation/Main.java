@@ -1,6 +1,7 @@
 package io.shredlog.simulation;
 
 import io.shredlog.simulation.raft.RaftScenario;
+import io.shredlog.simulation.system.SystemScenario;
 import io.shredlog.simulator.SimWorld;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -9,7 +10,7 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores: {@code SCENARIO FIRST_SEED COUNT}. */
 public final class Main {
   private static final int MAX_FAILURES = 100;
-  private static final Map<String, Scenario> SCENARIOS = Map.of("raft", RaftScenario::run);
+  private static final Map<String, Scenario> SCENARIOS = Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
 
   private Main() {}
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ public final class Nemesis {
 
     /** Whether a bit of this file may be flipped. */
     boolean mayDamage(String path);
+
+/** A fault is about to be injected. */
+default void struck(Fault fault) {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
@@ -48,6 +52,7 @@ public final class Nemesis {
   private final Map<NodeId, SimDisk> images = new TreeMap<>();
   private final int meanGapMillis;
   private boolean lostData;
+private @Nullable SimMachine rolledBack;
 
   public Nemesis(SimWorld world, Target target, Set<Fault> allowed, Coverage coverage) {
     this.world = world;
@@ -64,7 +69,8 @@ public final class Nemesis {
   /** Injects faults for that long, and leaves the last of them in place. */
   public void storm(Duration length) {
     lostData = false;
-    long end = world.nanos() + length.toNanos();
+rolledBack = null;
+long end = world.nanos() + length.toNanos();
     while (world.nanos() < end) {
       world.runFor(upTo(2 * meanGapMillis));
       List<SimMachine> important = target.important();
@@ -92,8 +98,12 @@ public final class Nemesis {
     }
   }
 
-  /** In a calm, images every disk for a later storm to put back. */
-  public void takeImages() {
+  /** Whether the machine was given an old disk in the latest storm. */
+public boolean isRolledBack(SimMachine machine) {
+return machine.equals(rolledBack);
+}
+
+/** In a calm, images every disk for a later storm to put back. */ public void takeImages() {
     if (faults.contains(Fault.OLD_DISK)) {
       machines.forEach(machine -> images.put(machine.id(), machine.disk().copy()));
       world.runFor(WITNESSING);
@@ -114,7 +124,8 @@ public final class Nemesis {
     lostData |= fault.losesData();
     LOG.info("{} s: {} {}", world.nanos() / 1e9, fault, machine.id());
     coverage.reached("fault: " + fault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
-    switch (fault) {
+    target.struck(fault);
+switch (fault) {
       case KILL -> machine.kill();
       case POWER_CUT -> machine.cutPower();
       case POWER_CUT_MID_WRITE -> machine.disk().cutPowerAtChange(1 + random.nextInt(30));
@@ -145,9 +156,10 @@ public final class Nemesis {
           machine.replaceDisk(images.getOrDefault(machine.id(), machine.disk()).copy());
       case FLIPPED_BIT -> flipBit(machine);
     }
-    if (fault.losesData()) {
-      images.clear();
-    }
+    if (fault.losesData()) { images.clear(); }
+if (fault == Fault.OLD_DISK) {
+rolledBack = machine;
+}
   }
 
   private void mendLater(Runnable cut) {

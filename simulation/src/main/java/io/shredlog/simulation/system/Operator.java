@@ -1,0 +1,160 @@
+package io.shredlog.simulation.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.keeper.erasure.CopyDesk;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.backfill.InsecurePlantedFault;
+import io.shredlog.runtime.Futures;
+import io.shredlog.simulation.Coverage;
+import io.shredlog.simulator.SimMachine;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Takes the migration through its steps, pausing and rolling back on the way. */
+final class Operator {
+  private static final MigrationRoutes.Of ORDERS = new MigrationRoutes.Of(Orders.STREAM);
+  private static final List<String> PLANTS = List.of("drop", "change", "repeat", "reorder", "corrupt");
+
+  private final Site site;
+  private final Truth truth;
+  private final Inspector inspector;
+  private final Coverage coverage;
+  private final RandomGenerator random;
+  private final String plant;
+  private MigrationStatus status = MigrationStatus.none(Orders.STREAM);
+  private boolean planting;
+  private boolean planted;
+  private boolean mayRollBack;
+  private boolean hurried;
+
+  Operator(Site site, Truth truth, Inspector inspector, Coverage coverage) {
+    this.site = site;
+    this.truth = truth;
+    this.inspector = inspector;
+    this.coverage = coverage;
+    random = site.world().random();
+    plant = PLANTS.get(random.nextInt(PLANTS.size()));
+    planted = random.nextInt(4) == 0;
+    planting = planted;
+    mayRollBack = random.nextInt(3) == 0;
+  }
+
+  void start() {
+    site.machines(Role.LOG).forEach(this::prepare);
+    site.repeat(600, () -> site.admin(MigrationRoutes.STATUS, ORDERS).thenCompose(this::act));
+    site.repeat(3000, this::writeOffLostDisks);
+  }
+
+  /** Keeps a planted difference on a disk, until the auditor has reported it. */
+  void prepare(SimMachine machine) {
+    if (planting) {
+      machine.disk().overwrite(InsecurePlantedFault.FILE, (Orders.STREAM + " " + plant + " " + Orders.REFUND).getBytes(UTF_8));
+    } else if (planted) {
+      machine.disk().remove(InsecurePlantedFault.FILE);
+    }
+  }
+
+  /** Stops dawdling. */
+  void hurry() {
+    hurried = true;
+    mayRollBack = false;
+  }
+
+  Step step() {
+    return status.step();
+  }
+
+  /** Whether every consumer reads the new stream, for good. */
+  boolean isCutOver() {
+    return status.step() == Step.RETIRE;
+  }
+
+  boolean isDone() {
+    return status.hasFinished(Step.RETIRE);
+  }
+
+  @Override
+  public String toString() {
+    return status.toString();
+  }
+
+  private CompletableFuture<?> act(MigrationStatus now) {
+    observe(now);
+    if (isDone() || (!hurried && random.nextInt(8) > 0)) {
+      return Futures.done();
+    }
+    if (now.state() == MigrationStatus.State.PAUSED) {
+      return order(MigrationRoutes.RESUME, ORDERS);
+    }
+    if (now.mismatches() > 0) {
+      planting = false;
+      site.machines(Role.LOG).forEach(this::prepare);
+      return order(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, null, true));
+    }
+    if (mayRollBack && (now.step() == Step.BACKFILL || now.step() == Step.CUTOVER) && random.nextBoolean()) {
+      mayRollBack = random.nextBoolean();
+      return random.nextBoolean() ? order(MigrationRoutes.PAUSE, ORDERS) : order(MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(Orders.STREAM, null, null));
+    }
+    return now.step() == Step.CUTOVER && now.consumersMoved() < now.consumersTotal() ? begin(Step.CUTOVER)
+        : now.hasFinished(now.step()) ? begin(now.step().next()) : Futures.done();
+  }
+
+  private void observe(MigrationStatus now) {
+    boolean wasDone = isDone();
+    status = now;
+    if (now.hasFinished(Step.READERS)) {
+      truth.maskingBegan();
+    }
+    if (now.hasFinished(Step.WRITERS)) {
+      truth.sealingBegan();
+    }
+    if (now.mismatches() > 0) {
+      coverage.reached("migration: planted difference reported");
+    }
+    site.violations().require(planted || now.mismatches() == 0, () -> "P4: a false mismatch: " + now);
+    site.violations().require(!(planting && now.hasFinished(Step.BACKFILL)), () -> "P4: the auditor passed a planted " + plant);
+    site.violations().require(now.findings() == 0, () -> "a finding in a sound history");
+    if (isDone() && !wasDone) {
+      coverage.reached("migration: retired");
+      inspector.checkDisks(true);
+    }
+  }
+
+  private CompletableFuture<?> begin(Step step) {
+    return switch (step) {
+      case NONE -> Futures.done();
+      case READERS -> order(MigrationRoutes.READERS, new MigrationRoutes.Readers(Orders.STREAM, Orders.POLICY, null));
+      case WRITERS -> order(MigrationRoutes.WRITERS, ORDERS);
+      case BACKFILL -> order(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, random.nextBoolean() ? 0L : 200L, null));
+      case CUTOVER -> {
+        Reader.Kind[] consumers = Reader.Kind.values();
+        boolean all = random.nextBoolean();
+        String one = all ? null : consumers[random.nextInt(consumers.length)].name();
+        yield order(MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(Orders.STREAM, one, null, all));
+      }
+      case RETIRE -> order(MigrationRoutes.RETIRE, ORDERS);
+    };
+  }
+
+  private <Q> CompletableFuture<?> order(Route<Q, MigrationStatus> route, Q request) {
+    return site.admin(route, request).thenRun(() -> coverage.reached("migration: " + route.path()));
+  }
+
+  private CompletableFuture<?> writeOffLostDisks() {
+    return site.admin(CopyDesk.LIST, new CopyDesk.Filter(null))
+        .thenCompose(
+            copies -> Futures.all(
+                Arrays.stream(copies)
+                    .filter(copy -> copy.kind().equals(PlaintextCopy.LOST_DISK))
+                    .map(copy -> site.admin(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(copy.id(), "destroyed")).thenRun(() -> coverage.reached("lost disk written off")))
+                    .toList()));
+  }
+}

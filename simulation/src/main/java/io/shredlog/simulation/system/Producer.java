@@ -1,0 +1,99 @@
+package io.shredlog.simulation.system;
+
+import io.shredlog.log.Appender;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionId;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Futures;
+import io.shredlog.simulation.Coverage;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** An idempotent producer of one partition, which pipelines batches and retries them for ever. */
+final class Producer {
+  private static final int MAX_IN_FLIGHT = 3;
+  private static final Set<Outcome> RETRIABLE = Set.of(Outcome.NOT_LEADER, Outcome.TIMED_OUT, Outcome.TRY_AGAIN, Outcome.DISK_FULL);
+
+  private record Pending(int firstNumber, int count, byte[] batch) {}
+
+  private final Site site;
+  private final Truth truth;
+  private final Coverage coverage;
+  private final PartitionId partition;
+  private final long id;
+  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private int sequence;
+  private long nextOffset;
+  private int lastAcknowledged = -1;
+  private boolean stopped;
+
+  Producer(Site site, Truth truth, Coverage coverage, int partition, long id) {
+    this.site = site;
+    this.truth = truth;
+    this.coverage = coverage;
+    this.partition = new PartitionId(Orders.STREAM, partition);
+    this.id = id;
+    site.repeat(600, this::send);
+  }
+
+  /** The number of the last event that was acknowledged. */
+  int lastAcknowledged() {
+    return lastAcknowledged;
+  }
+
+  /** Makes no more events. */
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isDrained() {
+    return pending.isEmpty();
+  }
+
+  private CompletableFuture<?> send() {
+    for (int more = 1 + site.world().random().nextInt(MAX_IN_FLIGHT); more > 0 && !stopped && pending.size() < MAX_IN_FLIGHT; more--) {
+      pending.add(newBatch());
+    }
+    List<Pending> sent = List.copyOf(pending);
+    return site.ask(
+            site.pickFor(partition),
+            node -> {
+              Appender appender = Site.partitions(node).appender();
+              return Futures.all(sent.stream().map(one -> appender.append(List.of(new Appender.Batch(partition, ByteBuffer.wrap(one.batch().clone()))))).toList());
+            })
+        .thenAccept(results -> answered(results.stream().map(List::getFirst).toList()));
+  }
+
+  private void answered(List<Appender.Result> results) {
+    for (Appender.Result result : results) {
+      coverage.reached("append: " + result.outcome());
+      if (result.outcome() != Outcome.OK) {
+        site.violations().require(RETRIABLE.contains(result.outcome()), () -> "P1: a producer's next batch got " + result);
+        return;
+      }
+      Pending done = pending.removeFirst();
+      site.violations().require(result.baseOffset() >= nextOffset, () -> "P1: a producer's batches were reordered");
+      nextOffset = result.baseOffset() + done.count();
+      lastAcknowledged = done.firstNumber() + done.count() - 1;
+      for (int i = 0; i < done.count(); i++) {
+        truth.placed(partition.index(), result.baseOffset() + i, done.firstNumber() + i);
+      }
+    }
+  }
+
+  private Pending newBatch() {
+    int count = 1 + site.world().random().nextInt(5);
+    int first = truth.events();
+    var events = EventBatch.of(IntStream.range(0, count).mapToObj(i -> Orders.event(truth.newEvent(), i)).toList());
+    var writer = new BatchWriter(site.world().random().nextBoolean() ? Compression.ZSTD : Compression.NONE);
+    byte[] batch = writer.addAll(events).producer(id, (short) 0, sequence).toArray();
+    sequence += count;
+    return new Pending(first, count, batch);
+  }
+}

@@ -1,0 +1,142 @@
+package io.shredlog.simulation.system;
+
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
+import io.shredlog.log.Fetch;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionId;
+import io.shredlog.node.Node;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.simulation.system.Truth.View;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** One consumer's reading of one partition. */
+final class Reader {
+  /** The consumers of the stream. */
+  enum Kind {
+    TAIL(Reads.OPEN, false),
+    /** Jumps back at random, and leaves answers waiting before it takes them. */
+    REPLAY(Reads.OPEN, false),
+    REFUNDS(Reads.OPEN, true),
+    WAREHOUSE(Reads.SEALED, false);
+
+    private final Reads reads;
+    private final boolean filtered;
+
+    Kind(Reads reads, boolean filtered) {
+      this.reads = reads;
+      this.filtered = filtered;
+    }
+
+    Declaration declaration() {
+      return new Declaration(name(), Orders.STREAM, reads, filtered ? List.of(Orders.REFUND) : null, null);
+    }
+  }
+
+  private static final int MAX_BYTES = 8 << 10;
+
+  private final Site site;
+  private final Truth truth;
+  private final Kind kind;
+  private final PartitionId partition;
+  private final BooleanSupplier cutOver;
+  private final NavigableSet<Long> delivered = new TreeSet<>();
+  private long position;
+  private boolean jumps;
+  private boolean rewinding;
+
+  Reader(Site site, Truth truth, Kind kind, int partition, BooleanSupplier cutOver) {
+    this.site = site;
+    this.truth = truth;
+    this.kind = kind;
+    this.partition = new PartitionId(Orders.STREAM, partition);
+    this.cutOver = cutOver;
+    jumps = kind == Kind.REPLAY;
+    site.repeat(500, this::fetch);
+  }
+
+  /** Has the replaying reader start from the beginning, and go to the end. */
+  void lastPass() {
+    rewinding = jumps;
+    jumps = false;
+  }
+
+  boolean hasReached(long offset) {
+    return jumps || (!rewinding && position >= offset);
+  }
+
+  int partition() {
+    return partition.index();
+  }
+
+  /** P1: only events of other types were passed over. */
+  void checkNothingSkipped() {
+    truth.log(partition.index()).headMap(position).forEach(
+        (offset, number) -> site.violations().require(
+            delivered.contains(offset) || (kind.filtered && !Orders.isRefund(number)),
+            () -> "P1: %s never got offset %d of %s".formatted(kind, offset, partition)));
+  }
+
+  @Override
+  public String toString() {
+    return kind + " of " + partition + " at " + position;
+  }
+
+  private CompletableFuture<?> fetch() {
+    if (rewinding) {
+      rewinding = false;
+      position = 0;
+      delivered.clear();
+    } else if (jumps && site.world().random().nextInt(3) == 0) {
+      position = site.world().random().nextLong(position + 1);
+    }
+    View view = kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
+    long knownEnd = truth.end(partition.index());
+    var want = new Fetch.Want(partition, position, MAX_BYTES);
+    var fetch = new Fetch(new Fetch.Reader(kind.name(), true), List.of(want), 1, MAX_BYTES, Duration.ofMillis(400));
+    return site.ask(site.pickFor(partition), node -> Site.partitions(node).fetch(fetch).thenCompose(answer -> release(node, answer, view)))
+        .thenAccept(part -> received(part, knownEnd));
+  }
+
+  // Checked at the moment of release, since that is the last at which a node can withhold it.
+  private CompletableFuture<Fetch.Part> release(Node node, Fetch.Answer answer, View view) {
+    int waitMillis = jumps && site.world().random().nextInt(4) == 0 ? site.world().random().nextInt(3000) : 0;
+    return node.context().env().threads().controlLoop().sleep(Duration.ofMillis(waitMillis))
+        .thenApply(
+            _ -> {
+              Fetch.Part part = answer.release().getFirst();
+              part.batches().forEach(batch -> events(batch).forEach(event -> truth.served(kind.name(), view, partition.index(), event)));
+              return part;
+            });
+  }
+
+  private void received(Fetch.Part part, long knownEnd) {
+    site.violations().require(part.outcome() != Outcome.OFFSET_OUT_OF_RANGE, () -> "P1: " + this + " was sent to reset");
+    if (part.outcome() != Outcome.OK) {
+      return;
+    }
+    site.violations().require(part.highWatermark() >= knownEnd, () -> "P1: %s was told the end is %d, after %d".formatted(this, part.highWatermark(), knownEnd));
+    for (ByteBuffer batch : part.batches()) {
+      for (Event event : events(batch)) {
+        if (event.offset() >= position) {
+          site.violations().require(kind.filtered || event.offset() == position, () -> "P1: " + this + " got offset " + event.offset());
+          delivered.add(event.offset());
+          position = event.offset() + 1;
+        }
+      }
+      position = Math.max(position, BatchHeader.lastOffset(batch) + 1);
+    }
+  }
+
+  private static List<Event> events(ByteBuffer batch) {
+    return new EventBatch().read(batch.duplicate()).events();
+  }
+}

@@ -1,0 +1,156 @@
+package io.shredlog.simulation.system;
+
+import io.shredlog.cluster.ClusterMember;
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.consensus.Replica;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.Partitions;
+import io.shredlog.node.Node;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.simulation.Boot;
+import io.shredlog.simulation.Violations;
+import io.shredlog.simulator.SimMachine;
+import io.shredlog.simulator.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster of production nodes, and the ways that clients reach it. */
+final class Site {
+  private static final long MEMORY_BYTES = 32 << 20;
+  private static final long SEGMENT_BYTES = 8 << 10;
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
+  private static final Secrets.Scram NO_LOGIN = new Secrets.Scram(new byte[0], new byte[0]);
+  private static final Secrets.Verifiers NOBODY = new Secrets.Verifiers(new byte[0], 1, NO_LOGIN, NO_LOGIN, "");
+
+  private final SimWorld world;
+  private final ClusterSettings settings;
+  private final Violations violations;
+  private final Map<NodeId, Node> started = new TreeMap<>();
+
+  Site(SimWorld world, int logNodes, int keepers) {
+    this.world = world;
+    settings = ClusterSettings.local("simulated", logNodes, keepers, 9092, false);
+    violations = new Violations(world);
+    settings.founders().forEach(node -> boot(world.machine(node.id())));
+  }
+
+  SimWorld world() {
+    return world;
+  }
+
+  Violations violations() {
+    return violations;
+  }
+
+  void boot(SimMachine machine) {
+    started.remove(machine.id());
+    NodeInfo self = settings.founders().stream().filter(node -> node.id().equals(machine.id())).findFirst().orElseThrow();
+    Boot.start(
+        machine,
+        env -> env.threads().controlLoop().when(
+            new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
+            context -> Boot.step(machine, () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES))),
+            error -> {
+              throw env.halt().now("the node can't join", error);
+            }));
+  }
+
+  List<SimMachine> machines(Role role) {
+    return settings.foundersWith(role).stream().map(world::machine).toList();
+  }
+
+  /** The nodes whose services have started, frozen ones included. */
+  List<Node> nodes() {
+    return started.values().stream().filter(node -> machineOf(node).running()).toList();
+  }
+
+  boolean allStarted() {
+    return nodes().size() == settings.founders().size();
+  }
+
+  SimMachine machineOf(Node node) {
+    return world.machine(node.context().self().id());
+  }
+
+  List<Replica<?>> replicas() {
+    return nodes().stream().flatMap(node -> node.context().groups().replicas().stream()).toList();
+  }
+
+  static Partitions partitions(Node node) {
+    return Objects.requireNonNull(node.partitions());
+  }
+
+  /** A node that believes that it leads the partition, or now and then any log node. */
+  @Nullable Node pickFor(PartitionId id) {
+    List<Node> leaders =
+        logNodes().stream().filter(node -> partitions(node).find(id).filter(found -> found.replica().status().leading()).isPresent()).toList();
+    return pick(leaders.isEmpty() || world.random().nextInt(20) == 0 ? logNodes() : leaders);
+  }
+
+  /** Runs a request as a task of the node. The client gives up if it hears nothing. */
+  <T> CompletableFuture<T> ask(@Nullable Node node, Function<Node, CompletableFuture<T>> request) {
+    var answer = new CompletableFuture<T>();
+    if (node != null) {
+      Futures.forward(node.context().env().threads().live().compose(() -> request.apply(node)), answer);
+    }
+    watch(node, answer, world.nanos() + CLIENT_TIMEOUT.toNanos());
+    // What the client does next must not run inside the node, which could swallow its failure.
+    var seen = new CompletableFuture<T>();
+    answer.whenComplete((_, error) -> {
+      violations.require(error == null || Refusal.of(error).kind() != Refusal.Kind.INTERNAL || !isUp(node), () -> "a request failed with " + Futures.cause(error));
+      world.after(Duration.ZERO, () -> Futures.forward(answer, seen));
+    });
+    return seen;
+  }
+
+  <Q, R> CompletableFuture<R> admin(Route<Q, R> route, Q request) {
+    return ask(pick(logNodes()), node -> node.context().admin().call("operator", route, request));
+  }
+
+  /** Does the work again and again, with a random rest after each time, whether or not it failed. */
+  void repeat(int longestRestMillis, Supplier<CompletableFuture<?>> work) {
+    world.after(
+        Duration.ofMillis(1 + world.random().nextInt(longestRestMillis)),
+        () -> work.get().whenComplete((_, error) -> {
+          violations.require(error == null || Futures.cause(error) instanceof Refusal, () -> "a client failed with " + Futures.cause(error));
+          repeat(longestRestMillis, work);
+        }));
+  }
+
+  private void watch(@Nullable Node node, CompletableFuture<?> answer, long deadlineNanos) {
+    world.after(
+        Duration.ofMillis(200),
+        () -> {
+          if (!isUp(node) || world.nanos() > deadlineNanos) {
+            answer.completeExceptionally(Refusal.timedOut("The node did not answer."));
+          } else if (!answer.isDone()) {
+            watch(node, answer, deadlineNanos);
+          }
+        });
+  }
+
+  private boolean isUp(@Nullable Node node) {
+    return node != null && machineOf(node).running() && node.equals(started.get(node.context().self().id()));
+  }
+
+  private List<Node> logNodes() {
+    return nodes().stream().filter(node -> node.partitions() != null).toList();
+  }
+
+  private @Nullable Node pick(List<Node> nodes) {
+    return nodes.isEmpty() ? null : nodes.get(world.random().nextInt(nodes.size()));
+  }
+}

@@ -1,0 +1,129 @@
+package io.shredlog.simulation.system;
+
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.records.Event;
+import io.shredlog.simulation.Coverage;
+import io.shredlog.simulation.Violations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** All that clients have been told, against which each new answer is checked. */
+final class Truth {
+  /** What a reader may be shown of living people. */
+  enum View { OPEN, SEALED, EITHER }
+
+  private record Place(int partition, long offset) {}
+
+  private final Violations violations;
+  private final Coverage coverage;
+  private final List<NavigableMap<Long, Integer>> logs = new ArrayList<>();
+  private final Map<Integer, Place> places = new HashMap<>();
+  private final Map<Integer, ErasureState> erasures = new TreeMap<>();
+  private int events;
+  private int firstSealed = Integer.MAX_VALUE;
+  private boolean masking;
+
+  Truth(int partitions, Violations violations, Coverage coverage) {
+    this.violations = violations;
+    this.coverage = coverage;
+    for (int i = 0; i < partitions; i++) {
+      logs.add(new TreeMap<>());
+    }
+  }
+
+  int partitions() {
+    return logs.size();
+  }
+
+  int newEvent() {
+    return events++;
+  }
+
+  int events() {
+    return events;
+  }
+
+  /** Event numbers by offset. */
+  NavigableMap<Long, Integer> log(int partition) {
+    return logs.get(partition);
+  }
+
+  /** The offset after the last that anyone has been told of. */
+  long end(int partition) {
+    return log(partition).isEmpty() ? 0 : log(partition).lastKey() + 1;
+  }
+
+  /** The cluster has said that a policy is attached. */
+  void maskingBegan() {
+    masking = true;
+  }
+
+  /** The cluster has said that new events are sealed. */
+  void sealingBegan() {
+    firstSealed = Math.min(firstSealed, events);
+  }
+
+  boolean mustBeSealed(int number) {
+    return number >= firstSealed;
+  }
+
+  /** Whether the registry surely made a key for the person, if they were not erased first. */
+  boolean hasSealedEvent(int person) {
+    return places.keySet().stream().anyMatch(number -> mustBeSealed(number) && Orders.peopleOf(number).contains(person));
+  }
+
+  /** P1: an event has one place, and a place has one event, whoever tells of it. */
+  void placed(int partition, long offset, int number) {
+    var place = new Place(partition, offset);
+    Place before = places.putIfAbsent(number, place);
+    Integer occupant = log(partition).putIfAbsent(offset, number);
+    violations.require(before == null || before.equals(place), () -> "P1: event %d is at %s and %s".formatted(number, before, place));
+    violations.require(occupant == null || occupant == number, () -> "P1: %s has events %d and %d".formatted(place, occupant, number));
+  }
+
+  /** P2 and P3: a served event is exact, but for the people who may or must be hidden. */
+  void served(String reader, View view, int partition, Event event) {
+    String key = String.valueOf(event.keyText());
+    String value = String.valueOf(event.valueText());
+    if (!key.matches("k\\d{1,9}")) {
+      violations.report("P1: " + reader + " got a key that nobody wrote");
+      return;
+    }
+    int number = Integer.parseInt(key.substring(1));
+    placed(partition, event.offset(), number);
+    var hidden = new ArrayList<Integer>();
+    for (int person : Orders.peopleOf(number)) {
+      String what = "person " + person + " in event " + number + " at " + partition + ":" + event.offset() + ", to " + reader;
+      if (value.contains(Orders.secret(person, number))) {
+        violations.require(!isGone(person), () -> "P3: served erased " + what);
+        violations.require(view != View.SEALED, () -> "a sealed reader was served " + what);
+      } else {
+        hidden.add(person);
+        violations.require(view != View.OPEN || erasures.containsKey(person), () -> "P2: hid living " + what);
+        if (view == View.OPEN) {
+          coverage.reached("read: an erased person was masked");
+        }
+      }
+    }
+    boolean exact = value.equals(Orders.value(number, hidden)) && event.timestamp() == Orders.timestamp(number);
+    violations.require(exact, () -> "P1: %s got event %d changed: %s".formatted(reader, number, value));
+  }
+
+  /** The furthest state reported of everyone whose erasure was asked for. */
+  Map<Integer, ErasureState> erasures() {
+    return erasures;
+  }
+
+  ErasureState erasure(int person) {
+    return erasures.getOrDefault(person, ErasureState.NONE);
+  }
+
+  // Until a stream has a policy, nothing says which of its bytes are whose.
+  private boolean isGone(int person) {
+    return erasure(person).reached(masking ? ErasureState.KEY_DESTROYED : ErasureState.ERASED);
+  }
+}
