@@ -1,10 +1,75 @@
 package io.shredlog.cli.recovery;
 
+import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
+import io.shredlog.cli.Text;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
+import io.shredlog.cluster.recovery.PartitionRecovery.Target;
+import io.shredlog.runtime.Refusal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The commands for recovering from lost replicas. */
 public final class RecoveryCommands {
   private RecoveryCommands() {}
 
-  public static void addTo(CommandTree tree) {}
+  public static void addTo(CommandTree tree) {
+    tree.add("partition", "Look at a partition's replicas, or recover it.", List.of(Show.class, Recover.class));
+  }
+
+  private static String describe(Survey survey) {
+    return Text.table(
+        List.of("NODE", "STANDING", "HAS LEADER", "LAST TERM", "LAST ENTRY"),
+        survey.replicas(),
+        view ->
+            view.standing() == null
+                ? List.of(view.node(), "no answer", "-", "-", "-")
+                : List.of(view.node(), view.standing(), view.hasLeader(), view.lastTerm(), view.lastIndex()));
+  }
+
+  /** A command about one partition. */
+  abstract static class Targeted extends ClusterCommand {
+    @Parameters(paramLabel = "STREAM", arity = "0..1", description = "The stream.")
+    @Nullable String stream;
+
+    @Option(names = "--consumer-groups", description = "Instead of a stream, the log of consumer groups and their offsets.")
+    boolean consumerGroups;
+
+    @Option(names = "--partition", paramLabel = "N", required = true, description = "From 0.")
+    int partition;
+
+    Target target() {
+      if (consumerGroups == (stream != null)) {
+        throw Refusal.invalid("Give either a stream or --consumer-groups.");
+      }
+      return new Target(stream, partition);
+    }
+  }
+
+  @Command(name = "show", description = "Show each replica's standing and how far its log goes.")
+  static final class Show extends Targeted {
+    @Override
+    protected void run() {
+      Survey survey = client().call(PartitionRecovery.SHOW, target());
+      print(survey, () -> describe(survey));
+    }
+  }
+
+  @Command(name = "recover", description = "After losing most of a partition's replicas for good, go on from the best one left.")
+  static final class Recover extends Targeted {
+    @Option(names = "--yes", description = "Don't ask.")
+    boolean yes;
+
+    @Override
+    protected void run() {
+      say(describe(client().call(PartitionRecovery.SHOW, target())));
+      confirm(yes, "Events that only the lost replicas had will be gone, and their offsets used again. Replicas that don't answer must be stopped, not just cut off.");
+      Survey survey = client().call(PartitionRecovery.RECOVER, target());
+      print(survey, () -> "The partition goes on from " + survey.best() + ". A node that returns with events that this lacks will stop once; start it again.");
+    }
+  }
 }
