@@ -1,11 +1,15 @@
 package io.shredlog.simulation;
 
+import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.simulator.SimDisk;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,7 +54,8 @@ default void struck(Fault fault) {}
   private final List<SimMachine> machines;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<NodeId, SimDisk> images = new TreeMap<>();
-  private final int meanGapMillis;
+  private final Map<NodeId, Set<Class<?>>> excuses = new TreeMap<>();
+private final int meanGapMillis;
   private boolean lostData;
 private @Nullable SimMachine rolledBack;
 
@@ -84,7 +89,8 @@ long end = world.nanos() + length.toNanos();
   public void heal() {
     LOG.info("{} s: heal", world.nanos() / 1e9);
     world.network().heal();
-    for (SimMachine machine : machines) {
+excuses.clear();
+for (SimMachine machine : machines) {
       machine.resume();
       machine.slowDisk(Duration.ofMillis(2));
       machine.disk().setCapacity(ROOMY_BYTES);
@@ -187,10 +193,10 @@ rolledBack = machine;
     }
   }
 
-  // A node may stop when its disk is full. It may not answer wrongly, or fail to start afterwards.
+  
   private void fill(SimMachine machine) {
     SimDisk disk = machine.disk();
-    machine.expectHalts(true);
+    excuse(machine, DiskFullException.class);
     disk.setCapacity(disk.usedBytes() + random.nextInt(2000));
     world.after(upTo(5000), () -> disk.setCapacity(ROOMY_BYTES));
   }
@@ -203,6 +209,7 @@ rolledBack = machine;
     if (!files.isEmpty()) {
       var file = pick(files);
       LOG.info("damaging {}", file.getKey());
+excuse(machine, DamagedException.class);
       if (random.nextBoolean()) {
         machine.cutPower();
       }
@@ -215,7 +222,14 @@ rolledBack = machine;
     }
   }
 
-  private Duration upTo(int millis) {
+  /** Until the calm, the node may stop for this cause. It must then start again unaided. */
+private void excuse(SimMachine machine, Class<?> cause) {
+Set<Class<?>> causes = excuses.computeIfAbsent(machine.id(), _ -> new HashSet<>());
+causes.add(cause);
+machine.expectHalts(error -> causes.contains(Futures.cause(error).getClass()));
+}
+
+private Duration upTo(int millis) {
     return Duration.ofNanos(random.nextLong(millis * 1_000_000L));
   }
 

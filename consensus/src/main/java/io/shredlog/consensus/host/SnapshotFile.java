@@ -12,8 +12,10 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * A snapshot on disk: the state machine's bytes, a framed {@link Summary}, and that frame's length.
@@ -72,27 +74,38 @@ record SnapshotFile(Disk disk, String path) {
 
   /** The summary, after checking every byte. */
   Summary verify() {
-    try (DiskFile file = disk.open(path)) {
-      Summary summary = summary(file);
-      var checksum = new CRC32C();
-      for (long position = 0; position < summary.stateBytes(); position += BUFFER_BYTES) {
-        checksum.update(
-            read(file, position, Math.min(BUFFER_BYTES, summary.stateBytes() - position)));
-      }
-      if ((int) checksum.getValue() != summary.checksum()) {
-        throw new DamagedException(path);
-      }
-      return summary;
-    }
-  }
+try (DiskFile file = disk.open(path)) {
+Summary summary = summary(file);
+checkRest(checked(file, summary), summary);
+return summary;
+}
+}
 
   Runnable restore(StateMachine<?> machine) throws IOException {
     try (DiskFile file = disk.open(path)) {
       Summary summary = summary(file);
-      var in = new BufferedInputStream(reader(file, summary.stateBytes()), BUFFER_BYTES);
-      return machine.restore(summary.point().index(), in);
-    }
-  }
+      CheckedInputStream state = checked(file, summary);
+Runnable install = machine.restore(summary.point().index(), new BufferedInputStream(state, BUFFER_BYTES));
+// The disk may not give the same bytes as when they were verified.
+checkRest(state, summary);
+return install;
+}
+}
+
+private static CheckedInputStream checked(DiskFile file, Summary summary) {
+return new CheckedInputStream(reader(file, summary.stateBytes()), new CRC32C());
+}
+
+private void checkRest(CheckedInputStream state, Summary summary) {
+try {
+state.transferTo(OutputStream.nullOutputStream());
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+if ((int) state.getChecksum().getValue() != summary.checksum()) {
+throw new DamagedException(path);
+}
+}
 
   Summary summary(DiskFile file) {
     long end = file.size() - Integer.BYTES;

@@ -104,7 +104,7 @@ final class Operator {
       return random.nextBoolean() ? order(MigrationRoutes.PAUSE, ORDERS) : order(MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(Orders.STREAM, null, null));
     }
     return now.step() == Step.CUTOVER && now.consumersMoved() < now.consumersTotal() ? begin(Step.CUTOVER)
-        : now.hasFinished(now.step()) ? begin(now.step().next()) : Futures.done();
+        : now.hasFinished(now.step()) ? begin(Step.values()[now.step().ordinal() + 1]) : Futures.done();
   }
 
   private void observe(MigrationStatus now) {

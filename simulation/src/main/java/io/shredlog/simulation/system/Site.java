@@ -62,7 +62,7 @@ final class Site {
         machine,
         env -> env.threads().controlLoop().when(
             new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
-            context -> Boot.step(machine, () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES))),
+            context -> Boot.step(machine, () -> started.put(machine.id(), Node.start(context))),
             error -> {
               throw env.halt().now("the node can't join", error);
             }));
