@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
 /** Runs a range of seeds on all cores: {@code SCENARIO FIRST_SEED COUNT}. */
 public final class Main {
   private static final int MAX_FAILURES = 100;
-  private static final Map<String, Scenario> SCENARIOS = Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
+  private static final Map<String, Scenario> SCENARIOS =
+      Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
 
   private Main() {}
 

@@ -39,8 +39,8 @@ public final class Nemesis {
     /** Whether a bit of this file may be flipped. */
     boolean mayDamage(String path);
 
-/** A fault is about to be injected. */
-default void struck(Fault fault) {}
+    /** A fault is about to be injected. */
+    default void struck(Fault fault) {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
@@ -55,9 +55,9 @@ default void struck(Fault fault) {}
   private final List<Fault> faults = new ArrayList<>();
   private final Map<NodeId, SimDisk> images = new TreeMap<>();
   private final Map<NodeId, Set<Class<?>>> excuses = new TreeMap<>();
-private final int meanGapMillis;
+  private final int meanGapMillis;
   private boolean lostData;
-private @Nullable SimMachine rolledBack;
+  private @Nullable SimMachine rolledBack;
 
   public Nemesis(SimWorld world, Target target, Set<Fault> allowed, Coverage coverage) {
     this.world = world;
@@ -74,8 +74,8 @@ private @Nullable SimMachine rolledBack;
   /** Injects faults for that long, and leaves the last of them in place. */
   public void storm(Duration length) {
     lostData = false;
-rolledBack = null;
-long end = world.nanos() + length.toNanos();
+    rolledBack = null;
+    long end = world.nanos() + length.toNanos();
     while (world.nanos() < end) {
       world.runFor(upTo(2 * meanGapMillis));
       List<SimMachine> important = target.important();
@@ -89,8 +89,8 @@ long end = world.nanos() + length.toNanos();
   public void heal() {
     LOG.info("{} s: heal", world.nanos() / 1e9);
     world.network().heal();
-excuses.clear();
-for (SimMachine machine : machines) {
+    excuses.clear();
+    for (SimMachine machine : machines) {
       machine.resume();
       machine.slowDisk(Duration.ofMillis(2));
       machine.disk().setCapacity(ROOMY_BYTES);
@@ -105,11 +105,12 @@ for (SimMachine machine : machines) {
   }
 
   /** Whether the machine was given an old disk in the latest storm. */
-public boolean isRolledBack(SimMachine machine) {
-return machine.equals(rolledBack);
-}
+  public boolean isRolledBack(SimMachine machine) {
+    return machine.equals(rolledBack);
+  }
 
-/** In a calm, images every disk for a later storm to put back. */ public void takeImages() {
+  /** In a calm, images every disk for a later storm to put back. */
+  public void takeImages() {
     if (faults.contains(Fault.OLD_DISK)) {
       machines.forEach(machine -> images.put(machine.id(), machine.disk().copy()));
       world.runFor(WITNESSING);
@@ -131,7 +132,7 @@ return machine.equals(rolledBack);
     LOG.info("{} s: {} {}", world.nanos() / 1e9, fault, machine.id());
     coverage.reached("fault: " + fault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     target.struck(fault);
-switch (fault) {
+    switch (fault) {
       case KILL -> machine.kill();
       case POWER_CUT -> machine.cutPower();
       case POWER_CUT_MID_WRITE -> machine.disk().cutPowerAtChange(1 + random.nextInt(30));
@@ -162,10 +163,12 @@ switch (fault) {
           machine.replaceDisk(images.getOrDefault(machine.id(), machine.disk()).copy());
       case FLIPPED_BIT -> flipBit(machine);
     }
-    if (fault.losesData()) { images.clear(); }
-if (fault == Fault.OLD_DISK) {
-rolledBack = machine;
-}
+    if (fault.losesData()) {
+      images.clear();
+    }
+    if (fault == Fault.OLD_DISK) {
+      rolledBack = machine;
+    }
   }
 
   private void mendLater(Runnable cut) {
@@ -193,7 +196,6 @@ rolledBack = machine;
     }
   }
 
-  
   private void fill(SimMachine machine) {
     SimDisk disk = machine.disk();
     excuse(machine, DiskFullException.class);
@@ -209,7 +211,7 @@ rolledBack = machine;
     if (!files.isEmpty()) {
       var file = pick(files);
       LOG.info("damaging {}", file.getKey());
-excuse(machine, DamagedException.class);
+      excuse(machine, DamagedException.class);
       if (random.nextBoolean()) {
         machine.cutPower();
       }
@@ -223,13 +225,13 @@ excuse(machine, DamagedException.class);
   }
 
   /** Until the calm, the node may stop for this cause. It must then start again unaided. */
-private void excuse(SimMachine machine, Class<?> cause) {
-Set<Class<?>> causes = excuses.computeIfAbsent(machine.id(), _ -> new HashSet<>());
-causes.add(cause);
-machine.expectHalts(error -> causes.contains(Futures.cause(error).getClass()));
-}
+  private void excuse(SimMachine machine, Class<?> cause) {
+    Set<Class<?>> causes = excuses.computeIfAbsent(machine.id(), _ -> new HashSet<>());
+    causes.add(cause);
+    machine.expectHalts(error -> causes.contains(Futures.cause(error).getClass()));
+  }
 
-private Duration upTo(int millis) {
+  private Duration upTo(int millis) {
     return Duration.ofNanos(random.nextLong(millis * 1_000_000L));
   }
 

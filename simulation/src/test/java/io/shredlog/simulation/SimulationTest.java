@@ -16,15 +16,23 @@ class SimulationTest {
   void raftKeepsItsPromisesUnderEveryFault() {
     assertThat(Main.run(RaftScenario::run, 0, 300, coverage)).isEmpty();
 
-    assertThat(coverage.counts()).containsKeys("old disk found out", "snapshot replaced a running state", "voter removed");
-    assertThat(coverage.counts().keySet()).filteredOn(what -> what.startsWith("fault: ")).hasSize(Fault.values().length);
+    assertThat(coverage.counts())
+        .containsKeys("old disk found out", "snapshot replaced a running state", "voter removed");
+    assertThat(coverage.counts().keySet())
+        .filteredOn(what -> what.startsWith("fault: "))
+        .hasSize(Fault.values().length);
   }
 
   @Test
   void wholeSystemKeepsItsPromisesThroughMigration() {
     assertThat(Main.run(SystemScenario::run, 0, 12, coverage)).isEmpty();
 
-    assertThat(coverage.counts()).containsKeys("migration: retired", "erasure: erased", "read: an erased person was masked", "any fault in step backfill");
+    assertThat(coverage.counts())
+        .containsKeys(
+            "migration: retired",
+            "erasure: erased",
+            "read: an erased person was masked",
+            "any fault in step backfill");
   }
 
   @Test

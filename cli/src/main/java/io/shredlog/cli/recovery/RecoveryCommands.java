@@ -18,7 +18,10 @@ public final class RecoveryCommands {
   private RecoveryCommands() {}
 
   public static void addTo(CommandTree tree) {
-    tree.add("partition", "Look at a partition's replicas, or recover it.", List.of(Show.class, Recover.class));
+    tree.add(
+        "partition",
+        "Look at a partition's replicas, or recover it.",
+        List.of(Show.class, Recover.class));
   }
 
   private static String describe(Survey survey) {
@@ -28,7 +31,12 @@ public final class RecoveryCommands {
         view ->
             view.standing() == null
                 ? List.of(view.node(), "no answer", "-", "-", "-")
-                : List.of(view.node(), view.standing(), view.hasLeader(), view.lastTerm(), view.lastIndex()));
+                : List.of(
+                    view.node(),
+                    view.standing(),
+                    view.hasLeader(),
+                    view.lastTerm(),
+                    view.lastIndex()));
   }
 
   /** A command about one partition. */
@@ -36,7 +44,9 @@ public final class RecoveryCommands {
     @Parameters(paramLabel = "STREAM", arity = "0..1", description = "The stream.")
     @Nullable String stream;
 
-    @Option(names = "--consumer-groups", description = "Instead of a stream, the log of consumer groups and their offsets.")
+    @Option(
+        names = "--consumer-groups",
+        description = "Instead of a stream, the log of consumer groups and their offsets.")
     boolean consumerGroups;
 
     @Option(names = "--partition", paramLabel = "N", required = true, description = "From 0.")
@@ -59,7 +69,10 @@ public final class RecoveryCommands {
     }
   }
 
-  @Command(name = "recover", description = "After losing most of a partition's replicas for good, go on from the best one left.")
+  @Command(
+      name = "recover",
+      description =
+          "After losing most of a partition's replicas for good, go on from the best one left.")
   static final class Recover extends Targeted {
     @Option(names = "--yes", description = "Don't ask.")
     boolean yes;
@@ -67,9 +80,16 @@ public final class RecoveryCommands {
     @Override
     protected void run() {
       say(describe(client().call(PartitionRecovery.SHOW, target())));
-      confirm(yes, "Events that only the lost replicas had will be gone, and their offsets used again. Replicas that don't answer must be stopped, not just cut off.");
+      confirm(
+          yes,
+          "Events that only the lost replicas had will be gone, and their offsets used again. Replicas that don't answer must be stopped, not just cut off.");
       Survey survey = client().call(PartitionRecovery.RECOVER, target());
-      print(survey, () -> "The partition goes on from " + survey.best() + ". A node that returns with events that this lacks will stop once; start it again.");
+      print(
+          survey,
+          () ->
+              "The partition goes on from "
+                  + survey.best()
+                  + ". A node that returns with events that this lacks will stop once; start it again.");
     }
   }
 }

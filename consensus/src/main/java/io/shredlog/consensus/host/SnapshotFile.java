@@ -74,38 +74,39 @@ record SnapshotFile(Disk disk, String path) {
 
   /** The summary, after checking every byte. */
   Summary verify() {
-try (DiskFile file = disk.open(path)) {
-Summary summary = summary(file);
-checkRest(checked(file, summary), summary);
-return summary;
-}
-}
+    try (DiskFile file = disk.open(path)) {
+      Summary summary = summary(file);
+      checkRest(checked(file, summary), summary);
+      return summary;
+    }
+  }
 
   Runnable restore(StateMachine<?> machine) throws IOException {
     try (DiskFile file = disk.open(path)) {
       Summary summary = summary(file);
       CheckedInputStream state = checked(file, summary);
-Runnable install = machine.restore(summary.point().index(), new BufferedInputStream(state, BUFFER_BYTES));
-// The disk may not give the same bytes as when they were verified.
-checkRest(state, summary);
-return install;
-}
-}
+      Runnable install =
+          machine.restore(summary.point().index(), new BufferedInputStream(state, BUFFER_BYTES));
+      // The disk may not give the same bytes as when they were verified.
+      checkRest(state, summary);
+      return install;
+    }
+  }
 
-private static CheckedInputStream checked(DiskFile file, Summary summary) {
-return new CheckedInputStream(reader(file, summary.stateBytes()), new CRC32C());
-}
+  private static CheckedInputStream checked(DiskFile file, Summary summary) {
+    return new CheckedInputStream(reader(file, summary.stateBytes()), new CRC32C());
+  }
 
-private void checkRest(CheckedInputStream state, Summary summary) {
-try {
-state.transferTo(OutputStream.nullOutputStream());
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-if ((int) state.getChecksum().getValue() != summary.checksum()) {
-throw new DamagedException(path);
-}
-}
+  private void checkRest(CheckedInputStream state, Summary summary) {
+    try {
+      state.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if ((int) state.getChecksum().getValue() != summary.checksum()) {
+      throw new DamagedException(path);
+    }
+  }
 
   Summary summary(DiskFile file) {
     long end = file.size() - Integer.BYTES;

@@ -39,7 +39,9 @@ final class Eraser {
 
   /** The people who have not reached the state. */
   List<Integer> shortOf(ErasureState state) {
-    return truth.erasures().keySet().stream().filter(person -> !truth.erasure(person).reached(state)).toList();
+    return truth.erasures().keySet().stream()
+        .filter(person -> !truth.erasure(person).reached(state))
+        .toList();
   }
 
   @Override
@@ -52,7 +54,8 @@ final class Eraser {
     int person = site.world().random().nextInt(Orders.peopleBy(truth.events()) + 3);
     if (!stopped && truth.erasures().putIfAbsent(person, ErasureState.NONE) == null) {
       boolean hasKey = truth.hasSealedEvent(person);
-      coverage.reached(hasKey ? "erasure: of someone with a key" : "erasure: of someone who may have no key");
+      coverage.reached(
+          hasKey ? "erasure: of someone with a key" : "erasure: of someone who may have no key");
       rootsThatHeldKey.put(person, hasKey ? inspector.openRoots() : Set.of());
     }
     return Futures.done();
@@ -70,7 +73,8 @@ final class Eraser {
 
   private CompletableFuture<?> poll() {
     boolean everyone = site.world().random().nextInt(10) == 0;
-    List<Integer> people = everyone ? List.copyOf(truth.erasures().keySet()) : shortOf(ErasureState.ERASED);
+    List<Integer> people =
+        everyone ? List.copyOf(truth.erasures().keySet()) : shortOf(ErasureState.ERASED);
     if (people.isEmpty()) {
       return Futures.done();
     }
@@ -82,8 +86,15 @@ final class Eraser {
               for (int i = 0; i < people.size(); i++) {
                 ErasureRoutes.Person now = shown.people().get(i);
                 ErasureState was = before.get(i);
-                site.violations().require(now.state().reached(was), () -> "an erasure went back from " + was + " to " + now);
-                site.violations().require(!(now.hasKey() && was.reached(ErasureState.KEY_DESTROYED)), () -> "P3: an erased person has a key: " + now);
+                site.violations()
+                    .require(
+                        now.state().reached(was),
+                        () -> "an erasure went back from " + was + " to " + now);
+                site.violations()
+                    .require(
+                        !(now.hasKey() && was.reached(ErasureState.KEY_DESTROYED)),
+                        () -> "P3: an erased person has a key: " + now);
+                truth.tombstoned(people.get(i), now.position());
                 reported(people.get(i), now.state());
               }
             });
@@ -97,7 +108,10 @@ final class Eraser {
     coverage.reached("erasure: " + state.word());
     if (state.reached(ErasureState.KEY_DESTROYED)) {
       Set<Root> old = rootsThatHeldKey.getOrDefault(person, Set.of());
-      site.violations().require(Collections.disjoint(old, inspector.openRoots()), () -> "P3: a root from before the erasure of " + person + " can still be opened");
+      site.violations()
+          .require(
+              Collections.disjoint(old, inspector.openRoots()),
+              () -> "P3: a root from before the erasure of " + person + " can still be opened");
     }
     if (state == ErasureState.ERASED) {
       inspector.checkDisks(false);

@@ -2,6 +2,7 @@ package io.shredlog.simulation.system;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.custody.Vault;
@@ -9,6 +10,7 @@ import io.shredlog.keeper.ledger.Root;
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.simulator.SimMachine;
 import java.nio.ByteBuffer;
@@ -26,6 +28,7 @@ final class Inspector {
   private final Site site;
   private final Truth truth;
   private final Predicate<SimMachine> rolledBack;
+  private final Set<NodeId> everRolledBack = new HashSet<>();
 
   /** An old image brings back what was deleted, so such a disk is excused until the next calm. */
   Inspector(Site site, Truth truth, Predicate<SimMachine> rolledBack) {
@@ -38,38 +41,78 @@ final class Inspector {
   void checkDisks(boolean allSealed) {
     for (SimMachine machine : site.world().machines()) {
       boolean excused = rolledBack.test(machine);
-      machine.disk().contents().forEach(
-          (path, bytes) -> {
-            
-            for (Matcher found = Orders.SECRET.matcher(text(bytes)); found.find(); ) {
-              int person = Integer.parseInt(found.group(1));
-              int number = Integer.parseInt(found.group(2));
-              // Damage might make a value read as someone else's.
-if (number < truth.events() && Orders.peopleOf(number).contains(person)) {
-                String what = "person " + person + " of event " + number + " in " + path + " on node " + machine.id();
-                site.violations().require(!truth.mustBeSealed(number), () -> "P5: written in the clear: " + what);
-                site.violations().require(excused || truth.erasure(person) != ErasureState.ERASED, () -> "P3: reported erased, but on disk: " + what);
-                site.violations().require(excused || !allSealed, () -> "retired, but on disk: " + what);
-              }
-            }
-          });
+      if (excused) {
+        everRolledBack.add(machine.id());
+      }
+      machine
+          .disk()
+          .contents()
+          .forEach(
+              (path, bytes) -> {
+                for (Matcher found = Orders.SECRET.matcher(text(bytes)); found.find(); ) {
+                  int person = Integer.parseInt(found.group(1));
+                  int number = Integer.parseInt(found.group(2));
+                  // Damage might make a value read as someone else's.
+                  if (number < truth.events() && Orders.peopleOf(number).contains(person)) {
+                    String what =
+                        "person "
+                            + person
+                            + " of event "
+                            + number
+                            + " in "
+                            + path
+                            + " on node "
+                            + machine.id();
+                    site.violations()
+                        .require(
+                            !truth.mustBeSealed(number), () -> "P5: written in the clear: " + what);
+                    site.violations()
+                        .require(
+                            excused
+                                || truth.erasure(person) != ErasureState.ERASED
+                                || isListedAgain(machine, person),
+                            () -> "P3: reported erased, but on disk: " + what);
+                    site.violations()
+                        .require(excused || !allSealed, () -> "retired, but on disk: " + what);
+                  }
+                }
+              });
     }
+  }
+
+  /** An old image's plaintext may wait for its scrub, provided that the cluster lists it. */
+  private boolean isListedAgain(SimMachine machine, int person) {
+    return everRolledBack.contains(machine.id())
+        && site.nodes().stream()
+            .flatMap(node -> node.context().metadata().image().all(PlaintextCopy.TABLE).stream())
+            .anyMatch(
+                copy -> machine.id().equals(copy.node()) && copy.holdsUp(truth.tombstone(person)));
   }
 
   /** The master key's roots that the shares on the keepers' disks could open. */
   Set<Root> openRoots() {
     Map<Root, Set<Integer>> shares = new HashMap<>();
     for (SimMachine keeper : site.machines(Role.KEEPER)) {
-      keeper.disk().contents().forEach(
-          (path, bytes) -> {
-            if (path.startsWith(Vault.FOLDER) && !rolledBack.test(keeper)) {
-              try {
-                Vault.FORMAT.decode(path, bytes).held().forEach(held -> shares.computeIfAbsent(held.root(), _ -> new HashSet<>()).add(held.share().x()));
-              } catch (StoredFormat.DamagedException _) {
-                // Half written.
-              }
-            }
-          });
+      keeper
+          .disk()
+          .contents()
+          .forEach(
+              (path, bytes) -> {
+                if (path.startsWith(Vault.FOLDER) && !rolledBack.test(keeper)) {
+                  try {
+                    Vault.FORMAT
+                        .decode(path, bytes)
+                        .held()
+                        .forEach(
+                            held ->
+                                shares
+                                    .computeIfAbsent(held.root(), _ -> new HashSet<>())
+                                    .add(held.share().x()));
+                  } catch (StoredFormat.DamagedException _) {
+                    // Half written.
+                  }
+                }
+              });
     }
     shares.entrySet().removeIf(root -> root.getValue().size() < root.getKey().threshold());
     return shares.keySet();

@@ -21,7 +21,8 @@ import java.util.random.RandomGenerator;
 /** Takes the migration through its steps, pausing and rolling back on the way. */
 final class Operator {
   private static final MigrationRoutes.Of ORDERS = new MigrationRoutes.Of(Orders.STREAM);
-  private static final List<String> PLANTS = List.of("drop", "change", "repeat", "reorder", "corrupt");
+  private static final List<String> PLANTS =
+      List.of("drop", "change", "repeat", "reorder", "corrupt");
 
   private final Site site;
   private final Truth truth;
@@ -56,7 +57,11 @@ final class Operator {
   /** Keeps a planted difference on a disk, until the auditor has reported it. */
   void prepare(SimMachine machine) {
     if (planting) {
-      machine.disk().overwrite(InsecurePlantedFault.FILE, (Orders.STREAM + " " + plant + " " + Orders.REFUND).getBytes(UTF_8));
+      machine
+          .disk()
+          .overwrite(
+              InsecurePlantedFault.FILE,
+              (Orders.STREAM + " " + plant + " " + Orders.REFUND).getBytes(UTF_8));
     } else if (planted) {
       machine.disk().remove(InsecurePlantedFault.FILE);
     }
@@ -97,14 +102,23 @@ final class Operator {
     if (now.mismatches() > 0) {
       planting = false;
       site.machines(Role.LOG).forEach(this::prepare);
-      return order(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, null, true));
+      return order(
+          MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, null, true));
     }
-    if (mayRollBack && (now.step() == Step.BACKFILL || now.step() == Step.CUTOVER) && random.nextBoolean()) {
+    if (mayRollBack
+        && (now.step() == Step.BACKFILL || now.step() == Step.CUTOVER)
+        && random.nextBoolean()) {
       mayRollBack = random.nextBoolean();
-      return random.nextBoolean() ? order(MigrationRoutes.PAUSE, ORDERS) : order(MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(Orders.STREAM, null, null));
+      return random.nextBoolean()
+          ? order(MigrationRoutes.PAUSE, ORDERS)
+          : order(
+              MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(Orders.STREAM, null, null));
     }
-    return now.step() == Step.CUTOVER && now.consumersMoved() < now.consumersTotal() ? begin(Step.CUTOVER)
-        : now.hasFinished(now.step()) ? begin(Step.values()[now.step().ordinal() + 1]) : Futures.done();
+    return now.step() == Step.CUTOVER && now.consumersMoved() < now.consumersTotal()
+        ? begin(Step.CUTOVER)
+        : now.hasFinished(now.step())
+            ? begin(Step.values()[now.step().ordinal() + 1])
+            : Futures.done();
   }
 
   private void observe(MigrationStatus now) {
@@ -119,8 +133,12 @@ final class Operator {
     if (now.mismatches() > 0) {
       coverage.reached("migration: planted difference reported");
     }
-    site.violations().require(planted || now.mismatches() == 0, () -> "P4: a false mismatch: " + now);
-    site.violations().require(!(planting && now.hasFinished(Step.BACKFILL)), () -> "P4: the auditor passed a planted " + plant);
+    site.violations()
+        .require(planted || now.mismatches() == 0, () -> "P4: a false mismatch: " + now);
+    site.violations()
+        .require(
+            !(planting && now.hasFinished(Step.BACKFILL)),
+            () -> "P4: the auditor passed a planted " + plant);
     site.violations().require(now.findings() == 0, () -> "a finding in a sound history");
     if (isDone() && !wasDone) {
       coverage.reached("migration: retired");
@@ -131,14 +149,21 @@ final class Operator {
   private CompletableFuture<?> begin(Step step) {
     return switch (step) {
       case NONE -> Futures.done();
-      case READERS -> order(MigrationRoutes.READERS, new MigrationRoutes.Readers(Orders.STREAM, Orders.POLICY, null));
+      case READERS ->
+          order(
+              MigrationRoutes.READERS,
+              new MigrationRoutes.Readers(Orders.STREAM, Orders.POLICY, null));
       case WRITERS -> order(MigrationRoutes.WRITERS, ORDERS);
-      case BACKFILL -> order(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, random.nextBoolean() ? 0L : 200L, null));
+      case BACKFILL ->
+          order(
+              MigrationRoutes.BACKFILL,
+              new MigrationRoutes.Backfill(Orders.STREAM, random.nextBoolean() ? 0L : 200L, null));
       case CUTOVER -> {
         Reader.Kind[] consumers = Reader.Kind.values();
         boolean all = random.nextBoolean();
         String one = all ? null : consumers[random.nextInt(consumers.length)].name();
-        yield order(MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(Orders.STREAM, one, null, all));
+        yield order(
+            MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(Orders.STREAM, one, null, all));
       }
       case RETIRE -> order(MigrationRoutes.RETIRE, ORDERS);
     };
@@ -151,10 +176,16 @@ final class Operator {
   private CompletableFuture<?> writeOffLostDisks() {
     return site.admin(CopyDesk.LIST, new CopyDesk.Filter(null))
         .thenCompose(
-            copies -> Futures.all(
-                Arrays.stream(copies)
-                    .filter(copy -> copy.kind().equals(PlaintextCopy.LOST_DISK))
-                    .map(copy -> site.admin(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(copy.id(), "destroyed")).thenRun(() -> coverage.reached("lost disk written off")))
-                    .toList()));
+            copies ->
+                Futures.all(
+                    Arrays.stream(copies)
+                        .filter(copy -> copy.kind().equals(PlaintextCopy.LOST_DISK))
+                        .map(
+                            copy ->
+                                site.admin(
+                                        CopyDesk.WRITE_OFF,
+                                        new CopyDesk.WriteOff(copy.id(), "destroyed"))
+                                    .thenRun(() -> coverage.reached("lost disk written off")))
+                        .toList()));
   }
 }

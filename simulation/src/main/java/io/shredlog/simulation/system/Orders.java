@@ -66,10 +66,20 @@ final class Orders {
   static String value(int number, List<Integer> hidden) {
     List<String> parties =
         peopleOf(number).stream()
-            .map(id -> "{\"id\":" + id + ",\"name\":" + (hidden.contains(id) ? "null" : '"' + secret(id, number) + '"') + "}")
+            .map(
+                id ->
+                    "{\"id\":"
+                        + id
+                        + ",\"name\":"
+                        + (hidden.contains(id) ? "null" : '"' + secret(id, number) + '"')
+                        + "}")
             .toList();
     return isRefund(number)
         ? "{\"type\":\"refund\",\"buyer\":" + parties.getFirst() + "}"
-        : "{\"type\":\"order\", \"buyer\":" + parties.getFirst() + ",\"seller\":" + parties.getLast() + "}";
+        : "{\"type\":\"order\", \"buyer\":"
+            + parties.getFirst()
+            + ",\"seller\":"
+            + parties.getLast()
+            + "}";
   }
 }

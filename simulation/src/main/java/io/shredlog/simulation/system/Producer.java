@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 /** An idempotent producer of one partition, which pipelines batches and retries them for ever. */
 final class Producer {
   private static final int MAX_IN_FLIGHT = 3;
-  private static final Set<Outcome> RETRIABLE = Set.of(Outcome.NOT_LEADER, Outcome.TIMED_OUT, Outcome.TRY_AGAIN, Outcome.DISK_FULL);
+  private static final Set<Outcome> RETRIABLE =
+      Set.of(Outcome.NOT_LEADER, Outcome.TIMED_OUT, Outcome.TRY_AGAIN, Outcome.DISK_FULL);
 
   private record Pending(int firstNumber, int count, byte[] batch) {}
 
@@ -57,7 +58,9 @@ final class Producer {
   }
 
   private CompletableFuture<?> send() {
-    for (int more = 1 + site.world().random().nextInt(MAX_IN_FLIGHT); more > 0 && !stopped && pending.size() < MAX_IN_FLIGHT; more--) {
+    for (int more = 1 + site.world().random().nextInt(MAX_IN_FLIGHT);
+        more > 0 && !stopped && pending.size() < MAX_IN_FLIGHT;
+        more--) {
       pending.add(newBatch());
     }
     List<Pending> sent = List.copyOf(pending);
@@ -65,7 +68,15 @@ final class Producer {
             site.pickFor(partition),
             node -> {
               Appender appender = Site.partitions(node).appender();
-              return Futures.all(sent.stream().map(one -> appender.append(List.of(new Appender.Batch(partition, ByteBuffer.wrap(one.batch().clone()))))).toList());
+              return Futures.all(
+                  sent.stream()
+                      .map(
+                          one ->
+                              appender.append(
+                                  List.of(
+                                      new Appender.Batch(
+                                          partition, ByteBuffer.wrap(one.batch().clone())))))
+                      .toList());
             })
         .thenAccept(results -> answered(results.stream().map(List::getFirst).toList()));
   }
@@ -74,11 +85,16 @@ final class Producer {
     for (Appender.Result result : results) {
       coverage.reached("append: " + result.outcome());
       if (result.outcome() != Outcome.OK) {
-        site.violations().require(RETRIABLE.contains(result.outcome()), () -> "P1: a producer's next batch got " + result);
+        site.violations()
+            .require(
+                RETRIABLE.contains(result.outcome()),
+                () -> "P1: a producer's next batch got " + result);
         return;
       }
       Pending done = pending.removeFirst();
-      site.violations().require(result.baseOffset() >= nextOffset, () -> "P1: a producer's batches were reordered");
+      site.violations()
+          .require(
+              result.baseOffset() >= nextOffset, () -> "P1: a producer's batches were reordered");
       nextOffset = result.baseOffset() + done.count();
       lastAcknowledged = done.firstNumber() + done.count() - 1;
       for (int i = 0; i < done.count(); i++) {
@@ -90,8 +106,11 @@ final class Producer {
   private Pending newBatch() {
     int count = 1 + site.world().random().nextInt(5);
     int first = truth.events();
-    var events = EventBatch.of(IntStream.range(0, count).mapToObj(i -> Orders.event(truth.newEvent(), i)).toList());
-    var writer = new BatchWriter(site.world().random().nextBoolean() ? Compression.ZSTD : Compression.NONE);
+    var events =
+        EventBatch.of(
+            IntStream.range(0, count).mapToObj(i -> Orders.event(truth.newEvent(), i)).toList());
+    var writer =
+        new BatchWriter(site.world().random().nextBoolean() ? Compression.ZSTD : Compression.NONE);
     byte[] batch = writer.addAll(events).producer(id, (short) 0, sequence).toArray();
     sequence += count;
     return new Pending(first, count, batch);

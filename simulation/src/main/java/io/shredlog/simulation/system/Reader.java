@@ -37,7 +37,8 @@ final class Reader {
     }
 
     Declaration declaration() {
-      return new Declaration(name(), Orders.STREAM, reads, filtered ? List.of(Orders.REFUND) : null, null);
+      return new Declaration(
+          name(), Orders.STREAM, reads, filtered ? List.of(Orders.REFUND) : null, null);
     }
   }
 
@@ -79,10 +80,16 @@ final class Reader {
 
   /** P1: only events of other types were passed over. */
   void checkNothingSkipped() {
-    truth.log(partition.index()).headMap(position).forEach(
-        (offset, number) -> site.violations().require(
-            delivered.contains(offset) || (kind.filtered && !Orders.isRefund(number)),
-            () -> "P1: %s never got offset %d of %s".formatted(kind, offset, partition)));
+    truth
+        .log(partition.index())
+        .headMap(position)
+        .forEach(
+            (offset, number) ->
+                site.violations()
+                    .require(
+                        delivered.contains(offset) || (kind.filtered && !Orders.isRefund(number)),
+                        () ->
+                            "P1: %s never got offset %d of %s".formatted(kind, offset, partition)));
   }
 
   @Override
@@ -98,36 +105,70 @@ final class Reader {
     } else if (jumps && site.world().random().nextInt(3) == 0) {
       position = site.world().random().nextLong(position + 1);
     }
-    View view = kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
+    View view =
+        kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
     long knownEnd = truth.end(partition.index());
     var want = new Fetch.Want(partition, position, MAX_BYTES);
-    var fetch = new Fetch(new Fetch.Reader(kind.name(), true), List.of(want), 1, MAX_BYTES, Duration.ofMillis(400));
-    return site.ask(site.pickFor(partition), node -> Site.partitions(node).fetch(fetch).thenCompose(answer -> release(node, answer, view)))
+    var fetch =
+        new Fetch(
+            new Fetch.Reader(kind.name(), true),
+            List.of(want),
+            1,
+            MAX_BYTES,
+            Duration.ofMillis(400));
+    return site.ask(
+            site.pickFor(partition),
+            node ->
+                Site.partitions(node)
+                    .fetch(fetch)
+                    .thenCompose(answer -> release(node, answer, view)))
         .thenAccept(part -> received(part, knownEnd));
   }
 
   // Checked at the moment of release, since that is the last at which a node can withhold it.
   private CompletableFuture<Fetch.Part> release(Node node, Fetch.Answer answer, View view) {
-    int waitMillis = jumps && site.world().random().nextInt(4) == 0 ? site.world().random().nextInt(3000) : 0;
-    return node.context().env().threads().controlLoop().sleep(Duration.ofMillis(waitMillis))
+    int waitMillis =
+        jumps && site.world().random().nextInt(4) == 0 ? site.world().random().nextInt(3000) : 0;
+    return node.context()
+        .env()
+        .threads()
+        .controlLoop()
+        .sleep(Duration.ofMillis(waitMillis))
         .thenApply(
             _ -> {
               Fetch.Part part = answer.release().getFirst();
-              part.batches().forEach(batch -> events(batch).forEach(event -> truth.served(kind.name(), view, partition.index(), event)));
+              part.batches()
+                  .forEach(
+                      batch ->
+                          events(batch)
+                              .forEach(
+                                  event ->
+                                      truth.served(kind.name(), view, partition.index(), event)));
               return part;
             });
   }
 
   private void received(Fetch.Part part, long knownEnd) {
-    site.violations().require(part.outcome() != Outcome.OFFSET_OUT_OF_RANGE, () -> "P1: " + this + " was sent to reset");
+    site.violations()
+        .require(
+            part.outcome() != Outcome.OFFSET_OUT_OF_RANGE,
+            () -> "P1: " + this + " was sent to reset");
     if (part.outcome() != Outcome.OK) {
       return;
     }
-    site.violations().require(part.highWatermark() >= knownEnd, () -> "P1: %s was told the end is %d, after %d".formatted(this, part.highWatermark(), knownEnd));
+    site.violations()
+        .require(
+            part.highWatermark() >= knownEnd,
+            () ->
+                "P1: %s was told the end is %d, after %d"
+                    .formatted(this, part.highWatermark(), knownEnd));
     for (ByteBuffer batch : part.batches()) {
       for (Event event : events(batch)) {
         if (event.offset() >= position) {
-          site.violations().require(kind.filtered || event.offset() == position, () -> "P1: " + this + " got offset " + event.offset());
+          site.violations()
+              .require(
+                  kind.filtered || event.offset() == position,
+                  () -> "P1: " + this + " got offset " + event.offset());
           delivered.add(event.offset());
           position = event.offset() + 1;
         }

@@ -33,7 +33,8 @@ final class Site {
   private static final long SEGMENT_BYTES = 8 << 10;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Secrets.Scram NO_LOGIN = new Secrets.Scram(new byte[0], new byte[0]);
-  private static final Secrets.Verifiers NOBODY = new Secrets.Verifiers(new byte[0], 1, NO_LOGIN, NO_LOGIN, "");
+  private static final Secrets.Verifiers NOBODY =
+      new Secrets.Verifiers(new byte[0], 1, NO_LOGIN, NO_LOGIN, "");
 
   private final SimWorld world;
   private final ClusterSettings settings;
@@ -57,15 +58,25 @@ final class Site {
 
   void boot(SimMachine machine) {
     started.remove(machine.id());
-    NodeInfo self = settings.founders().stream().filter(node -> node.id().equals(machine.id())).findFirst().orElseThrow();
+    NodeInfo self =
+        settings.founders().stream()
+            .filter(node -> node.id().equals(machine.id()))
+            .findFirst()
+            .orElseThrow();
     Boot.start(
         machine,
-        env -> env.threads().controlLoop().when(
-            new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
-            context -> Boot.step(machine, () -> started.put(machine.id(), Node.start(context))),
-            error -> {
-              throw env.halt().now("the node can't join", error);
-            }));
+        env ->
+            env.threads()
+                .controlLoop()
+                .when(
+                    new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
+                    context ->
+                        Boot.step(
+                            machine,
+                            () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES))),
+                    error -> {
+                      throw env.halt().now("the node can't join", error);
+                    }));
   }
 
   List<SimMachine> machines(Role role) {
@@ -96,7 +107,14 @@ final class Site {
   /** A node that believes that it leads the partition, or now and then any log node. */
   @Nullable Node pickFor(PartitionId id) {
     List<Node> leaders =
-        logNodes().stream().filter(node -> partitions(node).find(id).filter(found -> found.replica().status().leading()).isPresent()).toList();
+        logNodes().stream()
+            .filter(
+                node ->
+                    partitions(node)
+                        .find(id)
+                        .filter(found -> found.replica().status().leading())
+                        .isPresent())
+            .toList();
     return pick(leaders.isEmpty() || world.random().nextInt(20) == 0 ? logNodes() : leaders);
   }
 
@@ -104,15 +122,19 @@ final class Site {
   <T> CompletableFuture<T> ask(@Nullable Node node, Function<Node, CompletableFuture<T>> request) {
     var answer = new CompletableFuture<T>();
     if (node != null) {
-      Futures.forward(node.context().env().threads().live().compose(() -> request.apply(node)), answer);
+      Futures.forward(
+          node.context().env().threads().live().compose(() -> request.apply(node)), answer);
     }
     watch(node, answer, world.nanos() + CLIENT_TIMEOUT.toNanos());
     // What the client does next must not run inside the node, which could swallow its failure.
     var seen = new CompletableFuture<T>();
-    answer.whenComplete((_, error) -> {
-      violations.require(error == null || Refusal.of(error).kind() != Refusal.Kind.INTERNAL || !isUp(node), () -> "a request failed with " + Futures.cause(error));
-      world.after(Duration.ZERO, () -> Futures.forward(answer, seen));
-    });
+    answer.whenComplete(
+        (_, error) -> {
+          violations.require(
+              error == null || Refusal.of(error).kind() != Refusal.Kind.INTERNAL || !isUp(node),
+              () -> "a request failed with " + Futures.cause(error));
+          world.after(Duration.ZERO, () -> Futures.forward(answer, seen));
+        });
     return seen;
   }
 
@@ -120,14 +142,21 @@ final class Site {
     return ask(pick(logNodes()), node -> node.context().admin().call("operator", route, request));
   }
 
-  /** Does the work again and again, with a random rest after each time, whether or not it failed. */
+  /**
+   * Does the work again and again, with a random rest after each time, whether or not it failed.
+   */
   void repeat(int longestRestMillis, Supplier<CompletableFuture<?>> work) {
     world.after(
         Duration.ofMillis(1 + world.random().nextInt(longestRestMillis)),
-        () -> work.get().whenComplete((_, error) -> {
-          violations.require(error == null || Futures.cause(error) instanceof Refusal, () -> "a client failed with " + Futures.cause(error));
-          repeat(longestRestMillis, work);
-        }));
+        () ->
+            work.get()
+                .whenComplete(
+                    (_, error) -> {
+                      violations.require(
+                          error == null || Futures.cause(error) instanceof Refusal,
+                          () -> "a client failed with " + Futures.cause(error));
+                      repeat(longestRestMillis, work);
+                    }));
   }
 
   private void watch(@Nullable Node node, CompletableFuture<?> answer, long deadlineNanos) {
@@ -143,7 +172,9 @@ final class Site {
   }
 
   private boolean isUp(@Nullable Node node) {
-    return node != null && machineOf(node).running() && node.equals(started.get(node.context().self().id()));
+    return node != null
+        && machineOf(node).running()
+        && node.equals(started.get(node.context().self().id()));
   }
 
   private List<Node> logNodes() {

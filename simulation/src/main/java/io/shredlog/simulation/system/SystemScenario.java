@@ -69,7 +69,10 @@ public final class SystemScenario implements Nemesis.Target {
   @Override
   public List<SimMachine> important() {
     return site.nodes().stream()
-        .filter(node -> node.context().groups().replicas().stream().anyMatch(replica -> replica.status().leading()))
+        .filter(
+            node ->
+                node.context().groups().replicas().stream()
+                    .anyMatch(replica -> replica.status().leading()))
         .map(site::machineOf)
         .toList();
   }
@@ -82,7 +85,8 @@ public final class SystemScenario implements Nemesis.Target {
   @Override
   public void struck(Fault fault) {
     String step = operator.isDone() ? "after retirement" : "in step " + operator.step().word();
-    coverage.reached((fault == Fault.POWER_CUT_EVERYWHERE ? "all power lost " : "any fault ") + step);
+    coverage.reached(
+        (fault == Fault.POWER_CUT_EVERYWHERE ? "all power lost " : "any fault ") + step);
   }
 
   private void play() {
@@ -104,7 +108,10 @@ public final class SystemScenario implements Nemesis.Target {
 
   private void fillStream() {
     world.runUntil("the nodes start", site::allStarted);
-    world.await(site.admin(StreamRoutes.CREATE, new NewStream(Orders.STREAM, truth.partitions(), Contents.PLAINTEXT, null, 0, 0)));
+    world.await(
+        site.admin(
+            StreamRoutes.CREATE,
+            new NewStream(Orders.STREAM, truth.partitions(), Contents.PLAINTEXT, null, 0, 0)));
     for (int partition = 0; partition < truth.partitions(); partition++) {
       for (int i = 0; i < 2; i++) {
         producers.add(new Producer(site, truth, coverage, partition, producers.size()));
@@ -114,18 +121,37 @@ public final class SystemScenario implements Nemesis.Target {
     var declarations = Arrays.stream(Reader.Kind.values()).map(Reader.Kind::declaration).toList();
     world.await(site.admin(ConsumerRoutes.APPLY, new ConsumerRoutes.Declarations(declarations)));
     for (Reader.Kind kind : Reader.Kind.values()) {
-      IntStream.range(0, truth.partitions()).forEach(partition -> readers.add(new Reader(site, truth, kind, partition, operator::isCutOver)));
+      IntStream.range(0, truth.partitions())
+          .forEach(
+              partition ->
+                  readers.add(new Reader(site, truth, kind, partition, operator::isCutOver)));
     }
   }
 
   private void demandRecovery(Eraser eraser) {
     int events = truth.events();
     List<Integer> asked = List.copyOf(truth.erasures().keySet());
-    demand("every replica is sound", RECOVERY,
-        () -> site.allStarted() && site.replicas().stream().allMatch(replica -> replica.status().standing() == Standing.SOUND), this::describeReplicas);
-    demand("appends succeed", RECOVERY, () -> producers.stream().allMatch(producer -> producer.lastAcknowledged() >= events), this::describeReplicas);
+    demand(
+        "every replica is sound",
+        RECOVERY,
+        () ->
+            site.allStarted()
+                && site.replicas().stream()
+                    .allMatch(replica -> replica.status().standing() == Standing.SOUND),
+        this::describeReplicas);
+    demand(
+        "appends succeed",
+        RECOVERY,
+        () -> producers.stream().allMatch(producer -> producer.lastAcknowledged() >= events),
+        this::describeReplicas);
     demandReadersCatchUp();
-    demand("keys are destroyed", RECOVERY, () -> asked.stream().allMatch(person -> truth.erasure(person).reached(ErasureState.KEY_DESTROYED)), eraser::toString);
+    demand(
+        "keys are destroyed",
+        RECOVERY,
+        () ->
+            asked.stream()
+                .allMatch(person -> truth.erasure(person).reached(ErasureState.KEY_DESTROYED)),
+        eraser::toString);
     inspector.checkDisks(false);
   }
 
@@ -139,8 +165,14 @@ public final class SystemScenario implements Nemesis.Target {
     var late = new Producer(site, truth, coverage, 0, producers.size());
     producers.add(late);
     world.runFor(LEASE_AND_MARGIN);
-    site.violations().require(late.lastAcknowledged() < events, () -> "P5: an append was acknowledged with no registry");
-    site.violations().require(eraser.shortOf(ErasureState.KEY_DESTROYED).containsAll(unfinished), () -> "P5: an erasure advanced with no registry");
+    site.violations()
+        .require(
+            late.lastAcknowledged() < events,
+            () -> "P5: an append was acknowledged with no registry");
+    site.violations()
+        .require(
+            eraser.shortOf(ErasureState.KEY_DESTROYED).containsAll(unfinished),
+            () -> "P5: an erasure advanced with no registry");
     nemesis.heal();
     demandRecovery(eraser);
   }
@@ -149,9 +181,17 @@ public final class SystemScenario implements Nemesis.Target {
     operator.hurry();
     eraser.stop();
     demand("the migration ends", COMPLETION, operator::isDone, operator::toString);
-    demand("everyone is erased", COMPLETION, () -> eraser.shortOf(ErasureState.ERASED).isEmpty(), eraser::toString);
+    demand(
+        "everyone is erased",
+        COMPLETION,
+        () -> eraser.shortOf(ErasureState.ERASED).isEmpty(),
+        eraser::toString);
     producers.forEach(Producer::stop);
-    demand("every append is acknowledged", RECOVERY, () -> producers.stream().allMatch(Producer::isDrained), this::describeReplicas);
+    demand(
+        "every append is acknowledged",
+        RECOVERY,
+        () -> producers.stream().allMatch(Producer::isDrained),
+        this::describeReplicas);
     // The last reading is from disk alone, with every cache and key in memory gone.
     world.machines().forEach(SimMachine::cutPower);
     nemesis.heal();
@@ -164,24 +204,39 @@ public final class SystemScenario implements Nemesis.Target {
 
   private void demandReadersCatchUp() {
     long[] ends = IntStream.range(0, truth.partitions()).mapToLong(truth::end).toArray();
-    Supplier<List<Reader>> behind = () -> readers.stream().filter(reader -> !reader.hasReached(ends[reader.partition()])).toList();
-    demand("readers catch up", RECOVERY, () -> behind.get().isEmpty(), () -> behind.get() + " of " + Arrays.toString(ends) + " " + operator);
+    Supplier<List<Reader>> behind =
+        () ->
+            readers.stream()
+                .filter(reader -> !reader.hasReached(ends[reader.partition()]))
+                .toList();
+    demand(
+        "readers catch up",
+        RECOVERY,
+        () -> behind.get().isEmpty(),
+        () -> behind.get() + " of " + Arrays.toString(ends) + " " + operator);
   }
 
-  private void demand(String what, Duration limit, BooleanSupplier condition, Supplier<String> state) {
+  private void demand(
+      String what, Duration limit, BooleanSupplier condition, Supplier<String> state) {
     long deadline = world.nanos() + limit.toNanos();
     while (!condition.getAsBoolean()) {
       if (world.nanos() > deadline) {
-        throw new AssertionError("at %.0f s, still not so: %s: %s".formatted(world.nanos() / 1e9, what, state.get()));
+        throw new AssertionError(
+            "at %.0f s, still not so: %s: %s".formatted(world.nanos() / 1e9, what, state.get()));
       }
       world.runFor(Duration.ofMillis(100));
     }
   }
 
   private String describeReplicas() {
-    return "started " + site.nodes().stream().map(node -> node.context().self().id()).toList() + ", unwell "
+    return "started "
+        + site.nodes().stream().map(node -> node.context().self().id()).toList()
+        + ", unwell "
         + site.replicas().stream()
-            .filter(replica -> replica.status().leader() == null || replica.status().standing() != Standing.SOUND)
+            .filter(
+                replica ->
+                    replica.status().leader() == null
+                        || replica.status().standing() != Standing.SOUND)
             .map(replica -> replica.id() + " " + replica.status())
             .toList();
   }

@@ -14,7 +14,11 @@ import java.util.TreeMap;
 /** All that clients have been told, against which each new answer is checked. */
 final class Truth {
   /** What a reader may be shown of living people. */
-  enum View { OPEN, SEALED, EITHER }
+  enum View {
+    OPEN,
+    SEALED,
+    EITHER
+  }
 
   private record Place(int partition, long offset) {}
 
@@ -23,6 +27,7 @@ final class Truth {
   private final List<NavigableMap<Long, Integer>> logs = new ArrayList<>();
   private final Map<Integer, Place> places = new HashMap<>();
   private final Map<Integer, ErasureState> erasures = new TreeMap<>();
+  private final Map<Integer, Long> tombstones = new HashMap<>();
   private int events;
   private int firstSealed = Integer.MAX_VALUE;
   private boolean masking;
@@ -73,7 +78,8 @@ final class Truth {
 
   /** Whether the registry surely made a key for the person, if they were not erased first. */
   boolean hasSealedEvent(int person) {
-    return places.keySet().stream().anyMatch(number -> mustBeSealed(number) && Orders.peopleOf(number).contains(person));
+    return places.keySet().stream()
+        .anyMatch(number -> mustBeSealed(number) && Orders.peopleOf(number).contains(person));
   }
 
   /** P1: an event has one place, and a place has one event, whoever tells of it. */
@@ -81,8 +87,12 @@ final class Truth {
     var place = new Place(partition, offset);
     Place before = places.putIfAbsent(number, place);
     Integer occupant = log(partition).putIfAbsent(offset, number);
-    violations.require(before == null || before.equals(place), () -> "P1: event %d is at %s and %s".formatted(number, before, place));
-    violations.require(occupant == null || occupant == number, () -> "P1: %s has events %d and %d".formatted(place, occupant, number));
+    violations.require(
+        before == null || before.equals(place),
+        () -> "P1: event %d is at %s and %s".formatted(number, before, place));
+    violations.require(
+        occupant == null || occupant == number,
+        () -> "P1: %s has events %d and %d".formatted(place, occupant, number));
   }
 
   /** P2 and P3: a served event is exact, but for the people who may or must be hidden. */
@@ -97,25 +107,47 @@ final class Truth {
     placed(partition, event.offset(), number);
     var hidden = new ArrayList<Integer>();
     for (int person : Orders.peopleOf(number)) {
-      String what = "person " + person + " in event " + number + " at " + partition + ":" + event.offset() + ", to " + reader;
+      String what =
+          "person "
+              + person
+              + " in event "
+              + number
+              + " at "
+              + partition
+              + ":"
+              + event.offset()
+              + ", to "
+              + reader;
       if (value.contains(Orders.secret(person, number))) {
         violations.require(!isGone(person), () -> "P3: served erased " + what);
         violations.require(view != View.SEALED, () -> "a sealed reader was served " + what);
       } else {
         hidden.add(person);
-        violations.require(view != View.OPEN || erasures.containsKey(person), () -> "P2: hid living " + what);
+        violations.require(
+            view != View.OPEN || erasures.containsKey(person), () -> "P2: hid living " + what);
         if (view == View.OPEN) {
           coverage.reached("read: an erased person was masked");
         }
       }
     }
-    boolean exact = value.equals(Orders.value(number, hidden)) && event.timestamp() == Orders.timestamp(number);
-    violations.require(exact, () -> "P1: %s got event %d changed: %s".formatted(reader, number, value));
+    boolean exact =
+        value.equals(Orders.value(number, hidden)) && event.timestamp() == Orders.timestamp(number);
+    violations.require(
+        exact, () -> "P1: %s got event %d changed: %s".formatted(reader, number, value));
   }
 
   /** The furthest state reported of everyone whose erasure was asked for. */
   Map<Integer, ErasureState> erasures() {
     return erasures;
+  }
+
+  void tombstoned(int person, long position) {
+    tombstones.merge(person, position, Math::max);
+  }
+
+  /** The ledger position of the person's tombstone, or 0. */
+  long tombstone(int person) {
+    return tombstones.getOrDefault(person, 0L);
   }
 
   ErasureState erasure(int person) {
