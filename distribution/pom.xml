@@ -21,7 +21,7 @@
             <phase>package</phase>
             <goals><goal>copy-resources</goal></goals>
             <configuration>
-              <outputDirectory>${project.build.directory}/shredlog/bin</outputDirectory>
+              <outputDirectory>${project.build.directory}/shredlog</outputDirectory>
               <resources><resource><directory>src</directory></resource></resources>
             </configuration>
           </execution>

@@ -10,5 +10,6 @@
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-kafka</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-platform</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tools.jackson.dataformat</groupId><artifactId>jackson-dataformat-yaml</artifactId></dependency>
+    <dependency><groupId>io.micrometer</groupId><artifactId>micrometer-registry-prometheus</artifactId><version>1.18.0</version></dependency>
   </dependencies>
 </project>

@@ -49,7 +49,7 @@ public final class AdminClient {
 
   /**
    * Does one operation. A query that is cut short is tried on the next node; an action is sent
-   * once, to a node that has just shown that it is ready, and may end {@code TIMED_OUT}.
+   * once, to a node that has just shown that it is working, and may end {@code TIMED_OUT}.
    */
   public <Q, R> R call(Route<Q, R> route, Q request) {
     byte[] body = Documents.JSON.writeValueAsBytes(request);
@@ -58,7 +58,7 @@ public final class AdminClient {
       String node = profile.admin().get(current);
       boolean sent = false;
       try {
-        probe(node);
+        probe(node + "/health");
         sent = true;
         return post(node, route, body);
       } catch (SSLHandshakeException e) {
@@ -111,10 +111,10 @@ public final class AdminClient {
     }
   }
 
-  /** Whether a node has started, and is answering. */
+  /** Whether a node has started, and holds a lease. */
   public boolean isReady(String node) {
     try {
-      probe(node);
+      probe(node + "/ready");
       return true;
     } catch (IOException _) {
       return false;
@@ -122,8 +122,8 @@ public final class AdminClient {
   }
 
   /** A frozen node accepts connections, so only a prompt answer shows that it is working. */
-  private void probe(String node) throws IOException {
-    try (InputStream in = connect(node + "/ready", PROBE_MILLIS).getInputStream()) {
+  private void probe(String url) throws IOException {
+    try (InputStream in = connect(url, PROBE_MILLIS).getInputStream()) {
       in.readAllBytes();
     }
   }

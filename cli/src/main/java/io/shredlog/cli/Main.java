@@ -1,5 +1,9 @@
 package io.shredlog.cli;
 
+import picocli.AutoComplete;
+
+import io.shredlog.cli.log.LogCommands;
+
 import io.shredlog.cli.access.AccessCommands;
 import io.shredlog.cli.backup.BackupCommands;
 import io.shredlog.cli.cluster.ClusterCommands;
@@ -43,12 +47,14 @@ public final class Main {
     var tree = new CommandTree(root);
     ClusterCommands.addTo(tree);
     StreamCommands.addTo(tree);
+    LogCommands.addTo(tree);
     PolicyCommands.addTo(tree);
     MigrateCommands.addTo(tree);
     ErasureCommands.addTo(tree);
     BackupCommands.addTo(tree);
     AccessCommands.addTo(tree);
     RecoveryCommands.addTo(tree);
+    root.addSubcommand("completion", new AutoComplete.GenerateCompletion());
     // An id such as @alice is an id, not the name of a file of arguments.
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.audit.AuditTrail;
+
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -163,6 +165,7 @@ public final class ClusterMember {
             new AdminApi());
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
     ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
+    AuditTrail.start(context, setup.logs());
     NodeRoutes.serve(context.admin(), metadata, health);
     StatusRoutes.serve(context, health);
     return context;

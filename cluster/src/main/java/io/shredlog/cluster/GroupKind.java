@@ -5,6 +5,7 @@ import io.shredlog.consensus.GroupId;
 /** The kinds of Raft group, and how each is named. */
 public enum GroupKind {
   CONTROLLER("controller", Role.CONTROLLER),
+  AUDIT("audit", Role.CONTROLLER),
   LEDGER("ledger", Role.KEEPER),
   KEY_SHARD("keys", Role.KEY_SHARD),
   GROUP_SHARD("groups", Role.LOG),

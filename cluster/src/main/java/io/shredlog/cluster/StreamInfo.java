@@ -33,6 +33,16 @@ public record StreamInfo(
   /** By name. */
   public static final Table<StreamInfo> TABLE = new Table<>("streams", StreamInfo.class);
 
+  /** What the names of the cluster's own streams start with. Users only read them. */
+  public static final String OWN_PREFIX = "shredlog-";
+
+  /** Refuses to let a user make, change or delete one of the cluster's own streams. */
+  public static void requireUsers(String name) {
+    if (name.startsWith(OWN_PREFIX)) {
+      throw Refusal.invalid("Streams named " + OWN_PREFIX + "* are the cluster's own. Choose another name.");
+    }
+  }
+
   /** What the oldest generation holds. */
   public enum Contents {
     /** Possibly personal data in the clear. */

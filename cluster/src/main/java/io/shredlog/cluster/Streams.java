@@ -19,7 +19,7 @@ public interface Streams {
       long retentionMillis,
       long retentionBytes) {}
 
-  /** Refuses what {@link #create} would, going by this node's image. */
+  /** Refuses what a user may not {@link #create}, going by this node's image. */
   void check(NewStream stream);
 
   /** Completes once the nodes know the stream, having waited a little for its leaders. */

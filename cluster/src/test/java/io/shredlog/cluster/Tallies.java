@@ -17,7 +17,7 @@ final class Tallies {
 
   Tallies(NodeContext node) {
     for (GroupKind kind : GroupKind.values()) {
-      if (kind != GroupKind.CONTROLLER) {
+      if (kind != GroupKind.CONTROLLER && kind != GroupKind.AUDIT) {
         node.hosting().register(kind, (placement, founded) -> open(node, placement, founded));
       }
     }

@@ -1,5 +1,9 @@
 package io.shredlog.node;
 
+import io.shredlog.keys.Keys;
+import io.shredlog.node.admin.ConsoleHandler;
+import io.shredlog.node.admin.MetricsHandler;
+
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeInfo;
@@ -150,10 +154,13 @@ public final class Server {
     }
   }
 
-  private void serveAdmin(AdminServer admin, Node node) {
+  private static void serveAdmin(AdminServer admin, Node node) {
+    Keys keys = Objects.requireNonNull(node.keys());
+    admin.serve("/", new ConsoleHandler());
     admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context()));
-    byte[] ready = "ready\n".getBytes(StandardCharsets.US_ASCII);
-    admin.serve("/ready", exchange -> AdminServer.respond(exchange, 200, "text/plain", ready));
+    admin.serve(MetricsHandler.PATH, new MetricsHandler(node.context(), keys));
+    admin.serveCheck("/health", () -> true);
+    admin.serveCheck("/ready", keys::leased);
     admin.start();
   }
 

@@ -29,6 +29,7 @@ public final class ClusterCommands {
             NodeCommands.Add.class,
             NodeCommands.Drain.class,
             NodeCommands.Remove.class));
+    tree.add("audit", "Read the audit trail.", List.of(AuditCommand.class));
     tree.add(List.of(Alarms.class));
   }
 

@@ -1,5 +1,7 @@
 package io.shredlog.cluster.placement;
 
+import java.util.stream.Stream;
+
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
@@ -19,7 +21,7 @@ public final class Balancer {
 
   // The ledger moves only by an operator's order, since its members hold shares.
   private static final List<GroupKind> KINDS =
-      List.of(GroupKind.KEY_SHARD, GroupKind.GROUP_SHARD, GroupKind.PARTITION);
+      Stream.of(GroupKind.values()).filter(kind -> kind != GroupKind.LEDGER).toList();
 
   private final Metadata metadata;
   private final HealthBoard health;
@@ -50,13 +52,6 @@ public final class Balancer {
   /** The placements to change now. */
   static List<Placement> moves(Rows rows, Set<NodeId> silent, Set<NodeId> lost) {
     var moves = new ArrayList<Placement>();
-    for (Placement placement : rows.all(Placement.TABLE)) {
-      if (placement.kind() == GroupKind.CONTROLLER) {
-        new Planner(rows, GroupKind.CONTROLLER, silent)
-            .improve(placement, lost)
-            .ifPresent(moves::add);
-      }
-    }
     for (GroupKind kind : KINDS) {
       var planner = new Planner(rows, kind, silent);
       rows.all(Placement.TABLE).stream()

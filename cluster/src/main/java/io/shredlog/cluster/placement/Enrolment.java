@@ -77,6 +77,7 @@ public final class Enrolment {
         Placements.put(tx, new Planner(tx, kind, Set.of()).founded(null, 0, founders));
       }
     }
+    placeShards(tx, GroupKind.AUDIT, 1);
     placeShards(tx, GroupKind.KEY_SHARD, settings.keyShards());
     placeShards(tx, GroupKind.GROUP_SHARD, settings.groupShards());
   }

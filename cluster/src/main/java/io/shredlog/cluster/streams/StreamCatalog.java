@@ -45,6 +45,7 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public void check(NewStream stream) {
+    StreamInfo.requireUsers(stream.name());
     check(metadata.image(), stream);
   }
 
@@ -132,6 +133,7 @@ public final class StreamCatalog implements Streams {
     return metadata
         .update(
             tx -> {
+              StreamInfo.requireUsers(name);
               if (doomed.get() == null) {
                 doomed.set(StreamInfo.require(tx, name).id());
               }

@@ -66,6 +66,7 @@ public final class StreamRoutes {
     admin.serve(
         CREATE,
         (_, stream) -> {
+          StreamInfo.requireUsers(stream.name());
           if (stream.policy() != null) {
             policies.entityTypes(stream.policy());
           }

@@ -1,5 +1,7 @@
 package io.shredlog.node.admin;
 
+import java.util.function.BooleanSupplier;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -62,6 +64,11 @@ public final class AdminServer {
             handler.handle(exchange);
           }
         });
+  }
+
+  /** Answers a path, to anyone, with 200 while the condition holds and 503 otherwise. */
+  public void serveCheck(String path, BooleanSupplier condition) {
+    serve(path, exchange -> respond(exchange, condition.getAsBoolean() ? 200 : 503, "text/plain", new byte[0]));
   }
 
   public void start() {

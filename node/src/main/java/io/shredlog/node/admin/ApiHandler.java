@@ -37,9 +37,11 @@ public final class ApiHandler implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     String principal = Tokens.principalOf(exchange, context.metadata()).orElse(null);
     if (principal == null) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      String message = "The token is missing or wrong. Use this cluster's profile.";
-      respond(exchange, 401, Problem.of(Refusal.denied(message)));
+      Tokens.refuse(exchange);
+      return;
+    }
+    if (exchange.getRequestURI().getPath().equals(PREFIX + "openapi")) {
+      respond(exchange, 200, OpenApi.describe(context.admin().routes()));
       return;
     }
     try {
@@ -73,7 +75,7 @@ public final class ApiHandler implements HttpHandler {
           "User '%s' lacks the %s grant. See `shredlog grant`."
               .formatted(principal, Documents.JSON.convertValue(route.grant(), String.class)));
     }
-    var reply = context.admin().call(principal, route, request(exchange, route.request()));
+    var reply = AuditedCall.call(context, principal, route, request(exchange, route.request()));
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
     return context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
   }
@@ -100,7 +102,7 @@ public final class ApiHandler implements HttpHandler {
     }
   }
 
-  private static void respond(HttpExchange exchange, int status, Object body) throws IOException {
+  static void respond(HttpExchange exchange, int status, Object body) throws IOException {
     AdminServer.respond(
         exchange, status, "application/json", Documents.JSON.writeValueAsBytes(body));
   }

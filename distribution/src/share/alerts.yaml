@@ -1,0 +1,46 @@
+# Prometheus rules. They need /metrics from every log node, and /metrics/cluster from two or three.
+groups:
+  - name: shredlog
+    rules:
+      - alert: ShredlogGroupWithoutLeader
+        expr: max(shredlog_groups_without_leader) > 0
+        for: 30s
+        labels: {severity: page, promise: P1}
+        annotations: {summary: "Some partitions or shards take no writes. See `shredlog cluster status`."}
+      - alert: ShredlogFewerReplicas
+        expr: min(shredlog_healthy) == 0
+        for: 10m
+        labels: {severity: ticket, promise: P1}
+        annotations: {summary: "A node is down, or a replica is behind. See `shredlog cluster status`."}
+      - alert: ShredlogKeysAtRisk
+        expr: max by (kind) (shredlog_alarms{kind=~"keeper-down|unsafe-keepers|lost-shares|master-key-locked|unreadable"}) > 0
+        for: 1m
+        labels: {severity: page, promise: P2}
+        annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog keeper status`."}
+      - alert: ShredlogKeysNotDestroyed
+        expr: max(shredlog_erasures{state="accepted"} offset 1m) > max(shredlog_erasures{state="key-destroyed"})
+        labels: {severity: page, promise: P3}
+        annotations: {summary: "An erasure has waited a minute for its key's destruction. See `shredlog erasure list`."}
+      - alert: ShredlogErasureUnfinished
+        expr: max(shredlog_erasures{state="accepted"} offset 1d) > max(shredlog_erasures{state="erased"})
+        labels: {severity: ticket, promise: P3}
+        annotations: {summary: "Plaintext has held an erasure up for a day. See `shredlog copy list`."}
+      - alert: ShredlogStreamsDiverge
+        expr: max by (kind) (shredlog_alarms{kind=~"mismatch|import-mismatch|consumer-stalled|erased-key-lives"}) > 0
+        labels: {severity: page, promise: P4}
+        annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
+      - alert: ShredlogRegistryUnreachable
+        expr: shredlog_leased == 0
+        for: 15s
+        labels: {severity: page, promise: P5}
+        annotations: {summary: "{{ $labels.instance }} has no lease, and refuses appends. See `shredlog keeper status`."}
+      - alert: ShredlogAlarm
+        expr: max by (kind) (shredlog_alarms) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
+      - alert: ShredlogNotWatched
+        expr: absent(shredlog_scrape_failures == 0)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No node gives complete cluster metrics, so the other rules are blind."}

@@ -1,0 +1,81 @@
+package io.shredlog.node.admin;
+
+import org.jspecify.annotations.Nullable;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.node.Documents;
+import io.shredlog.runtime.Refusal;
+import java.time.Instant;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** Does an admin operation. One that changes something, or exports a person, is recorded first. */
+final class AuditedCall {
+  /** The members that are recorded as given. It is an allow-list, since others may name people. */
+  private static final Set<String> SHOWN =
+      Set.of(
+          "all", "consumer", "consumers", "contents", "from", "grants", "groups", "host", "keeper",
+          "name", "node", "reads", "reason", "ref", "roles", "stream", "streams", "topic", "types",
+          "until", "user", "with", "zone");
+
+  private static final int LONGEST_DETAIL = 1000;
+
+  private final NodeContext node;
+  private final String principal;
+  private final String operation;
+  private final String id;
+  private final SortedMap<String, String> details = new TreeMap<>();
+
+  private AuditedCall(NodeContext node, String principal, Route<?, ?> route, Object request) {
+    this.node = node;
+    this.principal = principal;
+    this.operation = route.path().replace('/', ' ');
+    this.id = node.env().entropy().hex(8);
+    JsonNode members = Documents.JSON.valueToTree(request);
+    // Only the routes of the erase and export grants take people's ids.
+    boolean aboutPeople = route.grant() == Grant.ERASE || route.grant() == Grant.EXPORT;
+    members.forEachEntry(
+        (name, value) -> {
+          if (SHOWN.contains(name) || value.isBoolean() || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
+            String text = value.isString() ? value.asString() : value.toString();
+            details.put(name, text.substring(0, Math.min(text.length(), LONGEST_DETAIL)));
+          } else if (value.isArray()) {
+            details.put(name, value.size() + " given");
+          }
+        });
+  }
+
+  static <Q, R> CompletableFuture<R> call(
+      NodeContext node, String principal, Route<Q, R> route, Q request) {
+    if (!route.changes() && route.grant() != Grant.EXPORT) {
+      return node.admin().call(principal, route, request);
+    }
+    var call = new AuditedCall(node, principal, route, request);
+    return call.record("asked")
+        .exceptionally(
+            _ -> {
+              throw Refusal.unavailable(
+                  "Nothing was done, as the audit trail can't be written. Start the controller nodes.");
+            })
+        .thenCompose(
+            _ ->
+                node.admin()
+                    .call(principal, route, request)
+                    .whenComplete((_, error) -> call.record(outcome(error))));
+  }
+
+  private static String outcome(@Nullable Throwable error) {
+    return error == null ? "done" : Documents.JSON.convertValue(Refusal.of(error).kind(), String.class);
+  }
+
+  private CompletableFuture<?> record(String outcome) {
+    String at = Instant.ofEpochMilli(node.env().clock().epochMillis()).toString();
+    return AuditTrail.record(node, new AuditTrail.Event(id, at, principal, operation, details, outcome));
+  }
+}

@@ -1,0 +1,175 @@
+package io.shredlog.node.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
+import io.shredlog.cluster.health.StatusRoutes.NodeState;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.watch.LogRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.node.Documents;
+import io.shredlog.runtime.Nothing;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Prometheus metrics. {@code /metrics} is this node's, and cheap. {@code /metrics/cluster} is the
+ * whole cluster's, so scrape it from a few nodes only. No label names a person, partition or consumer.
+ */
+public final class MetricsHandler implements HttpHandler {
+  public static final String PATH = "/metrics";
+
+  private static final int MOST_STREAMS = 100;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final LedgerClient ledger;
+
+  public MetricsHandler(NodeContext node, Keys keys) {
+    this.node = node;
+    this.keys = keys;
+    this.ledger = new LedgerClient(node);
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    if (Tokens.principalOf(exchange, node.metadata()).isEmpty()) {
+      Tokens.refuse(exchange);
+      return;
+    }
+    var scrape = new Scrape();
+    if (exchange.getRequestURI().getPath().equals(PATH + "/cluster")) {
+      scrape.cluster();
+    } else {
+      scrape.node();
+    }
+    byte[] text = scrape.registry.scrape().getBytes(StandardCharsets.UTF_8);
+    scrape.registry.close();
+    AdminServer.respond(exchange, 200, "text/plain; version=0.0.4; charset=utf-8", text);
+  }
+
+  /** The values at one moment. */
+  private final class Scrape {
+    final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final List<CompletableFuture<?>> asked = new ArrayList<>();
+
+    void node() {
+      new JvmMemoryMetrics().bindTo(registry);
+      new ProcessorMetrics().bindTo(registry);
+      var replicas = node.groups().replicas();
+      gauge("replicas", "Raft replicas on this node", replicas.size());
+      gauge("leaders", "Groups that it leads", replicas.stream().filter(r -> r.status().leading()).count());
+      gauge("leased", "1 while it holds a lease, and so may use keys", keys.leased() ? 1 : 0);
+      gauge("ledger_position", "Erasures that it has applied", keys.ledgerPosition());
+      gauge("disk_free_bytes", "Free space in its data folder", node.env().disk().freeBytes());
+      gauge("disk_size_bytes", "The size of that disk", node.env().disk().totalBytes());
+    }
+
+    void cluster() {
+      ask(call(StatusRoutes.STATUS, Nothing.NOTHING), this::status);
+      ask(node.alarms().list(), this::alarms);
+      ask(
+          ledger.call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(0, ErasureState.ACCEPTED)),
+          progress -> {
+            String help = "People whose erasure has reached a state";
+            gauge("erasures", help, progress.end(), "state", "accepted");
+            gauge("erasures", help, progress.keyDestroyed(), "state", "key-destroyed");
+            gauge("erasures", help, progress.erased(), "state", "erased");
+          });
+      node.metadata().image().all(StreamInfo.TABLE).stream().limit(MOST_STREAMS).forEach(this::stream);
+      long failed = asked.stream().filter(answer -> answer.handle((_, e) -> e != null).join()).count();
+      gauge("scrape_failures", "Parts of this scrape that got no answer", failed);
+    }
+
+    private void status(ClusterStatus status) {
+      gauge("healthy", "1 while every node is up and every replica in sync", status.healthy() ? 1 : 0);
+      long leaderless = status.groups().stream().filter(group -> group.leader() == null).count();
+      gauge("groups_without_leader", "Raft groups that can't take writes", leaderless);
+      for (NodeState state : NodeState.values()) {
+        long count = status.nodes().stream().filter(n -> n.state() == state).count();
+        gauge("nodes", "Nodes", count, "state", Documents.JSON.convertValue(state, String.class));
+      }
+    }
+
+    private void alarms(List<Alarm> alarms) {
+      alarms.stream()
+          .collect(Collectors.groupingBy(Alarm::kind, Collectors.counting()))
+          .forEach((kind, count) -> gauge("alarms", "Alarms", count, "kind", kind));
+    }
+
+    private void stream(StreamInfo stream) {
+      String[] named = {"stream", stream.name()};
+      ask(
+          call(LogRoutes.STATS, new LogRoutes.OfStream(stream.name())),
+          stats -> {
+            // A sum that lacks a partition would look like a counter's reset.
+            if (stats.unreachable().isEmpty()) {
+              counter("stream_offsets", "Offsets given out", sum(stats, p -> p.endOffset()), named);
+              counter("stream_late_writes", "Events about people already erased", sum(stats, p -> p.lateWrites()), named);
+              counter("stream_drifted", "Events with undeclared fields", sum(stats, p -> p.drifted()), named);
+              gauge("stream_log_bytes", "The size of one replica's log", sum(stats, p -> p.logBytes()), named);
+            }
+          });
+      if (stream.migrating()) {
+        ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
+      }
+    }
+
+    private void migration(MigrationStatus status) {
+      String[] named = {"stream", status.stream()};
+      gauge("migration_events", "Events in history", status.eventsTotal(), named);
+      gauge("migration_events_sealed", "Those sealed", status.eventsSealed(), named);
+      gauge("migration_events_verified", "Those audited", status.eventsVerified(), named);
+      gauge("migration_findings", "Events that the policy can't attribute", status.findings(), named);
+      gauge("migration_mismatches", "Differences between the streams", status.mismatches(), named);
+      long waiting = (long) status.consumersTotal() - status.consumersMoved();
+      gauge("migration_consumers_waiting", "Consumers not yet moved", waiting, named);
+    }
+
+    private static long sum(LogRoutes.StreamStats stats, ToLongFunction<LogRoutes.PartitionStats> of) {
+      return stats.partitions().stream().mapToLong(of).sum();
+    }
+
+    private <Q, R> CompletableFuture<R> call(Route<Q, R> route, Q request) {
+      return node.admin().call("metrics", route, request);
+    }
+
+    private <T> void ask(CompletableFuture<T> question, Consumer<T> use) {
+      asked.add(node.env().threads().controlLoop().within(PATIENCE, question, "").thenAccept(use));
+    }
+
+    private void gauge(String name, String help, long value, String... labels) {
+      Gauge.builder("shredlog_" + name, () -> value).description(help).tags(labels).register(registry);
+    }
+
+    private void counter(String name, String help, long value, String... labels) {
+      FunctionCounter.builder("shredlog_" + name, this, _ -> (double) value)
+          .description(help)
+          .tags(labels)
+          .register(registry);
+    }
+  }
+}
