@@ -1,13 +1,10 @@
 package io.shredlog.cli;
 
-import picocli.AutoComplete;
-
-import io.shredlog.cli.log.LogCommands;
-
 import io.shredlog.cli.access.AccessCommands;
 import io.shredlog.cli.backup.BackupCommands;
 import io.shredlog.cli.cluster.ClusterCommands;
 import io.shredlog.cli.erasure.ErasureCommands;
+import io.shredlog.cli.log.LogCommands;
 import io.shredlog.cli.migrate.MigrateCommands;
 import io.shredlog.cli.policy.PolicyCommands;
 import io.shredlog.cli.recovery.RecoveryCommands;
@@ -18,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,11 +1,10 @@
 package io.shredlog.cluster;
 
-import io.shredlog.cluster.audit.AuditTrail;
-
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.health.StatusRoutes;

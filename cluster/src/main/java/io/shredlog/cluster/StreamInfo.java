@@ -39,7 +39,8 @@ public record StreamInfo(
   /** Refuses to let a user make, change or delete one of the cluster's own streams. */
   public static void requireUsers(String name) {
     if (name.startsWith(OWN_PREFIX)) {
-      throw Refusal.invalid("Streams named " + OWN_PREFIX + "* are the cluster's own. Choose another name.");
+      throw Refusal.invalid(
+          "Streams named " + OWN_PREFIX + "* are the cluster's own. Choose another name.");
     }
   }
 

@@ -1,16 +1,15 @@
 package io.shredlog.node;
 
-import io.shredlog.keys.Keys;
-import io.shredlog.node.admin.ConsoleHandler;
-import io.shredlog.node.admin.MetricsHandler;
-
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.kafka.KafkaService;
+import io.shredlog.keys.Keys;
 import io.shredlog.node.admin.AdminServer;
 import io.shredlog.node.admin.ApiHandler;
+import io.shredlog.node.admin.ConsoleHandler;
+import io.shredlog.node.admin.MetricsHandler;
 import io.shredlog.platform.FolderDisk;
 import io.shredlog.platform.NodeTls;
 import io.shredlog.platform.PeerIdentity;
@@ -27,7 +26,6 @@ import io.shredlog.runtime.StoredFormat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;

@@ -16,7 +16,10 @@ final class AuditCommand extends ClusterCommand {
   @Option(names = "--user", paramLabel = "NAME", description = "Only this user's requests.")
   @Nullable String user;
 
-  @Option(names = "--operation", paramLabel = "WORDS", description = "Only those that start so, such as hold.")
+  @Option(
+      names = "--operation",
+      paramLabel = "WORDS",
+      description = "Only those that start so, such as hold.")
   String operation = "";
 
   @Override
@@ -25,7 +28,8 @@ final class AuditCommand extends ClusterCommand {
     for (Long after = 0L; after != null; ) {
       AuditTrail.Page page = client().call(AuditTrail.LIST, new AuditTrail.Position(after));
       for (Event event : page.events()) {
-        if (event.operation().startsWith(operation) && (user == null || user.equals(event.user()))) {
+        if (event.operation().startsWith(operation)
+            && (user == null || user.equals(event.user()))) {
           requests.merge(event.request(), event, (a, b) -> b.outcome().equals("asked") ? a : b);
         }
       }
@@ -38,6 +42,7 @@ final class AuditCommand extends ClusterCommand {
             Text.table(
                 List.of("AT", "USER", "OPERATION", "OUTCOME", "DETAILS"),
                 requests.values(),
-                e -> List.of(e.at(), e.user(), e.operation(), e.outcome(), e.details().entrySet())));
+                e ->
+                    List.of(e.at(), e.user(), e.operation(), e.outcome(), e.details().entrySet())));
   }
 }

@@ -73,7 +73,9 @@ public final class AuditTrail {
   public static void start(NodeContext node, LogStore.Factory logs) {
     var trail = new AuditTrail(node, logs);
     node.hosting().register(GroupKind.AUDIT, trail::host);
-    node.env().rpc().serve(RECORD, (_, event) -> trail.here().replica().propose(FORMAT.encode(event)));
+    node.env()
+        .rpc()
+        .serve(RECORD, (_, event) -> trail.here().replica().propose(FORMAT.encode(event)));
     node.env().rpc().serve(READ, (_, position) -> trail.read(position.after()));
     node.admin().serve(LIST, (_, position) -> node.leaders().call(GROUP, READ, position));
   }

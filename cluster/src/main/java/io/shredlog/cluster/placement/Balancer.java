@@ -1,7 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import java.util.stream.Stream;
-
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
@@ -13,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The controller's duty of moving replicas off lost and draining nodes, and evening the rest. */
 public final class Balancer {

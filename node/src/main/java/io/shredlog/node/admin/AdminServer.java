@@ -1,7 +1,5 @@
 package io.shredlog.node.admin;
 
-import java.util.function.BooleanSupplier;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -14,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +67,10 @@ public final class AdminServer {
 
   /** Answers a path, to anyone, with 200 while the condition holds and 503 otherwise. */
   public void serveCheck(String path, BooleanSupplier condition) {
-    serve(path, exchange -> respond(exchange, condition.getAsBoolean() ? 200 : 503, "text/plain", new byte[0]));
+    serve(
+        path,
+        exchange ->
+            respond(exchange, condition.getAsBoolean() ? 200 : 503, "text/plain", new byte[0]));
   }
 
   public void start() {

@@ -1,7 +1,5 @@
 package io.shredlog.node.admin;
 
-import org.jspecify.annotations.Nullable;
-
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Does an admin operation. One that changes something, or exports a person, is recorded first. */
@@ -20,9 +19,29 @@ final class AuditedCall {
   /** The members that are recorded as given. It is an allow-list, since others may name people. */
   private static final Set<String> SHOWN =
       Set.of(
-          "all", "consumer", "consumers", "contents", "from", "grants", "groups", "host", "keeper",
-          "name", "node", "reads", "reason", "ref", "roles", "stream", "streams", "topic", "types",
-          "until", "user", "with", "zone");
+          "all",
+          "consumer",
+          "consumers",
+          "contents",
+          "from",
+          "grants",
+          "groups",
+          "host",
+          "keeper",
+          "name",
+          "node",
+          "reads",
+          "reason",
+          "ref",
+          "roles",
+          "stream",
+          "streams",
+          "topic",
+          "types",
+          "until",
+          "user",
+          "with",
+          "zone");
 
   private static final int LONGEST_DETAIL = 1000;
 
@@ -42,7 +61,9 @@ final class AuditedCall {
     boolean aboutPeople = route.grant() == Grant.ERASE || route.grant() == Grant.EXPORT;
     members.forEachEntry(
         (name, value) -> {
-          if (SHOWN.contains(name) || value.isBoolean() || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
+          if (SHOWN.contains(name)
+              || value.isBoolean()
+              || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
             String text = value.isString() ? value.asString() : value.toString();
             details.put(name, text.substring(0, Math.min(text.length(), LONGEST_DETAIL)));
           } else if (value.isArray()) {
@@ -71,11 +92,14 @@ final class AuditedCall {
   }
 
   private static String outcome(@Nullable Throwable error) {
-    return error == null ? "done" : Documents.JSON.convertValue(Refusal.of(error).kind(), String.class);
+    return error == null
+        ? "done"
+        : Documents.JSON.convertValue(Refusal.of(error).kind(), String.class);
   }
 
   private CompletableFuture<?> record(String outcome) {
     String at = Instant.ofEpochMilli(node.env().clock().epochMillis()).toString();
-    return AuditTrail.record(node, new AuditTrail.Event(id, at, principal, operation, details, outcome));
+    return AuditTrail.record(
+        node, new AuditTrail.Event(id, at, principal, operation, details, outcome));
   }
 }

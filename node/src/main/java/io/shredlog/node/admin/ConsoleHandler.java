@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
 
-/** Serves the console's three files. They hold no data: the page gets that with the user's token. */
+/**
+ * Serves the console's three files. They hold no data: the page gets that with the user's token.
+ */
 public final class ConsoleHandler implements HttpHandler {
   private record Asset(String name, String type) {}
 
@@ -26,8 +28,11 @@ public final class ConsoleHandler implements HttpHandler {
     }
     exchange
         .getResponseHeaders()
-        .set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
-    try (InputStream in = Objects.requireNonNull(getClass().getResourceAsStream("/console/" + asset.name()))) {
+        .set(
+            "Content-Security-Policy",
+            "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
+    try (InputStream in =
+        Objects.requireNonNull(getClass().getResourceAsStream("/console/" + asset.name()))) {
       AdminServer.respond(exchange, 200, asset.type() + "; charset=utf-8", in.readAllBytes());
     }
   }

@@ -15,8 +15,8 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.health.StatusRoutes.NodeState;
-import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.watch.LogRoutes;
@@ -36,7 +36,8 @@ import java.util.stream.Collectors;
 
 /**
  * Prometheus metrics. {@code /metrics} is this node's, and cheap. {@code /metrics/cluster} is the
- * whole cluster's, so scrape it from a few nodes only. No label names a person, partition or consumer.
+ * whole cluster's, so scrape it from a few nodes only. No label names a person, partition or
+ * consumer.
  */
 public final class MetricsHandler implements HttpHandler {
   public static final String PATH = "/metrics";
@@ -81,7 +82,10 @@ public final class MetricsHandler implements HttpHandler {
       new ProcessorMetrics().bindTo(registry);
       var replicas = node.groups().replicas();
       gauge("replicas", "Raft replicas on this node", replicas.size());
-      gauge("leaders", "Groups that it leads", replicas.stream().filter(r -> r.status().leading()).count());
+      gauge(
+          "leaders",
+          "Groups that it leads",
+          replicas.stream().filter(r -> r.status().leading()).count());
       gauge("leased", "1 while it holds a lease, and so may use keys", keys.leased() ? 1 : 0);
       gauge("ledger_position", "Erasures that it has applied", keys.ledgerPosition());
       gauge("disk_free_bytes", "Free space in its data folder", node.env().disk().freeBytes());
@@ -99,13 +103,19 @@ public final class MetricsHandler implements HttpHandler {
             gauge("erasures", help, progress.keyDestroyed(), "state", "key-destroyed");
             gauge("erasures", help, progress.erased(), "state", "erased");
           });
-      node.metadata().image().all(StreamInfo.TABLE).stream().limit(MOST_STREAMS).forEach(this::stream);
-      long failed = asked.stream().filter(answer -> answer.handle((_, e) -> e != null).join()).count();
+      node.metadata().image().all(StreamInfo.TABLE).stream()
+          .limit(MOST_STREAMS)
+          .forEach(this::stream);
+      long failed =
+          asked.stream().filter(answer -> answer.handle((_, e) -> e != null).join()).count();
       gauge("scrape_failures", "Parts of this scrape that got no answer", failed);
     }
 
     private void status(ClusterStatus status) {
-      gauge("healthy", "1 while every node is up and every replica in sync", status.healthy() ? 1 : 0);
+      gauge(
+          "healthy",
+          "1 while every node is up and every replica in sync",
+          status.healthy() ? 1 : 0);
       long leaderless = status.groups().stream().filter(group -> group.leader() == null).count();
       gauge("groups_without_leader", "Raft groups that can't take writes", leaderless);
       for (NodeState state : NodeState.values()) {
@@ -128,9 +138,21 @@ public final class MetricsHandler implements HttpHandler {
             // A sum that lacks a partition would look like a counter's reset.
             if (stats.unreachable().isEmpty()) {
               counter("stream_offsets", "Offsets given out", sum(stats, p -> p.endOffset()), named);
-              counter("stream_late_writes", "Events about people already erased", sum(stats, p -> p.lateWrites()), named);
-              counter("stream_drifted", "Events with undeclared fields", sum(stats, p -> p.drifted()), named);
-              gauge("stream_log_bytes", "The size of one replica's log", sum(stats, p -> p.logBytes()), named);
+              counter(
+                  "stream_late_writes",
+                  "Events about people already erased",
+                  sum(stats, p -> p.lateWrites()),
+                  named);
+              counter(
+                  "stream_drifted",
+                  "Events with undeclared fields",
+                  sum(stats, p -> p.drifted()),
+                  named);
+              gauge(
+                  "stream_log_bytes",
+                  "The size of one replica's log",
+                  sum(stats, p -> p.logBytes()),
+                  named);
             }
           });
       if (stream.migrating()) {
@@ -143,13 +165,15 @@ public final class MetricsHandler implements HttpHandler {
       gauge("migration_events", "Events in history", status.eventsTotal(), named);
       gauge("migration_events_sealed", "Those sealed", status.eventsSealed(), named);
       gauge("migration_events_verified", "Those audited", status.eventsVerified(), named);
-      gauge("migration_findings", "Events that the policy can't attribute", status.findings(), named);
+      gauge(
+          "migration_findings", "Events that the policy can't attribute", status.findings(), named);
       gauge("migration_mismatches", "Differences between the streams", status.mismatches(), named);
       long waiting = (long) status.consumersTotal() - status.consumersMoved();
       gauge("migration_consumers_waiting", "Consumers not yet moved", waiting, named);
     }
 
-    private static long sum(LogRoutes.StreamStats stats, ToLongFunction<LogRoutes.PartitionStats> of) {
+    private static long sum(
+        LogRoutes.StreamStats stats, ToLongFunction<LogRoutes.PartitionStats> of) {
       return stats.partitions().stream().mapToLong(of).sum();
     }
 
@@ -162,7 +186,10 @@ public final class MetricsHandler implements HttpHandler {
     }
 
     private void gauge(String name, String help, long value, String... labels) {
-      Gauge.builder("shredlog_" + name, () -> value).description(help).tags(labels).register(registry);
+      Gauge.builder("shredlog_" + name, () -> value)
+          .description(help)
+          .tags(labels)
+          .register(registry);
     }
 
     private void counter(String name, String help, long value, String... labels) {

@@ -22,7 +22,10 @@ final class OpenApi {
     var api = new OpenApi();
     ObjectNode document = api.document.put("openapi", "3.1.0");
     document.putObject("info").put("title", "Shredlog admin API").put("version", "1");
-    document.withObject("/components/securitySchemes/token").put("type", "http").put("scheme", "bearer");
+    document
+        .withObject("/components/securitySchemes/token")
+        .put("type", "http")
+        .put("scheme", "bearer");
     document.putArray("security").addObject().putArray("token");
     routes.forEach(api::add);
     return document;
@@ -30,7 +33,10 @@ final class OpenApi {
 
   private void add(Route<?, ?> route) {
     ObjectNode post =
-        document.withObjectProperty("paths").putObject(ApiHandler.PREFIX + route.path()).putObject("post");
+        document
+            .withObjectProperty("paths")
+            .putObject(ApiHandler.PREFIX + route.path())
+            .putObject("post");
     post.put("operationId", route.path().replace('/', '-')).put("summary", route.summary());
     post.put("x-grant", Documents.JSON.convertValue(route.grant(), String.class));
     post.put("x-changes", route.changes());
@@ -40,12 +46,15 @@ final class OpenApi {
   }
 
   private void content(ObjectNode into, Class<?> type) {
-    into.putObject("content").putObject("application/json").set("schema", schema(Documents.JSON.constructType(type)));
+    into.putObject("content")
+        .putObject("application/json")
+        .set("schema", schema(Documents.JSON.constructType(type)));
   }
 
   private ObjectNode schema(JavaType type) {
     ObjectNode schema = Documents.JSON.createObjectNode();
-    Class<?> raw = type.isPrimitive() ? ClassUtil.wrapperType(type.getRawClass()) : type.getRawClass();
+    Class<?> raw =
+        type.isPrimitive() ? ClassUtil.wrapperType(type.getRawClass()) : type.getRawClass();
     if (raw == byte[].class) {
       schema.put("type", "string").put("contentEncoding", "base64");
     } else if (raw == String.class || raw == DiskId.class) {
@@ -69,14 +78,17 @@ final class OpenApi {
   }
 
   private String define(Class<?> record) {
-    String name = record.getName().substring(record.getPackageName().length() + 1).replace('$', '.');
+    String name =
+        record.getName().substring(record.getPackageName().length() + 1).replace('$', '.');
     if (!schemas.has(name)) {
       ObjectNode schema = schemas.putObject(name).put("type", "object");
       RecordComponent[] parts = record.getRecordComponents();
       for (RecordComponent part : parts) {
         schema
             .withObjectProperty("properties")
-            .set(Documents.nameOf(part), schema(Documents.JSON.constructType(part.getGenericType())));
+            .set(
+                Documents.nameOf(part),
+                schema(Documents.JSON.constructType(part.getGenericType())));
       }
       Stream.of(parts)
           .filter(part -> !Documents.optional(part))

@@ -1,11 +1,10 @@
 package io.shredlog.node.admin;
 
-import java.io.IOException;
-import io.shredlog.runtime.Refusal;
-
 import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.runtime.Refusal;
+import java.io.IOException;
 import java.util.Optional;
 
 /** Tells who holds a request's bearer token. */
