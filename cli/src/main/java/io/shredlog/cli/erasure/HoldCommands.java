@@ -9,6 +9,7 @@ import io.shredlog.runtime.Refusal;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,7 +121,8 @@ final class HoldCommands {
   }
 
   private static HoldsChanged sum(List<String> ids, Function<List<String>, HoldsChanged> change) {
-    return IdOptions.batches(ids).stream()
+    return ids.stream()
+        .gather(Gatherers.windowFixed(ErasureRoutes.MOST_RELEASED))
         .map(change)
         .reduce(
             (a, b) ->

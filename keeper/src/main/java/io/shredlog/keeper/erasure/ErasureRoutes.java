@@ -11,6 +11,9 @@ public final class ErasureRoutes {
   /** The most ids in one request. */
   public static final int MOST_IDS = 250_000;
 
+  /** The most ids in one release, since each request that it frees keeps a copy of them all. */
+  public static final int MOST_RELEASED = 1000;
+
   public static final Route<Erase, Accepted> ERASE =
       Route.action("erase", "Erase people.", Grant.ERASE, Erase.class, Accepted.class);
   public static final Route<Ids, Preview> DRY_RUN =

@@ -10,6 +10,7 @@ import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Refusal;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ public final class HoldDesk {
   }
 
   private CompletableFuture<HoldsChanged> release(ErasureRoutes.ReleaseHold request) {
+    if (request.ids().size() > ErasureRoutes.MOST_RELEASED) {
+      throw Refusal.invalid(
+          "Release " + ErasureRoutes.MOST_RELEASED + " people at most in one request.");
+    }
     return people
         .name(request.ids())
         .thenCompose(

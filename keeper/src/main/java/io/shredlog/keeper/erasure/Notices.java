@@ -46,10 +46,14 @@ public final class Notices {
     node.env().threads().controlLoop().every(CACHED_FOR, () -> cached.set(null));
   }
 
+  /** The UTC date whose ids are under a secret. */
+  public static LocalDate dayOf(String secret) {
+    return LocalDate.parse(secret.substring(SECRET_PREFIX.length()));
+  }
+
   /** When the ids under a day's secret stop being readable. */
   public static Instant expiryOf(String secret) {
-    LocalDate day = LocalDate.parse(secret.substring(SECRET_PREFIX.length()));
-    return day.plusDays(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(KEPT_FOR);
+    return dayOf(secret).plusDays(1).atStartOfDay(ZoneOffset.UTC).toInstant().plus(KEPT_FOR);
   }
 
   /** The ids in a notice; none once it has expired. */

@@ -5,10 +5,12 @@ import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the ledger that says who asked for what, who is held, and how far it has all got. */
@@ -141,6 +143,7 @@ public final class Erasures {
   }
 
   Outcome release(Command.Release request, long atMillis) {
+    var due = new LinkedHashMap<Kept, LongStream.Builder>();
     int lifted = 0;
     int heldCount = 0;
     long last = 0;
@@ -158,11 +161,15 @@ public final class Erasures {
         held.put(id, new HeldPerson(id, left, person.kept));
         heldCount++;
       } else if (person.kept != null) {
-        long[] ids = {id.hi(), id.lo()};
-        var kept =
-            new Command.Erase(ids, person.kept.ref, person.kept.principal, request.context());
-        last = erase(kept, atMillis).position();
+        due.computeIfAbsent(person.kept, _ -> LongStream.builder()).add(id.hi()).add(id.lo());
       }
+    }
+    for (var entry : due.entrySet()) {
+      Kept kept = entry.getKey();
+      long[] ids = entry.getValue().build().toArray();
+      last =
+          erase(new Command.Erase(ids, kept.ref, kept.principal, request.context()), atMillis)
+              .position();
     }
     return new Outcome(lifted, heldCount, last);
   }
