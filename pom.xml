@@ -22,6 +22,7 @@
     <module>migration</module>
     <module>kafka</module>
     <module>objectstore</module>
+    <module>backup</module>
     <module>node</module>
     <module>cli</module>
     <module>simulation</module>

@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeContext;
@@ -73,6 +74,7 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
             ? LogService.start(context, keys, migration.histories(), segmentBytes.getAsLong())
             : LogService.start(context, keys, migration.histories());
     migration.start(partitions);
+    BackupService.start(context, keys, partitions);
     PartitionRecovery.serve(context);
     if (context.settings().secure()) {
       UserAdmin.serve(context.admin(), context.env(), context.metadata());

@@ -1,0 +1,15 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.shredlog</groupId><artifactId>shredlog</artifactId><version>0.1.0-SNAPSHOT</version></parent>
+  <artifactId>shredlog-backup</artifactId>
+  <description>Backups that erasures reach, and their restore as a drill or a takeover.</description>
+
+  <dependencies>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-migration</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-objectstore</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-simulator</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-cluster</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-keeper</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+  </dependencies>
+</project>

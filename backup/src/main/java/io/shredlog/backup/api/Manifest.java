@@ -1,0 +1,80 @@
+package io.shredlog.backup.api;
+
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.StoredFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Everything about one backup but its chunks, which it names by digest. The ledger has the
+ * manifest's own digest, and so vouches for every byte.
+ *
+ * @param partitions for each of the outline's streams, each partition's events
+ * @param keys for each key shard, its rows; they were read last, so they cover every event
+ * @param copies the plaintext that was outstanding at the end, which a takeover inherits
+ */
+public record Manifest(Outline outline, List<List<Run>> partitions, List<Run> keys, List<PlaintextCopy> copies) {
+  public static final StoredFormat<Manifest> FORMAT =
+      new StoredFormat<>("SLBK", 1, Codec.cbor(Manifest.class));
+
+  /**
+   * The cluster as the backup began.
+   *
+   * @param offsets read before any partition's end, so that none points past the backup
+   */
+  public record Outline(
+      String id,
+      long createdAtMillis,
+      String clusterId,
+      String registryId,
+      int epoch,
+      int keyShards,
+      List<SavedStream> streams,
+      List<ConsumerInfo> consumers,
+      List<Committed> offsets) {}
+
+  /**
+   * A stream, of which the backup holds the newest generation.
+   *
+   * @param wrappedKey the key to its chunks, under a secret that the keepers destroy on revocation
+   * @param continued whether that key is the parent backup's, whose chunks can so be shared
+   */
+  public record SavedStream(StreamInfo info, byte[] wrappedKey, boolean continued) {}
+
+  /** Chunks that cover the offsets, or rows, from {@code start} to the last one's end. */
+  public record Run(long start, List<Chunk> chunks) {
+    /** The first offset or row that it lacks. */
+    public long end() {
+      return chunks.isEmpty() ? start : chunks.getLast().to;
+    }
+  }
+
+  /** A stored object that covers {@code from} up to but not including {@code to}. */
+  public record Chunk(String sha256, int bytes, long from, long to) {}
+
+  public String id() {
+    return outline.id;
+  }
+
+  /** A partition's events. The backup must have its stream. */
+  public Run eventsOf(BackupRoutes.Place place) {
+    List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
+    return partitions.get(ids.indexOf(place.stream().info.id())).get(place.partition());
+  }
+
+  /** Every chunk. */
+  public List<Chunk> chunks() {
+    return Stream.concat(partitions.stream().flatMap(List::stream), keys.stream())
+        .flatMap(run -> run.chunks.stream())
+        .toList();
+  }
+
+  /** The size of every chunk, shared with other backups or not. */
+  public long bytes() {
+    return chunks().stream().mapToLong(Chunk::bytes).sum();
+  }
+}

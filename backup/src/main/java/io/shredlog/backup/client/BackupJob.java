@@ -1,0 +1,191 @@
+package io.shredlog.backup.client;
+
+import io.shredlog.backup.api.BackupInfo;
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.BackupRoutes.Bounds;
+import io.shredlog.backup.api.BackupRoutes.Events;
+import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.BackupRoutes.RowsFrom;
+import io.shredlog.backup.api.Manifest;
+import io.shredlog.backup.api.Manifest.Chunk;
+import io.shredlog.backup.api.Manifest.Outline;
+import io.shredlog.backup.api.Manifest.Run;
+import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.keys.KeyTables;
+import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Refusal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one backup: the groups' offsets, then the events, then the keys, so that each covers what
+ * came before it whatever is appended meanwhile. It copies only what the destination's newest
+ * backup lacks.
+ */
+public final class BackupJob {
+  static final int ROWS_PER_CHUNK = 1 << 16;
+
+  /**
+   * A finished backup.
+   *
+   * @param newBytes how much was written, beside what it shares with earlier backups
+   */
+  public record Result(BackupInfo backup, long newBytes) {}
+
+  private final Admin admin;
+  private final Repository repository;
+  private final Host host;
+  private final AtomicLong newBytes = new AtomicLong();
+  private final Set<String> present = new HashSet<>();
+  private @Nullable Manifest parent;
+
+  public BackupJob(Admin admin, Repository repository, Host host) {
+    this.admin = admin;
+    this.repository = repository;
+    this.host = host;
+  }
+
+  /**
+   * Backs up every stream but those named. One that fails is revoked, so that no erasure waits for
+   * whatever it had written.
+   *
+   * @param full whether to share nothing with earlier backups
+   */
+  public Result run(List<String> skipStreams, boolean full) {
+    if (!full && !repository.ids().isEmpty()) {
+      parent = repository.newest().manifest();
+      present.addAll(repository.chunks());
+    }
+    Outline outline =
+        admin.call(
+            BackupRoutes.BEGIN,
+            new BackupRoutes.Begin(
+                repository.location(), skipStreams, parent == null ? null : parent.outline()));
+    try {
+      var manifest = new Manifest(outline, copyEvents(outline), copyKeys(outline), List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)));
+      String digest = repository.write(manifest).claim().manifestSha256();
+      long keyRows = manifest.keys().stream().mapToLong(Run::end).sum();
+      var finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);
+      return new Result(admin.call(BackupRoutes.FINISH, finish), newBytes.get());
+    } catch (Refusal failure) {
+      throw abandon(outline.id(), failure);
+    }
+  }
+
+  private Refusal abandon(String id, Refusal cause) {
+    try {
+      admin.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+      return cause;
+    } catch (Refusal _) {
+      String advice = " Then clear what it left with `shredlog backup revoke " + id + "`.";
+      return new Refusal(cause.kind(), cause.getMessage() + advice, null);
+    }
+  }
+
+  private List<List<Run>> copyEvents(Outline outline) {
+    List<Place> places = placesOf(outline.id(), outline.streams());
+    List<Bounds> bounds =
+        host.all(
+            places.stream()
+                .<Supplier<Bounds>>map(place -> () -> admin.call(BackupRoutes.BOUNDS, place))
+                .toList());
+    var tasks = new ArrayList<Supplier<Run>>();
+    long missing = 0;
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
+      long end = bounds.get(i).end();
+      Run shared = shared(earlierEvents(place), bounds.get(i));
+      missing += end - shared.end();
+      tasks.add(() -> copyPartition(place, shared, end));
+    }
+    host.stage("Copying events", missing);
+    var runs = host.all(tasks).iterator();
+    return outline.streams().stream()
+        .map(s -> IntStream.range(0, s.info().partitions()).mapToObj(_ -> runs.next()).toList())
+        .toList();
+  }
+
+  static List<Place> placesOf(String backup, List<SavedStream> streams) {
+    var places = new ArrayList<Place>();
+    for (SavedStream stream : streams) {
+      for (int partition = 0; partition < stream.info().partitions(); partition++) {
+        places.add(new Place(backup, stream, partition));
+      }
+    }
+    return places;
+  }
+
+  private Run copyPartition(Place place, Run shared, long end) {
+    var chunks = new ArrayList<>(shared.chunks());
+    for (long offset = shared.end(); offset < end; offset = chunks.getLast().to()) {
+      Events events = admin.call(BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, offset));
+      chunks.add(write(offset, events.to(), events.bytes()));
+      host.advance(Math.min(events.to(), end) - offset);
+    }
+    return new Run(shared.start(), chunks);
+  }
+
+  private List<Run> copyKeys(Outline outline) {
+    var tasks = new ArrayList<Supplier<Run>>();
+    long missing = 0;
+    for (int shard = 0; shard < outline.keyShards(); shard++) {
+      int number = shard;
+      int size = admin.call(BackupRoutes.KEYS, new RowsFrom(shard, 0, 0, false)).size();
+      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size));
+      missing += size - shared.end();
+      tasks.add(() -> copyShard(number, shared, size));
+    }
+    host.stage("Copying keys", missing);
+    return host.all(tasks);
+  }
+
+  private Run copyShard(int shard, Run shared, int size) {
+    var chunks = new ArrayList<>(shared.chunks());
+    for (int row = (int) shared.end(); row < size; row += ROWS_PER_CHUNK) {
+      int count = Math.min(ROWS_PER_CHUNK, size - row);
+      KeyTables.Rows rows = admin.call(BackupRoutes.KEYS, new RowsFrom(shard, row, count, false));
+      chunks.add(write(row, (long) row + count, rows.bytes()));
+      host.advance(count);
+    }
+    return new Run(0, chunks);
+  }
+
+  private List<Chunk> earlierEvents(Place place) {
+    Manifest earlier = parent;
+    return earlier != null && place.stream().continued()
+        ? earlier.eventsOf(place).chunks()
+        : List.of();
+  }
+
+  private List<Chunk> earlierKeys(Outline outline, int shard) {
+    Manifest earlier = parent;
+    return earlier != null && earlier.outline().clusterId().equals(outline.clusterId())
+        ? earlier.keys().get(shard).chunks()
+        : List.of();
+  }
+
+  /** The earlier chunks that still cover the start of what is wanted, up to the first one lost. */
+  private Run shared(List<Chunk> earlier, Bounds wanted) {
+    boolean shrank = !earlier.isEmpty() && earlier.getLast().to() > wanted.end();
+    List<Chunk> kept =
+        earlier.stream()
+            .dropWhile(chunk -> chunk.to() <= wanted.start())
+            .takeWhile(chunk -> !shrank && present.contains(chunk.sha256()))
+            .toList();
+    return new Run(kept.isEmpty() ? wanted.start() : kept.getFirst().from(), kept);
+  }
+
+  private Chunk write(long from, long to, byte[] bytes) {
+    if (to <= from) {
+      throw Refusal.conflict("A partition lost events during the backup. Run it again.");
+    }
+    newBytes.addAndGet(bytes.length);
+    return repository.write(from, to, bytes);
+  }
+}

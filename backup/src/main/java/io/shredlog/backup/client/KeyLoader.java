@@ -1,0 +1,64 @@
+package io.shredlog.backup.client;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.BackupRoutes.RowsFrom;
+import io.shredlog.backup.api.BackupRoutes.Standing;
+import io.shredlog.backup.api.Manifest;
+import io.shredlog.backup.api.Manifest.Chunk;
+import io.shredlog.backup.api.Manifest.Run;
+import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.api.RestoreRoutes.LoadRows;
+import io.shredlog.keys.KeyTables;
+import io.shredlog.keys.shard.ShardTable;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Extends a restored cluster's key tables from longer copies of them. */
+final class KeyLoader {
+  private KeyLoader() {}
+
+  /** Loads a backup's rows, short of any whose slots a later takeover destroyed. */
+  static void load(Admin admin, Repository from, Manifest manifest, Standing standing, Host host) {
+    host.stage("Loading keys", manifest.keys().stream().mapToLong(Run::end).sum());
+    host.all(
+        IntStream.range(0, manifest.keys().size())
+            .<Supplier<Integer>>mapToObj(
+                shard ->
+                    () -> {
+                      long limit = standing.keyRowLimits().get(shard);
+                      int size = sizeOf(admin, shard);
+                      for (Chunk chunk : manifest.keys().get(shard).chunks()) {
+                        long end = Math.min(chunk.to(), limit);
+                        if (end > size && end > chunk.from()) {
+                          int bytes = (int) (end - chunk.from()) * ShardTable.ROW_BYTES;
+                          byte[] rows = Arrays.copyOf(from.read(chunk), bytes);
+                          size = add(admin, new LoadRows(shard, (int) chunk.from(), rows));
+                        }
+                        host.advance(chunk.to() - chunk.from());
+                      }
+                      return size;
+                    })
+            .toList());
+  }
+
+  /** Loads whatever more the old cluster's replicas of a shard still have. */
+  static void salvage(Admin admin, Admin old, int shard) {
+    for (int size = sizeOf(admin, shard); ; ) {
+      KeyTables.Rows rows =
+          old.call(BackupRoutes.KEYS, new RowsFrom(shard, size, BackupJob.ROWS_PER_CHUNK, true));
+      if (rows.bytes().length == 0) {
+        return;
+      }
+      size = add(admin, new LoadRows(shard, size, rows.bytes()));
+    }
+  }
+
+  private static int sizeOf(Admin admin, int shard) {
+    return admin.call(BackupRoutes.KEYS, new RowsFrom(shard, 0, 0, false)).size();
+  }
+
+  private static int add(Admin admin, LoadRows rows) {
+    return admin.call(RestoreRoutes.KEYS, rows).size();
+  }
+}

@@ -1,0 +1,133 @@
+package io.shredlog.backup.client;
+
+import static io.shredlog.runtime.Nothing.NOTHING;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.BackupRoutes.Events;
+import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.BackupRoutes.Standing;
+import io.shredlog.backup.api.Manifest;
+import io.shredlog.backup.api.Manifest.Chunk;
+import io.shredlog.backup.api.Manifest.Run;
+import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.client.Repository.Stored;
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Fills a new cluster from a backup, and leaves it a read-only drill. It can be run again. */
+public final class RestoreJob {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final int MAX_POLLS = 600;
+
+  private final Admin admin;
+  private final Repository repository;
+  private final Stored backup;
+  private final Manifest manifest;
+  private final Host host;
+
+  public RestoreJob(Admin admin, Repository repository, Stored backup, Host host) {
+    this.admin = admin;
+    this.repository = repository;
+    this.backup = backup;
+    this.manifest = backup.manifest();
+    this.host = host;
+  }
+
+  /** Refuses a backup that these keepers don't vouch for, or have revoked. Changes nothing. */
+  public Standing check(List<String> skipStreams) {
+    Standing standing = admin.call(BackupRoutes.CHECK, backup.claim());
+    for (String name : skipStreams) {
+      if (!standing.info().streams().contains(name)) {
+        throw Refusal.notFound(
+            "Backup %s has no stream '%s'. See `shredlog backup list`.".formatted(manifest.id(), name));
+      }
+    }
+    standing.info().requireReadable(standing.info().streams().stream().filter(name -> !skipStreams.contains(name)).toList());
+    return standing;
+  }
+
+  /**
+   * Restores every stream but those named. {@link Repository#verify} the backup first, so that
+   * damage is found before anything changes.
+   */
+  public void run(List<String> skipStreams) {
+    Standing standing = check(skipStreams);
+    List<SavedStream> streams =
+        manifest.outline().streams().stream()
+            .filter(stream -> !skipStreams.contains(stream.info().name()))
+            .toList();
+    List<StreamInfo> infos = streams.stream().map(SavedStream::info).toList();
+    var begin =
+        new RestoreRoutes.Begin(
+            backup.claim(),
+            infos,
+            manifest.outline().consumers().stream()
+                .filter(c -> infos.stream().anyMatch(stream -> stream.id().equals(c.streamId())))
+                .toList());
+    if (admin.call(RestoreRoutes.BEGIN, begin).loading()) {
+      KeyLoader.load(admin, repository, manifest, standing, host);
+      loadEvents(streams);
+      admin.call(
+          OffsetRoutes.SET,
+          new OffsetRoutes.Offsets(
+              manifest.outline().offsets().stream()
+                  .filter(offset -> !skipStreams.contains(offset.stream()))
+                  .toList()));
+      // Asked again, since a policy may have been attached during a long load.
+      var policies = admin.call(BackupRoutes.CHECK, backup.claim()).policies();
+      for (StreamInfo stream : infos) {
+        String policy = policies.get(stream.id());
+        if (policy != null) {
+          attach(stream, policy);
+        }
+      }
+      admin.call(RestoreRoutes.OPEN, NOTHING);
+    }
+  }
+
+  private void loadEvents(List<SavedStream> streams) {
+    List<Place> places = BackupJob.placesOf(manifest.id(), streams);
+    host.stage(
+        "Loading events",
+        places.stream().map(manifest::eventsOf).mapToLong(run -> run.end() - run.start()).sum());
+    host.all(places.stream().<Supplier<Run>>map(place -> () -> loadPartition(place)).toList());
+  }
+
+  private Run loadPartition(Place place) {
+    Run run = manifest.eventsOf(place);
+    if (run.chunks().isEmpty()) {
+      load(place, new Events(run.start(), run.start(), new byte[0]));
+    }
+    for (Chunk chunk : run.chunks()) {
+      load(place, new Events(chunk.from(), chunk.to(), repository.read(chunk)));
+      host.advance(chunk.to() - chunk.from());
+    }
+    return run;
+  }
+
+  private void load(Place place, Events events) {
+    admin.call(RestoreRoutes.EVENTS, new RestoreRoutes.LoadEvents(place, events));
+  }
+
+  /** Events from before a policy are masked by it here too, before anyone can read them. */
+  private void attach(StreamInfo stream, String policy) {
+    var status =
+        admin.call(MigrationRoutes.READERS, new MigrationRoutes.Readers(stream.name(), policy, Reads.OPEN));
+    for (int polls = 0; !status.hasFinished(Step.READERS); polls++) {
+      if (polls == MAX_POLLS) {
+        throw Refusal.timedOut(
+            "The policy of '%s' is not yet attached. Run the restore again.".formatted(stream.name()));
+      }
+      host.sleep(POLL);
+      status = admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name()));
+    }
+  }
+}

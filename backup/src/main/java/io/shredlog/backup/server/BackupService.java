@@ -1,0 +1,59 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.keys.KeyTables;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Nothing;
+import java.util.List;
+
+/** Starts a log node's part in backups and restores. */
+public final class BackupService {
+  private BackupService() {}
+
+  public static void start(NodeContext node, Keys keys, Partitions partitions) {
+    Env env = node.env();
+    KeyTables tables = keys.tables();
+    var cipher = new ChunkCipher(tables.ledger(), env.entropy(), env.threads().bulk());
+    var copies = new CopyAccount(node, keys);
+    var chunks = new PartitionCalls(node, keys, partitions, cipher);
+    var backups = new Backups(node, keys, cipher, copies);
+    var restores = new Restores(node, tables, copies);
+    copies.start();
+    chunks.serve();
+
+    AdminApi admin = node.admin();
+    admin.serve(BackupRoutes.BEGIN, backups::begin);
+    admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
+    admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));
+    admin.serve(
+        BackupRoutes.KEYS,
+        (_, from) ->
+            from.salvage()
+                ? tables.salvage(from.shard(), from.first(), from.count())
+                : tables.read(from.shard(), from.first(), from.count()));
+    admin.serve(BackupRoutes.COPIES, (_, _) -> backups.copies());
+    admin.serve(BackupRoutes.FINISH, (_, finish) -> backups.finish(finish));
+    admin.serve(BackupRoutes.LIST, (_, _) -> backups.list());
+    admin.serve(BackupRoutes.CHECK, (_, claim) -> backups.check(claim));
+    admin.serve(BackupRoutes.REVOKE, (_, of) -> backups.revoke(of.backup()));
+
+    admin.serve(
+        RestoreRoutes.BEGIN, (_, begin) -> restores.begin(begin).thenApply(RestoreRoutes.Begun::new));
+    admin.serve(RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
+    admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
+    admin.serve(RestoreRoutes.OPEN, (_, _) -> restores.open().thenApply(_ -> Nothing.NOTHING));
+    admin.serve(RestoreRoutes.FENCE, (_, fence) -> restores.fence(fence).thenApply(_ -> Nothing.NOTHING));
+    admin.serve(RestoreRoutes.UNACCOUNTED, (_, _) -> restores.unaccounted().thenApply(BackupService::array));
+    admin.serve(RestoreRoutes.COMPLETE, (_, _) -> restores.complete().thenApply(BackupService::array));
+  }
+
+  private static Unaccounted[] array(List<Unaccounted> slots) {
+    return slots.toArray(Unaccounted[]::new);
+  }
+}

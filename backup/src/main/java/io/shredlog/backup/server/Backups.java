@@ -1,0 +1,169 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.api.BackupInfo;
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.Manifest.Outline;
+import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.backup.server.Fact.Begun;
+import io.shredlog.backup.server.Fact.Held;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keys.Keys;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Refusal;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The life of a backup in the ledger: begun, finished, checked and revoked. */
+final class Backups {
+  private static final DateTimeFormatter ID_TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss").withZone(ZoneOffset.UTC);
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Ledger ledger;
+  private final ChunkCipher cipher;
+  private final CopyAccount copies;
+
+  Backups(NodeContext node, Keys keys, ChunkCipher cipher, CopyAccount copies) {
+    this.node = node;
+    this.keys = keys;
+    this.ledger = keys.tables().ledger();
+    this.cipher = cipher;
+    this.copies = copies;
+  }
+
+  CompletableFuture<Outline> begin(String principal, BackupRoutes.Begin request) {
+    if (keys.readOnly()) {
+      throw Refusal.conflict("This cluster is a drill. Back up the cluster that owns the keepers.");
+    }
+    var identity = keys.tables().identity();
+    var offsets = node.admin().call(principal, OffsetRoutes.LIST, Nothing.NOTHING);
+    return CompletableFuture.allOf(identity, offsets)
+        .thenCompose(_ -> node.metadata().latest())
+        .thenCompose(image -> begin(request, identity.resultNow(), offsets.resultNow(), image));
+  }
+
+  CompletableFuture<BackupInfo> finish(BackupRoutes.Finish finish) {
+    var done =
+        new Fact.Done(finish.backup(), finish.manifestSha256(), finish.bytes(), finish.keyRows());
+    return Catalogue.read(ledger)
+        .thenCompose(
+            catalogue -> {
+              BackupInfo.State state = catalogue.state(catalogue.require(finish.backup()));
+              if (state == BackupInfo.State.REVOKED
+                  || (state == BackupInfo.State.COMPLETE && !catalogue.has(done))) {
+                throw Refusal.conflict(
+                    "Backup %s was revoked or finished meanwhile. Run it again."
+                        .formatted(finish.backup()));
+              }
+              return Catalogue.write(ledger, done);
+            })
+        .thenCompose(_ -> Catalogue.read(ledger))
+        .thenApply(catalogue -> info(catalogue, finish.backup()));
+  }
+
+  CompletableFuture<PlaintextCopy[]> copies() {
+    return node.metadata().latest().thenApply(image -> image.all(PlaintextCopy.TABLE).toArray(PlaintextCopy[]::new));
+  }
+
+  CompletableFuture<BackupInfo[]> list() {
+    return Catalogue.read(ledger)
+        .thenApply(
+            catalogue ->
+                catalogue.all(Begun.class).stream()
+                    .sorted(Comparator.comparingLong(Begun::createdAtMillis))
+                    .map(backup -> catalogue.info(backup, node.metadata().image()))
+                    .toArray(BackupInfo[]::new));
+  }
+
+  CompletableFuture<BackupRoutes.Standing> check(BackupRoutes.Claim claim) {
+    return Catalogue.read(ledger)
+        .thenCombine(
+            keys.tables().identity(),
+            (catalogue, identity) -> catalogue.check(claim, identity, node.metadata().image()));
+  }
+
+  CompletableFuture<BackupInfo> revoke(String id) {
+    return Catalogue.read(ledger)
+        .thenApply(catalogue -> catalogue.require(id))
+        .thenCompose(backup -> copies.revoke(backup, backup.held()))
+        .thenCompose(_ -> Catalogue.write(ledger, new Fact.Revoked(id)))
+        .thenCompose(_ -> copies.settle())
+        .thenApply(catalogue -> info(catalogue, id));
+  }
+
+  private CompletableFuture<Outline> begin(
+      BackupRoutes.Begin request, Identity identity, OffsetRoutes.Committed[] offsets, Image image) {
+    request.skipStreams().forEach(name -> StreamInfo.require(image, name));
+    List<StreamInfo> streams =
+        image.all(StreamInfo.TABLE).stream()
+            .filter(Backups::worthSaving)
+            .filter(stream -> !request.skipStreams().contains(stream.name()))
+            .toList();
+    List<String> names = streams.stream().map(StreamInfo::name).toList();
+    long now = node.env().clock().epochMillis();
+    String id = ID_TIME.format(Instant.ofEpochMilli(now)) + "-" + node.env().entropy().hex(3);
+    List<Held> held = streams.stream().map(stream -> Held.of(stream, image)).toList();
+    // No secret, and so no chunk, exists until erasures know to wait for this backup.
+    return Catalogue.write(ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
+        .thenCompose(_ -> copies.settle())
+        .thenCompose(
+            _ -> Futures.all(streams.stream().map(s -> save(id, s, request.parent())).toList()))
+        .thenApply(
+            saved ->
+                new Outline(
+                    id,
+                    now,
+                    node.settings().clusterId(),
+                    identity.registryId(),
+                    identity.epoch(),
+                    identity.shards(),
+                    saved,
+                    streams.stream().flatMap(s -> ConsumerInfo.of(image, s).stream()).toList(),
+                    Arrays.stream(offsets).filter(o -> names.contains(o.stream())).toList()));
+  }
+
+  private CompletableFuture<SavedStream> save(
+      String id, StreamInfo stream, @Nullable Outline parent) {
+    // A restored cluster has the same streams, with other events at the same offsets.
+    if (parent != null && parent.clusterId().equals(node.settings().clusterId())) {
+      for (SavedStream earlier : parent.streams()) {
+        if (earlier.info().id().equals(stream.id())
+            && earlier.info().newestGeneration() == stream.newestGeneration()) {
+          return cipher
+              .inheritKey(id, parent.id(), earlier)
+              .thenApply(key -> new SavedStream(stream, key, true))
+              .exceptionallyCompose(
+                  failure ->
+                      Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
+                          ? save(id, stream, null)
+                          : CompletableFuture.failedFuture(failure));
+        }
+      }
+    }
+    return cipher.newKey(id, stream.id()).thenApply(key -> new SavedStream(stream, key, false));
+  }
+
+  /** The cluster's own streams are rebuilt from the ledger, and expire. */
+  static boolean worthSaving(StreamInfo stream) {
+    return !stream.name().startsWith("shredlog-");
+  }
+
+  private BackupInfo info(Catalogue catalogue, String id) {
+    return catalogue.info(catalogue.require(id), node.metadata().image());
+  }
+}

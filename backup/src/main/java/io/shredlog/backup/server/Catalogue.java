@@ -1,0 +1,156 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.api.BackupInfo;
+import io.shredlog.backup.api.BackupInfo.State;
+import io.shredlog.backup.api.BackupRoutes.Claim;
+import io.shredlog.backup.api.BackupRoutes.Standing;
+import io.shredlog.backup.server.Fact.Begun;
+import io.shredlog.backup.server.Fact.Done;
+import io.shredlog.backup.server.Fact.Held;
+import io.shredlog.cluster.Rows;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.runtime.Refusal;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The ledger's facts about backups, at one moment. */
+final class Catalogue {
+  private final SortedMap<String, Fact> facts = new TreeMap<>();
+
+  private Catalogue(Map<String, byte[]> notes) {
+    notes.forEach((name, bytes) -> facts.put(name, Fact.FORMAT.decode("Note " + name, bytes)));
+  }
+
+  static CompletableFuture<Catalogue> read(Ledger ledger) {
+    return ledger.notes(Fact.BACKUPS).thenApply(Catalogue::new);
+  }
+
+  static CompletableFuture<Void> write(Ledger ledger, Fact fact) {
+    return ledger.note(fact.name(), Fact.FORMAT.encode(fact));
+  }
+
+  <F extends Fact> List<F> all(Class<F> kind) {
+    return facts.values().stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  boolean has(Fact fact) {
+    return fact.equals(facts.get(fact.name()));
+  }
+
+  Begun require(String backup) {
+    return all(Begun.class).stream()
+        .filter(begun -> begun.backup().equals(backup))
+        .findAny()
+        .orElseThrow(
+            () ->
+                Refusal.notFound(
+                    "The ledger has no backup " + backup + ". See `shredlog backup list`."));
+  }
+
+  boolean revoked(Begun backup, Held held) {
+    return has(new Fact.StreamRevoked(backup.backup(), held.streamId()));
+  }
+
+  State state(Begun backup) {
+    if (has(new Fact.Revoked(backup.backup()))) {
+      return State.REVOKED;
+    }
+    return done(backup).isPresent() ? State.COMPLETE : State.INCOMPLETE;
+  }
+
+  /** Whether a complete backup can restore that generation of the stream, or a later one. */
+  boolean covers(String streamId, int generation) {
+    return all(Begun.class).stream()
+        .filter(backup -> state(backup) == State.COMPLETE)
+        .anyMatch(
+            backup ->
+                backup.held().stream()
+                    .filter(held -> held.streamId().equals(streamId) && !revoked(backup, held))
+                    .anyMatch(held -> held.generation() >= generation));
+  }
+
+  BackupInfo info(Begun backup, Rows rows) {
+    return new BackupInfo(
+        backup.backup(),
+        state(backup),
+        Instant.ofEpochSecond(backup.createdAtMillis() / 1000).toString(),
+        backup.destination(),
+        done(backup).map(Done::bytes).orElse(0L),
+        names(backup, _ -> true),
+        names(backup, held -> !revoked(backup, held) && plaintext(held, rows)),
+        names(backup, held -> revoked(backup, held)));
+  }
+
+  /** Whether a copy is out of an erasure's reach, though its stream may be gone. */
+  boolean plaintext(Held held, Rows rows) {
+    return held.plaintext(rows) || laterPolicy(held).isPresent();
+  }
+
+  /** Refuses a manifest that is not that of a complete backup under these keepers. */
+  Standing check(Claim claim, Identity identity, Rows rows) {
+    String name = "Backup " + claim.backup();
+    if (!claim.registryId().equals(identity.registryId())) {
+      throw Refusal.conflict(
+          name + " was made under other keepers. Use the profile of the cluster that made it.");
+    }
+    Begun backup = require(claim.backup());
+    Done done =
+        done(backup)
+            .orElseThrow(() -> Refusal.conflict(name + " never finished. Use an earlier one."));
+    if (!done.manifestSha256().equals(claim.manifestSha256())) {
+      throw Refusal.conflict(name + " is not what the ledger registered. Use another copy of it.");
+    }
+    var policies = new TreeMap<String, String>();
+    for (Held held : backup.held()) {
+      laterPolicy(held).ifPresent(later -> policies.put(held.streamId(), later.policy()));
+    }
+    return new Standing(
+        info(backup, rows), policies, info(newestKeys(), rows), keyRowLimits(backup, identity));
+  }
+
+  private Optional<Fact.PolicyAttached> laterPolicy(Held held) {
+    return all(Fact.PolicyAttached.class).stream()
+        .filter(policy -> policy.streamId().equals(held.streamId()))
+        .filter(policy -> policy.generation() > held.generation())
+        .max(Comparator.comparingInt(Fact.PolicyAttached::generation));
+  }
+
+  // Tables only grow, so no clock is needed. A revoked backup's files may well have been deleted.
+  private Begun newestKeys() {
+    return all(Begun.class).stream()
+        .filter(backup -> done(backup).isPresent())
+        .max(
+            Comparator.comparing((Begun backup) -> state(backup) == State.COMPLETE)
+                .thenComparingInt(Begun::epoch)
+                .thenComparingLong(backup -> done(backup).orElseThrow().keyRows())
+                .thenComparingLong(Begun::createdAtMillis))
+        .orElseThrow();
+  }
+
+  private List<Integer> keyRowLimits(Begun backup, Identity identity) {
+    List<Fact.TakenOver> later =
+        all(Fact.TakenOver.class).stream().filter(t -> t.epoch() > backup.epoch()).toList();
+    return IntStream.range(0, identity.shards())
+        .mapToObj(
+            shard ->
+                later.stream().mapToInt(t -> t.keyRows().get(shard)).min().orElse(Integer.MAX_VALUE))
+        .toList();
+  }
+
+  private Optional<Done> done(Begun backup) {
+    return Optional.ofNullable((Done) facts.get(new Done(backup.backup(), "", 0, 0).name()));
+  }
+
+  private static List<String> names(Begun backup, Predicate<Held> which) {
+    return backup.held().stream().filter(which).map(Held::stream).toList();
+  }
+}

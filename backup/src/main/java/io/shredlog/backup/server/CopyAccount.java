@@ -1,0 +1,119 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.server.Fact.Begun;
+import io.shredlog.backup.server.Fact.Held;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keys.Keys;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups.
+ * A copy is listed before it exists, and leaves the list only after its secret is destroyed.
+ */
+final class CopyAccount {
+  static final String KIND = "backup";
+
+  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Ledger ledger;
+  private CompletableFuture<Void> review = Futures.done();
+
+  CopyAccount(NodeContext node, Keys keys) {
+    this.node = node;
+    this.keys = keys;
+    this.ledger = keys.tables().ledger();
+  }
+
+  /** Has the controller's leader review the account. A review that fails is simply repeated. */
+  void start() {
+    Loop loop = node.env().threads().controlLoop();
+    node.metadata().whileLeading(loop, () -> keepReviewing(loop));
+  }
+
+  /** Brings the list into line with the ledger as it is now. */
+  CompletableFuture<Catalogue> settle() {
+    return Catalogue.read(ledger)
+        .thenCompose(
+            catalogue ->
+                node.metadata().update(tx -> list(catalogue, tx)).thenApply(_ -> catalogue));
+  }
+
+  /** Destroys the secrets of some of a backup's streams. */
+  CompletableFuture<Void> revoke(Begun backup, List<Held> streams) {
+    return Futures.all(streams.stream().map(held -> revoke(backup.backup(), held)).toList())
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Void> revoke(String backup, Held held) {
+    return ledger
+        .destroySecret(ChunkCipher.secretName(backup, held.streamId()))
+        .thenCompose(_ -> Catalogue.write(ledger, new Fact.StreamRevoked(backup, held.streamId())));
+  }
+
+  private Timer keepReviewing(Loop loop) {
+    return loop.every(
+        REVIEW_EVERY,
+        () -> {
+          if (review.isDone() && keys.leased() && !keys.readOnly()) {
+            review = settle().thenCompose(this::followMigrations);
+          }
+        });
+  }
+
+  /** Notes each newer policy for restores, and revokes what a retirement has made needless. */
+  private CompletableFuture<Void> followMigrations(Catalogue catalogue) {
+    Rows rows = node.metadata().image();
+    var steps = new ArrayList<CompletableFuture<Void>>();
+    for (Begun backup : catalogue.all(Begun.class)) {
+      for (Held held : backup.held()) {
+        StreamInfo stream = StreamInfo.withId(rows, held.streamId());
+        String policy = stream == null ? null : stream.policy();
+        if (stream == null || policy == null || catalogue.revoked(backup, held)) {
+          continue;
+        }
+        int newest = Lineage.shift(rows, stream) + stream.newestGeneration();
+        int oldest = Lineage.shift(rows, stream) + stream.oldestGeneration();
+        var attached = new Fact.PolicyAttached(stream.id(), newest, policy);
+        if (newest > held.generation() && !catalogue.has(attached)) {
+          steps.add(Catalogue.write(ledger, attached));
+        }
+        if (oldest > held.generation() && catalogue.covers(stream.id(), oldest)) {
+          steps.add(revoke(backup.backup(), held));
+        }
+      }
+    }
+    return Futures.all(steps).thenAccept(_ -> {});
+  }
+
+  private static void list(Catalogue catalogue, Transaction tx) {
+    for (Begun backup : catalogue.all(Begun.class)) {
+      for (Held held : backup.held()) {
+        String id = KIND + "-" + backup.backup() + "-" + held.streamId().substring(0, 8);
+        boolean listed = tx.get(PlaintextCopy.TABLE, id) != null;
+        boolean revoked = catalogue.revoked(backup, held);
+        if (listed && revoked) {
+          tx.delete(PlaintextCopy.TABLE, id);
+        } else if (!listed && !revoked && catalogue.plaintext(held, tx)) {
+          String description = "backup %s of stream '%s' at %s, until `shredlog backup revoke %1$s`".formatted(backup.backup(), held.stream(), backup.destination());
+          tx.put(
+              PlaintextCopy.TABLE,
+              id,
+              new PlaintextCopy(id, KIND, description, held.stream(), null, null, null, 0, null));
+        }
+      }
+    }
+  }
+}

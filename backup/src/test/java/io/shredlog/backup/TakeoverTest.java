@@ -1,0 +1,117 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.keeper.ErasureState.ERASED;
+import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.log.Outcome;
+import io.shredlog.migration.api.Step;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TakeoverTest {
+  private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void withEveryLogNodeLostTheLivingOpenTheErasedDoNotAndErasureStillWorks() {
+    Site old = Site.owner(1, POLICY).visit("ada", "ben", "cat");
+    old.backUp(store);
+    old.erase("ada", ERASED);
+    old.loseLogNodes();
+
+    Site heir = old.attached().restore(store).takeOver(store, null);
+
+    heir.visit("ada", "ben", "dan").erase("cat", ERASED);
+    assertThat(heir.names()).containsExactly("null", "BEN", "null", "null", "BEN", "DAN");
+    assertThat(new Burglar(old.world).everyDisk().backup(store).opens()).containsExactly("BEN", "DAN");
+  }
+
+  @Test
+  void aLaterErasureCoversAKeyThatLivesOnlyInTheLostHistory() {
+    Site old = Site.owner(2, POLICY).visit("ada");
+    old.backUp(store);
+    old.visit("ben").loseLogNodes();
+    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN");
+
+    Site heir = old.attached().restore(store).takeOver(store, null);
+    heir.visit("ben").erase("ben", ERASED);
+
+    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA");
+  }
+
+  @Test
+  void noErasureFinishesAndNothingIsAppendedUntilTheOperatorHasGivenUpTheLostSlots() {
+    Site old = Site.owner(3, POLICY).visit("ada");
+    old.backUp(store);
+    old.visit("ben").loseLogNodes();
+    Site heir = old.attached().restore(store);
+    var repository = new Repository(store);
+    var job = new TakeoverJob(heir, heir);
+    job.fence(repository, repository.newest(), null);
+
+    heir.erase("ben", ErasureState.ACCEPTED);
+    heir.sleep(Duration.ofSeconds(20));
+    assertThat(heir.erasure("ben")).isEqualTo(ErasureState.ACCEPTED);
+    assertThat(heir.tryVisit("cat")).isNotEqualTo(Outcome.OK);
+
+    heir.restore(store).takeOver(store, null).awaitErasure("ben", ERASED);
+  }
+
+  @Test
+  void keysComeFromTheNewestBackupAndFromSurvivorsAndTheOldClusterIsFenced() {
+    Site old = Site.owner(4, POLICY).visit("ada");
+    old.backUp(store);
+    var newer = new MemoryStore();
+    old.visit("ben").backUp(newer);
+    old.visit("cat").sleep(Duration.ofSeconds(1));
+    old.cluster.machine(2).cutPower();
+    old.cluster.machine(3).cutPower();
+
+    Site heir = old.attached().restore(store).takeOver(newer, old);
+
+    assertThat(heir.names()).containsExactly("ADA");
+    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN", "CAT");
+    heir.erase("cat", ERASED);
+    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN");
+    old.cluster.startAll();
+    old.sleep(Duration.ofSeconds(10));
+    assertThat(old.tryVisit("ada")).isNotEqualTo(Outcome.OK);
+    assertThat(old.fetch(old.leader(), 0).batches()).isEmpty();
+  }
+
+  @Test
+  void aSecondTakeoverDoesNotLoadKeysThatTheFirstDestroyed() {
+    Site old = Site.owner(5, POLICY).visit("ada");
+    old.backUp(store);
+    var mislaid = new MemoryStore();
+    old.visit("ben").backUp(mislaid);
+    old.loseLogNodes();
+    Site first = old.attached().restore(store).takeOver(store, null);
+    first.visit("cat").loseLogNodes();
+
+    Site second = first.attached().restore(store).takeOver(mislaid, null);
+
+    assertThat(second.visit("ben", "cat").names()).containsExactly("ADA", "BEN", "CAT");
+  }
+
+  @Test
+  void theOldClustersPlaintextStillHoldsErasuresUp() {
+    Site old = Site.owner(6, null).visit("ada", "ben");
+    old.migrate(POLICY, Step.READERS, Step.WRITERS);
+    old.backUp(store);
+    old.loseLogNodes();
+
+    Site heir = old.attached().restore(store).takeOver(store, null);
+    heir.erase("ada", KEY_DESTROYED);
+    heir.sleep(Duration.ofSeconds(20));
+
+    assertThat(heir.erasure("ada")).isEqualTo(KEY_DESTROYED);
+    assertThat(heir.kindsOfCopy()).isEqualTo(List.of("lost-disk"));
+    assertThat(heir.names()).containsExactly("null", "BEN");
+  }
+}
