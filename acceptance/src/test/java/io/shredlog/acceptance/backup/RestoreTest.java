@@ -1,0 +1,114 @@
+package io.shredlog.acceptance.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+
+/** Backups of real processes, restored by the commands that an operator would use. */
+class RestoreTest {
+  @Test
+  void erasuresReachADrillWhetherTheyComeBeforeItOrWhileItRunsOrIsFrozen() throws Exception {
+    try (var cluster = Clusters.start()) {
+      Diary.create(cluster).write("ada", "ben", "cat", "dan").commit(2);
+      Path backup = cluster.scratch().resolve("backup");
+      cluster.shredlog().run("backup", "create", backup);
+      assertThat(new DiskScan("-wrote").findsAny(backup)).isFalse();
+      cluster.shredlog().run("erase", "ada", "--yes");
+
+      try (var drill = cluster.restore(backup)) {
+        var restored = new Diary(drill.bootstrap());
+        assertThat(restored.texts()).containsExactly("null", "ben-wrote", "cat-wrote", "dan-wrote");
+        assertThat(restored.committed()).isEqualTo(2);
+
+        cluster.shredlog().run("erase", "ben", "--yes");
+        assertThat(restored.texts()).containsExactly("null", "null", "cat-wrote", "dan-wrote");
+
+        drill.nodes().forEach(Server::freeze);
+        cluster.shredlog().run("erase", "cat", "--yes");
+        drill.nodes().forEach(Server::thaw);
+        assertThat(restored.texts()).containsExactly("null", "null", "null", "dan-wrote");
+
+        assertThatThrownBy(() -> restored.write("dan")).isInstanceOf(ExecutionException.class);
+      }
+    }
+  }
+
+  @Test
+  void aTakeoverReplacesAClusterWhoseLogNodesAreAllLost() throws Exception {
+    try (var old = Clusters.start()) {
+      Diary diary = Diary.create(old).write("ada", "ben", "cat");
+      Path backup = old.scratch().resolve("backup");
+      old.shredlog().run("backup", "create", backup);
+      diary.write("dan");
+      old.shredlog().run("erase", "ada", "--yes");
+      Server.killTogether(old.nodes());
+
+      try (var heir = old.restore(backup)) {
+        assertThat(heir.shredlog().attempt("backup", "restore", backup, "--takeover").err())
+            .contains("--yes");
+        heir.shredlog().run("backup", "restore", backup, "--takeover", "--yes");
+
+        Diary restored = new Diary(heir.bootstrap()).write("ada", "dan");
+        heir.shredlog().run("erase", "ben", "--yes", "--timeout", 60);
+        assertThat(restored.texts())
+            .containsExactly("null", "null", "cat-wrote", "null", "dan-wrote");
+        assertThat(heir.shredlog().json("erasure", "show", "ben").get("has_key").asBoolean())
+            .isFalse();
+        heir.shredlog().run("backup", "create", backup);
+        heir.shredlog().run("backup", "verify", backup);
+      }
+    }
+  }
+
+  @Test
+  void badBackupsAreRefusedByNameAndLeaveNothingBehind() throws Exception {
+    try (var cluster = Clusters.start()) {
+      Diary.create(cluster).write("ada");
+      Shredlog shredlog = cluster.shredlog();
+      Path backup = cluster.scratch().resolve("backup");
+      Path drill = cluster.scratch().resolve("drill");
+      Object[] restore = {"local", "restore", backup, drill, "--port", LocalCluster.freePorts()};
+      assertRefused(shredlog.attempt(restore), "no finished backup");
+
+      Path notAFolder = Files.createFile(cluster.scratch().resolve("file"));
+      assertRefused(shredlog.attempt("backup", "create", notAFolder, "--full"), "Can't write");
+      assertThat(shredlog.json("backup", "list").get(0).get("state").asString())
+          .isEqualTo("revoked");
+
+      String id = shredlog.json("backup", "create", backup).get("id").asString();
+      Path chunk;
+      try (var chunks = Files.list(backup.resolve("chunks"))) {
+        chunk = chunks.findFirst().orElseThrow();
+      }
+      byte[] whole = Files.readAllBytes(chunk);
+      Files.write(chunk, new byte[whole.length]);
+      assertRefused(shredlog.attempt("backup", "verify", backup), chunk + " is damaged");
+      assertRefused(shredlog.attempt(restore), chunk + " is damaged");
+      assertThat(drill).doesNotExist();
+
+      Files.write(chunk, whole);
+      shredlog.run("backup", "verify", backup);
+      shredlog.run("backup", "revoke", id, "--yes");
+      try {
+        assertRefused(shredlog.attempt(restore), id + " has been revoked");
+        assertThat(Server.in(drill)).allMatch(server -> server.process().isEmpty());
+      } finally {
+        shredlog.attempt("local", "stop", drill);
+      }
+    }
+  }
+
+  private static void assertRefused(Shredlog.Result result, String cause) {
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.err()).contains(cause).doesNotContain("\tat ");
+  }
+}
