@@ -60,7 +60,10 @@ class BackupTest {
     Site drill = owner.attached().restore(store);
 
     assertThat(drill.tryVisit("ada")).isNotEqualTo(Outcome.OK);
-    assertThatThrownBy(() -> drill.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("ada"), null, null)))
+    assertThatThrownBy(
+            () ->
+                drill.call(
+                    ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("ada"), null, null)))
         .hasMessageContaining("drill");
     assertThatThrownBy(() -> drill.backUp(new MemoryStore())).hasMessageContaining("drill");
     assertThat(drill.restore(store).names()).containsExactly("ADA");
@@ -191,7 +194,9 @@ class BackupTest {
     assertThatThrownBy(() -> owner.backUp(store)).hasMessage("No space left.");
 
     assertThat(new Repository(store).ids()).isEmpty();
-    assertThat(owner.backups()).extracting(BackupInfo::state).containsExactly(BackupInfo.State.REVOKED);
+    assertThat(owner.backups())
+        .extracting(BackupInfo::state)
+        .containsExactly(BackupInfo.State.REVOKED);
     assertThat(owner.kindsOfCopy()).doesNotContain("backup");
   }
 
@@ -207,7 +212,8 @@ class BackupTest {
       assertThatThrownBy(verify::run).hasMessageContaining(name + " is damaged");
       file[file.length / 2] ^= 1;
       store.objects.remove(name);
-      assertThatThrownBy(verify::run).hasMessageMatching(".*(" + name + " is missing|no finished).*");
+      assertThatThrownBy(verify::run)
+          .hasMessageMatching(".*(" + name + " is missing|no finished).*");
       store.objects.put(name, file);
     }
     verify.run();

@@ -144,7 +144,8 @@ final class Burglar {
       for (int at = 0; at + KeyId.SIZE <= file.length; at++) {
         if (bytes.getLong(at) == id.hi() && bytes.getLong(at + 8) == id.lo()) {
           found.add(ByteBuffer.wrap(Arrays.copyOfRange(file, at + 16, at + 48)));
-          found.add(ByteBuffer.wrap(Arrays.copyOfRange(file, Math.min(at + 24, file.length), at + 56)));
+          found.add(
+              ByteBuffer.wrap(Arrays.copyOfRange(file, Math.min(at + 24, file.length), at + 56)));
         }
       }
     }

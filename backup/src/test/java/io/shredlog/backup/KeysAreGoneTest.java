@@ -83,7 +83,8 @@ class KeysAreGoneTest {
     String id = site.backUp(store).backup().id();
     site.migrate(POLICY, Step.READERS, Step.RETIRE);
     assertThat(new Burglar(site.world).backup(store).opens()).isEmpty();
-    assertThat(new Burglar(site.world).backup(store).keepers(site).opens()).containsExactly("ADA", "BEN");
+    assertThat(new Burglar(site.world).backup(store).keepers(site).opens())
+        .containsExactly("ADA", "BEN");
     var burglar = new Burglar(site.world).backup(store).everyDiskButTheShares();
 
     site.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
@@ -96,7 +97,8 @@ class KeysAreGoneTest {
   private Site populated(long seed) {
     Site site = Site.owner(seed, POLICY).visit(EVERYONE.toArray(String[]::new));
     for (int shard = 0; shard < site.settings.keyShards(); shard++) {
-      Replica<?> replica = site.node().groups().find(GroupKind.KEY_SHARD.group(shard)).orElseThrow();
+      Replica<?> replica =
+          site.node().groups().find(GroupKind.KEY_SHARD.group(shard)).orElseThrow();
       site.world.await(replica.snapshotNow());
     }
     site.backUp(store);

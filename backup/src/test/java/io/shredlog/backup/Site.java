@@ -110,12 +110,22 @@ final class Site implements Admin, Host {
     return new Site(
         world,
         new ClusterSettings("site-" + firstId, 0, 1, false, nodes)
-            .borrowing(keepers.isEmpty() ? settings.borrowedKeepers() : keepers, settings.keyShards()));
+            .borrowing(
+                keepers.isEmpty() ? settings.borrowedKeepers() : keepers, settings.keyShards()));
   }
 
   private static NodeInfo renumbered(NodeInfo n, int id) {
     return new NodeInfo(
-        new NodeId(id), n.name(), n.roles(), n.zone(), n.host(), n.peerPort(), n.kafkaPort(), n.adminPort(), null, false);
+        new NodeId(id),
+        n.name(),
+        n.roles(),
+        n.zone(),
+        n.host(),
+        n.peerPort(),
+        n.kafkaPort(),
+        n.adminPort(),
+        null,
+        false);
   }
 
   private static Optional<Services> start(NodeContext node) {
@@ -214,10 +224,14 @@ final class Site implements Admin, Host {
     for (Step step : Arrays.copyOfRange(Step.values(), from.ordinal(), through.ordinal() + 1)) {
       switch (step) {
         case READERS ->
-            call(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, policy, ConsumerInfo.Reads.OPEN));
+            call(
+                MigrationRoutes.READERS,
+                new MigrationRoutes.Readers(STREAM, policy, ConsumerInfo.Reads.OPEN));
         case WRITERS -> call(MigrationRoutes.WRITERS, VISITS);
-        case BACKFILL -> call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, null));
-        case CUTOVER -> call(MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(STREAM, null, null, true));
+        case BACKFILL ->
+            call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, null));
+        case CUTOVER ->
+            call(MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(STREAM, null, null, true));
         default -> call(MigrationRoutes.RETIRE, VISITS);
       }
       eventually(step + " is done", () -> call(MigrationRoutes.STATUS, VISITS).hasFinished(step));
@@ -234,7 +248,10 @@ final class Site implements Admin, Host {
   }
 
   ErasureState erasure(String person) {
-    return call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(person))).people().getFirst().state();
+    return call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(person)))
+        .people()
+        .getFirst()
+        .state();
   }
 
   List<String> kindsOfCopy() {
@@ -253,7 +270,10 @@ final class Site implements Admin, Host {
   Outcome tryVisit(String... people) {
     return tryAppend(
         Arrays.stream(people)
-            .map(p -> "{\"type\":\"visit\",\"id\":\"%s\",\"city\":\"Hull\",\"name\":\"%S\"}".formatted(p, p))
+            .map(
+                p ->
+                    "{\"type\":\"visit\",\"id\":\"%s\",\"city\":\"Hull\",\"name\":\"%S\"}"
+                        .formatted(p, p))
             .toList());
   }
 
@@ -262,7 +282,10 @@ final class Site implements Admin, Host {
     values.forEach(value -> events.add(Event.of(events.count(), null, value)));
     var bytes = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(events).toArray());
     var appender = services(leader()).partitions.appender();
-    return world.await(appender.append(List.of(new Appender.Batch(PARTITION, bytes)))).getFirst().outcome();
+    return world
+        .await(appender.append(List.of(new Appender.Batch(PARTITION, bytes))))
+        .getFirst()
+        .outcome();
   }
 
   /** The name in each event, as an open consumer is served it: {@code null} for the erased. */
@@ -302,6 +325,7 @@ final class Site implements Admin, Host {
 
   private boolean leads(int node) {
     return cluster.joined(node)
-        && services(node).partitions.find(PARTITION).stream().anyMatch(p -> p.replica().hasLeaderLease());
+        && services(node).partitions.find(PARTITION).stream()
+            .anyMatch(p -> p.replica().hasLeaderLease());
   }
 }

@@ -28,7 +28,8 @@ class TakeoverTest {
 
     heir.visit("ada", "ben", "dan").erase("cat", ERASED);
     assertThat(heir.names()).containsExactly("null", "BEN", "null", "null", "BEN", "DAN");
-    assertThat(new Burglar(old.world).everyDisk().backup(store).opens()).containsExactly("BEN", "DAN");
+    assertThat(new Burglar(old.world).everyDisk().backup(store).opens())
+        .containsExactly("BEN", "DAN");
   }
 
   @Test

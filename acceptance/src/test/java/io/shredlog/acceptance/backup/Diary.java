@@ -19,7 +19,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** A sealed stream at one address, used through stock clients. Ada's secret is {@code ada-wrote}. */
+/**
+ * A sealed stream at one address, used through stock clients. Ada's secret is {@code ada-wrote}.
+ */
 record Diary(String bootstrap) {
   private static final TopicPartition PAGES = new TopicPartition("diary", 0);
   private static final String POLICY =

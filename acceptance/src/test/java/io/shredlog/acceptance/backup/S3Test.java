@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.shredlog.acceptance.Clusters;
-import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -88,7 +88,12 @@ public final class BackupRoutes {
           KeyTables.Rows.class);
 
   public static final Route<Nothing, PlaintextCopy[]> COPIES =
-      Route.query("backup/copies", "Give the rows of the plaintext copies.", Grant.ADMIN, Nothing.class, PlaintextCopy[].class);
+      Route.query(
+          "backup/copies",
+          "Give the rows of the plaintext copies.",
+          Grant.ADMIN,
+          Nothing.class,
+          PlaintextCopy[].class);
 
   public static final Route<Finish, BackupInfo> FINISH =
       Route.action(

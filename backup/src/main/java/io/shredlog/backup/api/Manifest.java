@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * @param keys for each key shard, its rows; they were read last, so they cover every event
  * @param copies the plaintext that was outstanding at the end, which a takeover inherits
  */
-public record Manifest(Outline outline, List<List<Run>> partitions, List<Run> keys, List<PlaintextCopy> copies) {
+public record Manifest(
+    Outline outline, List<List<Run>> partitions, List<Run> keys, List<PlaintextCopy> copies) {
   public static final StoredFormat<Manifest> FORMAT =
       new StoredFormat<>("SLBK", 1, Codec.cbor(Manifest.class));
 

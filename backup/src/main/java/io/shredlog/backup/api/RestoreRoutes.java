@@ -53,7 +53,11 @@ public final class RestoreRoutes {
 
   public static final Route<LoadEvents, Nothing> EVENTS =
       Route.query(
-          "restore/events", "Load a chunk of events.", Grant.ADMIN, LoadEvents.class, Nothing.class);
+          "restore/events",
+          "Load a chunk of events.",
+          Grant.ADMIN,
+          LoadEvents.class,
+          Nothing.class);
 
   public static final Route<Nothing, Nothing> OPEN =
       Route.action(

@@ -68,7 +68,12 @@ public final class BackupJob {
             new BackupRoutes.Begin(
                 repository.location(), skipStreams, parent == null ? null : parent.outline()));
     try {
-      var manifest = new Manifest(outline, copyEvents(outline), copyKeys(outline), List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)));
+      var manifest =
+          new Manifest(
+              outline,
+              copyEvents(outline),
+              copyKeys(outline),
+              List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)));
       String digest = repository.write(manifest).claim().manifestSha256();
       long keyRows = manifest.keys().stream().mapToLong(Run::end).sum();
       var finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);

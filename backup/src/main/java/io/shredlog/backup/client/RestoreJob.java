@@ -47,10 +47,16 @@ public final class RestoreJob {
     for (String name : skipStreams) {
       if (!standing.info().streams().contains(name)) {
         throw Refusal.notFound(
-            "Backup %s has no stream '%s'. See `shredlog backup list`.".formatted(manifest.id(), name));
+            "Backup %s has no stream '%s'. See `shredlog backup list`."
+                .formatted(manifest.id(), name));
       }
     }
-    standing.info().requireReadable(standing.info().streams().stream().filter(name -> !skipStreams.contains(name)).toList());
+    standing
+        .info()
+        .requireReadable(
+            standing.info().streams().stream()
+                .filter(name -> !skipStreams.contains(name))
+                .toList());
     return standing;
   }
 
@@ -120,11 +126,14 @@ public final class RestoreJob {
   /** Events from before a policy are masked by it here too, before anyone can read them. */
   private void attach(StreamInfo stream, String policy) {
     var status =
-        admin.call(MigrationRoutes.READERS, new MigrationRoutes.Readers(stream.name(), policy, Reads.OPEN));
+        admin.call(
+            MigrationRoutes.READERS,
+            new MigrationRoutes.Readers(stream.name(), policy, Reads.OPEN));
     for (int polls = 0; !status.hasFinished(Step.READERS); polls++) {
       if (polls == MAX_POLLS) {
         throw Refusal.timedOut(
-            "The policy of '%s' is not yet attached. Run the restore again.".formatted(stream.name()));
+            "The policy of '%s' is not yet attached. Run the restore again."
+                .formatted(stream.name()));
       }
       host.sleep(POLL);
       status = admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name()));

@@ -44,13 +44,19 @@ public final class BackupService {
     admin.serve(BackupRoutes.REVOKE, (_, of) -> backups.revoke(of.backup()));
 
     admin.serve(
-        RestoreRoutes.BEGIN, (_, begin) -> restores.begin(begin).thenApply(RestoreRoutes.Begun::new));
-    admin.serve(RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
+        RestoreRoutes.BEGIN,
+        (_, begin) -> restores.begin(begin).thenApply(RestoreRoutes.Begun::new));
+    admin.serve(
+        RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
     admin.serve(RestoreRoutes.OPEN, (_, _) -> restores.open().thenApply(_ -> Nothing.NOTHING));
-    admin.serve(RestoreRoutes.FENCE, (_, fence) -> restores.fence(fence).thenApply(_ -> Nothing.NOTHING));
-    admin.serve(RestoreRoutes.UNACCOUNTED, (_, _) -> restores.unaccounted().thenApply(BackupService::array));
-    admin.serve(RestoreRoutes.COMPLETE, (_, _) -> restores.complete().thenApply(BackupService::array));
+    admin.serve(
+        RestoreRoutes.FENCE, (_, fence) -> restores.fence(fence).thenApply(_ -> Nothing.NOTHING));
+    admin.serve(
+        RestoreRoutes.UNACCOUNTED,
+        (_, _) -> restores.unaccounted().thenApply(BackupService::array));
+    admin.serve(
+        RestoreRoutes.COMPLETE, (_, _) -> restores.complete().thenApply(BackupService::array));
   }
 
   private static Unaccounted[] array(List<Unaccounted> slots) {

@@ -77,7 +77,9 @@ final class Backups {
   }
 
   CompletableFuture<PlaintextCopy[]> copies() {
-    return node.metadata().latest().thenApply(image -> image.all(PlaintextCopy.TABLE).toArray(PlaintextCopy[]::new));
+    return node.metadata()
+        .latest()
+        .thenApply(image -> image.all(PlaintextCopy.TABLE).toArray(PlaintextCopy[]::new));
   }
 
   CompletableFuture<BackupInfo[]> list() {
@@ -107,7 +109,10 @@ final class Backups {
   }
 
   private CompletableFuture<Outline> begin(
-      BackupRoutes.Begin request, Identity identity, OffsetRoutes.Committed[] offsets, Image image) {
+      BackupRoutes.Begin request,
+      Identity identity,
+      OffsetRoutes.Committed[] offsets,
+      Image image) {
     request.skipStreams().forEach(name -> StreamInfo.require(image, name));
     List<StreamInfo> streams =
         image.all(StreamInfo.TABLE).stream()
@@ -119,7 +124,8 @@ final class Backups {
     String id = ID_TIME.format(Instant.ofEpochMilli(now)) + "-" + node.env().entropy().hex(3);
     List<Held> held = streams.stream().map(stream -> Held.of(stream, image)).toList();
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
-    return Catalogue.write(ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
+    return Catalogue.write(
+            ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
         .thenCompose(_ -> copies.settle())
         .thenCompose(
             _ -> Futures.all(streams.stream().map(s -> save(id, s, request.parent())).toList()))

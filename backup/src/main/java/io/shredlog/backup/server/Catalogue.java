@@ -142,7 +142,10 @@ final class Catalogue {
     return IntStream.range(0, identity.shards())
         .mapToObj(
             shard ->
-                later.stream().mapToInt(t -> t.keyRows().get(shard)).min().orElse(Integer.MAX_VALUE))
+                later.stream()
+                    .mapToInt(t -> t.keyRows().get(shard))
+                    .min()
+                    .orElse(Integer.MAX_VALUE))
         .toList();
   }
 

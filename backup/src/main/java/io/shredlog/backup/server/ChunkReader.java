@@ -1,20 +1,20 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupRoutes.Events;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.Keys;
-import io.shredlog.log.quarantine.Quarantines;
-import io.shredlog.runtime.Futures;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.StoredPage;
 import io.shredlog.log.View;
+import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
@@ -84,7 +84,8 @@ final class ChunkReader {
         .read(new View(generation, true, true), offset, end, UNSEALED_BYTES)
         .thenApply(
             page ->
-                new StoredPage(List.of(new StoredBatch(page.batch(), Form.MASKED)), page.endOffset()));
+                new StoredPage(
+                    List.of(new StoredBatch(page.batch(), Form.MASKED)), page.endOffset()));
   }
 
   private static Events copy(StreamInfo stream, long offset, StoredPage page) {
@@ -127,7 +128,9 @@ final class ChunkReader {
         parts.stream().anyMatch(part -> part.plan.usesQuarantineKey())
             ? quarantines.declare(stream.id(), rules.quarantineKey())
             : Futures.done();
-    return declared.thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK), env.threads().bulk())
+    return declared
+        .thenComposeAsync(
+            _ -> keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK), env.threads().bulk())
         .thenApplyAsync(
             _ -> {
               var batches = new BatchWriter(Compression.ZSTD);

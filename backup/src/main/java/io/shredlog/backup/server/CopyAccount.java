@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups.
- * A copy is listed before it exists, and leaves the list only after its secret is destroyed.
+ * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups. A copy
+ * is listed before it exists, and leaves the list only after its secret is destroyed.
  */
 final class CopyAccount {
   static final String KIND = "backup";
@@ -107,7 +107,9 @@ final class CopyAccount {
         if (listed && revoked) {
           tx.delete(PlaintextCopy.TABLE, id);
         } else if (!listed && !revoked && catalogue.plaintext(held, tx)) {
-          String description = "backup %s of stream '%s' at %s, until `shredlog backup revoke %1$s`".formatted(backup.backup(), held.stream(), backup.destination());
+          String description =
+              "backup %s of stream '%s' at %s, until `shredlog backup revoke %1$s`"
+                  .formatted(backup.backup(), held.stream(), backup.destination());
           tx.put(
               PlaintextCopy.TABLE,
               id,

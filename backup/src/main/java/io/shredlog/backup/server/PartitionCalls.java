@@ -59,7 +59,8 @@ final class PartitionCalls {
         READ,
         (_, read) ->
             leading(read.place())
-                .thenCompose(found -> reader.read(found, read.place().stream().info(), read.offset()))
+                .thenCompose(
+                    found -> reader.read(found, read.place().stream().info(), read.offset()))
                 .thenCompose(batches -> cipher.encrypt(read.place(), batches)));
     rpc.serve(LOAD, (_, load) -> leading(load.place()).thenCompose(found -> load(found, load)));
   }
@@ -92,7 +93,13 @@ final class PartitionCalls {
             ? CompletableFuture.completedFuture(new byte[0])
             : cipher.decrypt(load.place(), events);
     return batches
-        .thenCompose(bytes -> partitions.appender().load(new Appender.Load(partition.id(), events.from(), split(bytes), events.to(), true)))
+        .thenCompose(
+            bytes ->
+                partitions
+                    .appender()
+                    .load(
+                        new Appender.Load(
+                            partition.id(), events.from(), split(bytes), events.to(), true)))
         .thenApply(PartitionCalls::requireLoaded);
   }
 

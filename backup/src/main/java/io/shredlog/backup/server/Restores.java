@@ -41,11 +41,13 @@ final class Restores {
   /** Says whether there is anything to load: not if this backup was restored here before. */
   CompletableFuture<Boolean> begin(RestoreRoutes.Begin request) {
     return Catalogue.read(ledger)
-        .thenCombine(tables.identity(), (catalogue, identity) -> begin(request, catalogue, identity))
+        .thenCombine(
+            tables.identity(), (catalogue, identity) -> begin(request, catalogue, identity))
         .thenCompose(begun -> begun);
   }
 
-  private CompletableFuture<Boolean> begin(RestoreRoutes.Begin request, Catalogue catalogue, Identity identity) {
+  private CompletableFuture<Boolean> begin(
+      RestoreRoutes.Begin request, Catalogue catalogue, Identity identity) {
     BackupInfo backup = catalogue.check(request.claim(), identity, node.metadata().image()).info();
     backup.requireReadable(request.streams().stream().map(StreamInfo::name).toList());
     List<Fact.Held> held = catalogue.require(backup.id()).held();
@@ -60,11 +62,14 @@ final class Restores {
 
   CompletableFuture<Void> open() {
     return node.metadata()
-        .update(tx -> tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(mark(tx).backup(), false)))
+        .update(
+            tx -> tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(mark(tx).backup(), false)))
         .thenCompose(_ -> node.metadata().awaitSpread());
   }
 
-  /** Erasures can finish as soon as this cluster owns the keepers, so the copies are listed first. */
+  /**
+   * Erasures can finish as soon as this cluster owns the keepers, so the copies are listed first.
+   */
   CompletableFuture<Void> fence(RestoreRoutes.Fence request) {
     return node.metadata()
         .update(
@@ -90,20 +95,22 @@ final class Restores {
         .latest()
         .thenAccept(Restores::requireLoaded)
         .thenCompose(_ -> tables.identity())
-        .thenCompose(identity -> unaccounted(identity).thenCompose(lost -> destroy(identity, lost)));
+        .thenCompose(
+            identity -> unaccounted(identity).thenCompose(lost -> destroy(identity, lost)));
   }
 
   private CompletableFuture<List<Unaccounted>> destroy(Identity identity, List<Unaccounted> lost) {
     var takenOver =
-        new Fact.TakenOver(
-            identity.epoch(),
-            lost.stream().map(Unaccounted::keys).toList());
+        new Fact.TakenOver(identity.epoch(), lost.stream().map(Unaccounted::keys).toList());
     return Catalogue.write(ledger, takenOver)
         .thenCompose(
             _ ->
                 Futures.all(
                     lost.stream()
-                        .map(slots -> ledger.destroySlots(slots.shard(), slots.fromSlot(), slots.toSlot()))
+                        .map(
+                            slots ->
+                                ledger.destroySlots(
+                                    slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         // An owner lists its own disks.
         .thenCompose(_ -> declare(""))
@@ -135,7 +142,9 @@ final class Restores {
     if (already != null && already.backup().equals(backup)) {
       return already.loading();
     }
-    if (already != null || identity.owner() || tx.all(StreamInfo.TABLE).stream().anyMatch(Backups::worthSaving)) {
+    if (already != null
+        || identity.owner()
+        || tx.all(StreamInfo.TABLE).stream().anyMatch(Backups::worthSaving)) {
       throw Refusal.conflict(
           "A backup is restored only into a new cluster that shares the old one's keepers."
               + " Use `shredlog local restore`, or `shredlog cluster init --keepers-of`.");
@@ -159,9 +168,16 @@ final class Restores {
   }
 
   /** Plaintext is declared before any secret is asked for, so a revocation can't miss this copy. */
-  private CompletableFuture<Void> prepare(RestoreRoutes.Begin request, BackupInfo backup, List<Fact.Held> held) {
-    List<String> plaintext = request.streams().stream().map(StreamInfo::name).filter(backup.plaintext()::contains).toList();
-    String description = "cluster %s, a drill with plaintext of %s from backup %s".formatted(node.settings().clusterId(), String.join(", ", plaintext), backup.id());
+  private CompletableFuture<Void> prepare(
+      RestoreRoutes.Begin request, BackupInfo backup, List<Fact.Held> held) {
+    List<String> plaintext =
+        request.streams().stream()
+            .map(StreamInfo::name)
+            .filter(backup.plaintext()::contains)
+            .toList();
+    String description =
+        "cluster %s, a drill with plaintext of %s from backup %s"
+            .formatted(node.settings().clusterId(), String.join(", ", plaintext), backup.id());
     return declare(plaintext.isEmpty() ? "" : description)
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(
@@ -195,7 +211,8 @@ final class Restores {
                 stream.policy() == null ? stream.contents() : StreamInfo.Contents.SEALED,
                 stream.policy(),
                 stream.retentionMillis(),
-                stream.retentionBytes()), stream.id());
+                stream.retentionBytes()),
+            stream.id());
   }
 
   /** The old cluster's disks are out of this one's reach, so only an operator can clear them. */

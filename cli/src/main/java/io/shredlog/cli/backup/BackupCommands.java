@@ -10,7 +10,6 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Text;
 import io.shredlog.objectstore.ObjectStore;
-import io.shredlog.runtime.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -149,7 +149,8 @@ abstract class RestoreCommand extends ClusterCommand {
           Text.table(
               List.of("KEY SHARD", "ROWS LOADED", "UNACCOUNTED FROM SLOT", "UP TO"),
               lost,
-              slots -> List.of(slots.shard(), (long) slots.keys(), slots.fromSlot(), slots.toSlot())));
+              slots ->
+                  List.of(slots.shard(), (long) slots.keys(), slots.fromSlot(), slots.toSlot())));
       confirm(
           yes,
           "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");
