@@ -72,6 +72,8 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
+    // Generation 0 is always plaintext, so a stream that is sealed from the start has none.
+    int generation = wanted.policy() == null ? 0 : 1;
     var stream =
         new StreamInfo(
             wanted.name(),
@@ -80,8 +82,8 @@ public final class StreamCatalog implements Streams {
             wanted.contents(),
             wanted.policy(),
             wanted.policy(),
-            0,
-            0,
+            generation,
+            generation,
             wanted.retentionMillis(),
             wanted.retentionBytes());
     return health
