@@ -2,11 +2,9 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
-import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a plaintext event's entity, and scans its value if that is meant to be JSON. */
@@ -82,20 +80,8 @@ final class Classifier {
   }
 
   private @Nullable Entity inJson(CompiledPolicy policy) {
-    List<NameTable<Boolean>> steps = policy.typeSteps();
-    int value = 0;
-    for (int step = 0; step < steps.size(); step++) {
-      int end = tape.after(value);
-      value++;
-      while (value < end
-          && !(tape.isMember(value) && tape.byName(value, steps.get(step)) != null)) {
-        value = tape.after(value);
-      }
-      if (value == end) {
-        return null;
-      }
-    }
-    return tape.byText(value, policy.byName());
+    int value = tape.find(policy.typeSteps());
+    return value < 0 ? null : tape.byText(value, policy.byName());
   }
 
   private static Entity orUnknown(CompiledPolicy policy, @Nullable Entity entity) {

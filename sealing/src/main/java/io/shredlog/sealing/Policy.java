@@ -58,7 +58,8 @@ public final class Policy {
     Amendment.check(earlier.compiled, compiled);
   }
 
-  CompiledPolicy compiled() {
+  /** The resolved rules, for tools that explain a policy. */
+  public CompiledPolicy compiled() {
     return compiled;
   }
 }

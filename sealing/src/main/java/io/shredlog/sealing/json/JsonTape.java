@@ -6,6 +6,7 @@ import static io.shredlog.sealing.json.JsonLexer.space;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,6 +269,22 @@ public final class JsonTape {
         : table.get(hash, bytes, nameStart(member) + 1, nameLength(member) - 2);
   }
 
+  /** The value reached by taking, at each step, the first member named in that table; or -1. */
+  public int find(List<NameTable<Boolean>> steps) {
+    int value = 0;
+    for (int step = 0; step < steps.size(); step++) {
+      int end = after(value);
+      value++;
+      while (value < end && !(isMember(value) && byName(value, steps.get(step)) != null)) {
+        value = after(value);
+      }
+      if (value == end) {
+        return -1;
+      }
+    }
+    return value;
+  }
+
   /** The table's entry for the value's text. */
   public <V> @Nullable V byText(int value, NameTable<V> table) {
     if (isString(value) && !isEscaped(value)) {
@@ -278,6 +295,10 @@ public final class JsonTape {
 
   public boolean isContainer(int value) {
     return bytes[start(value)] == '{' || bytes[start(value)] == '[';
+  }
+
+  public boolean isObject(int value) {
+    return bytes[start(value)] == '{';
   }
 
   public boolean isNull(int value) {

@@ -1,7 +1,11 @@
 package io.shredlog.sealing.policy;
 
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.json.NameTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -31,6 +35,9 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
       return name == null;
     }
   }
+
+  static final String TYPE_RULE =
+      "The type must be at one place: a path with no *, or header:NAME.";
 
   private static final String HEADER_PREFIX = "header:";
   private static final Pattern STEP =
@@ -63,6 +70,20 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
       throw new IllegalArgumentException("In '" + text + "', ~ must follow a *, as in $.votes.*~.");
     }
     return new FieldPath(Area.JSON, steps, ownName);
+  }
+
+  /** Reads a path that a user gave for the entity type, or throws an invalid refusal. */
+  public static FieldPath parseType(String text) {
+    FieldPath path;
+    try {
+      path = parse(text);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.invalid(String.valueOf(e.getMessage()));
+    }
+    if (!path.isOnePlace()) {
+      throw Refusal.invalid(TYPE_RULE);
+    }
+    return path;
   }
 
   private static List<Step> parseSteps(String text, int end) {
@@ -100,6 +121,17 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
     return IntStream.rangeClosed(1, steps.size())
         .filter(depth -> area == Area.JSON && steps.get(depth - 1).isAny())
         .toArray();
+  }
+
+  /** For a path with no wildcard, a table for each step that holds its name. */
+  public List<NameTable<Boolean>> nameTables() {
+    return steps.stream()
+        .map(step -> new NameTable<>(Map.of(Objects.requireNonNull(step.name()), true)))
+        .toList();
+  }
+
+  boolean isOnePlace() {
+    return !hasWildcard() && !steps.isEmpty();
   }
 
   boolean hasWildcard() {

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public final class PolicyParser {
     boolean ignoresCase = is(fields.get("ids"), "ignore-case", "match-case");
     return new CompiledPolicy(
         typePath,
-        typeSteps(),
+        typePath == null ? List.of() : typePath.nameTables(),
         declared,
         new NameTable<>(entities),
         noValue == null ? commonTo(declared, NO_VALUE) : noValue,
@@ -68,19 +67,11 @@ public final class PolicyParser {
 
   private void readTypePath(Yaml type) {
     FieldPath path = path(type);
-    if (path.hasWildcard() || path.steps().isEmpty()) {
-      throw type.error("The type must be at one place: a path with no *, or header:NAME.");
+    if (!path.isOnePlace()) {
+      throw type.error(FieldPath.TYPE_RULE);
     }
     typePath = path;
     typeLine = type.line();
-  }
-
-  private List<NameTable<Boolean>> typeSteps() {
-    return typePath == null
-        ? List.of()
-        : typePath.steps().stream()
-            .map(step -> new NameTable<>(Map.of(Objects.requireNonNull(step.name()), true)))
-            .toList();
   }
 
   private Entity entity(String name, Yaml entity) {

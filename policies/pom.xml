@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.shredlog</groupId><artifactId>shredlog</artifactId><version>0.1.0-SNAPSHOT</version></parent>
+  <artifactId>shredlog-policies</artifactId>
+  <description>Drafting and checking policies, destroying quarantine keys, and lending keys to readers.</description>
+
+  <dependencies>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-log</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-simulator</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,53 @@
+package io.shredlog.policies;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.policies.survey.Survey;
+import org.jspecify.annotations.Nullable;
+
+/** The admin operations behind {@code policy suggest}, {@code policy check} and quarantine. */
+public final class PolicyRoutes {
+  public static final Route<SurveyRequest, SurveyPage> SURVEY =
+      Route.query(
+          "policy/survey",
+          "Describes the next events of a partition, without their values, and dry-runs a policy on them.",
+          Grant.ADMIN,
+          SurveyRequest.class,
+          SurveyPage.class);
+
+  public static final Route<OfStream, Destruction> DESTROY_QUARANTINE =
+      Route.action(
+          "quarantine/destroy",
+          "Destroys the key of a stream's events that name nobody.",
+          Grant.ERASE,
+          OfStream.class,
+          Destruction.class);
+
+  private PolicyRoutes() {}
+
+  /**
+   * One page of a survey.
+   *
+   * @param offset where to start; the partition's start if that is later
+   * @param events the most to read; the server may stop sooner
+   * @param policy a policy's YAML to dry-run
+   * @param type with no policy, the path by which to sort events into types
+   */
+  public record SurveyRequest(
+      String stream,
+      int partition,
+      long offset,
+      long events,
+      @Nullable String policy,
+      @Nullable String type) {}
+
+  /** What was read, with the partition's present extent and the stream's number of partitions. */
+  public record SurveyPage(
+      Survey survey, long nextOffset, long startOffset, long endOffset, int partitions) {}
+
+  /** Names a stream. */
+  public record OfStream(String stream) {}
+
+  /** How many keys were destroyed: none if nothing was under quarantine. */
+  public record Destruction(String stream, int keysDestroyed) {}
+}

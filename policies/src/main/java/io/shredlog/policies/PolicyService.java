@@ -1,0 +1,18 @@
+package io.shredlog.policies;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.Partitions;
+
+/** Serves this module's admin operations on a log node. */
+public final class PolicyService {
+  private PolicyService() {}
+
+  public static void start(NodeContext node, Keys keys, Partitions partitions) {
+    Ledger ledger = Ledger.connect(node);
+    new SurveyDesk(node, keys, partitions).serve();
+    new QuarantineDesk(node, keys, ledger).serve();
+    new LendingDesk(node, keys, ledger).serve();
+  }
+}

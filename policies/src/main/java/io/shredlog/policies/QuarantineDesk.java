@@ -1,0 +1,116 @@
+package io.shredlog.policies;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.quarantine.Quarantines;
+import io.shredlog.policies.PolicyRoutes.Destruction;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.KeyId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * Destroys quarantine keys. The tombstone is the only state: whichever node sees that it has
+ * reached key-destroyed takes the key off the list of copies, whatever crashed in between.
+ */
+final class QuarantineDesk {
+  private static final Duration SWEEP_EVERY = Duration.ofSeconds(2);
+  private static final Duration POLL_EVERY = Duration.ofMillis(100);
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Ledger ledger;
+  private final Loop loop;
+
+  QuarantineDesk(NodeContext node, Keys keys, Ledger ledger) {
+    this.node = node;
+    this.keys = keys;
+    this.ledger = ledger;
+    this.loop = node.env().threads().sharedLoop();
+  }
+
+  void serve() {
+    node.admin()
+        .serve(
+            PolicyRoutes.DESTROY_QUARANTINE,
+            (principal, request) ->
+                node.metadata()
+                    .latest()
+                    .thenCompose(image -> destroy(image, request.stream(), principal)));
+    loop.every(SWEEP_EVERY, this::sweep);
+  }
+
+  private CompletableFuture<Destruction> destroy(Rows rows, String name, String principal) {
+    StreamInfo stream = rows.get(StreamInfo.TABLE, name);
+    if (stream != null && stream.migrating()) {
+      throw Refusal.conflict(
+          "The old stream still holds these events in the clear. Run `shredlog migrate retire "
+              + name
+              + "` first.");
+    }
+    List<PlaintextCopy> copies =
+        Quarantines.listed(rows).stream().filter(copy -> name.equals(copy.stream())).toList();
+    if (copies.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new Destruction(StreamInfo.require(rows, name).name(), 0));
+    }
+    long[] ids =
+        copies.stream()
+            .map(Quarantines::keyOf)
+            .flatMapToLong(key -> LongStream.of(key.hi(), key.lo()))
+            .toArray();
+    long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
+    return ledger
+        .erase(ids, "quarantine of " + name, principal)
+        .thenCompose(_ -> awaitUnlisted(copies, deadline))
+        .thenApply(_ -> new Destruction(name, copies.size()));
+  }
+
+  private CompletableFuture<Void> awaitUnlisted(List<PlaintextCopy> copies, long deadlineNanos) {
+    if (copies.stream()
+        .allMatch(copy -> node.metadata().image().get(PlaintextCopy.TABLE, copy.id()) == null)) {
+      return Futures.done();
+    }
+    if (node.env().clock().nanos() - deadlineNanos > 0) {
+      throw Refusal.timedOut(
+          "The key's destruction is accepted, and will finish by itself. See `shredlog copy list`.");
+    }
+    return sweep()
+        .thenCompose(_ -> loop.sleep(POLL_EVERY))
+        .thenCompose(_ -> awaitUnlisted(copies, deadlineNanos));
+  }
+
+  private CompletableFuture<Void> sweep() {
+    List<PlaintextCopy> doomed =
+        Quarantines.listed(node.metadata().image()).stream()
+            .filter(copy -> erasedAt(copy) > 0)
+            .toList();
+    if (doomed.isEmpty()) {
+      return Futures.done();
+    }
+    return ledger
+        .keyDestroyedThrough()
+        .thenCompose(
+            through ->
+                node.metadata()
+                    .update(
+                        tx ->
+                            doomed.stream()
+                                .filter(copy -> erasedAt(copy) <= through)
+                                .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()))));
+  }
+
+  private long erasedAt(PlaintextCopy copy) {
+    KeyId key = Quarantines.keyOf(copy);
+    return keys.erasedAt(key.hi(), key.lo());
+  }
+}

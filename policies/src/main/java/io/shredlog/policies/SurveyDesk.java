@@ -1,0 +1,116 @@
+package io.shredlog.policies;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keys.Keys;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.Partitions;
+import io.shredlog.log.View;
+import io.shredlog.log.ViewPage;
+import io.shredlog.policies.PolicyRoutes.SurveyPage;
+import io.shredlog.policies.PolicyRoutes.SurveyRequest;
+import io.shredlog.policies.survey.Surveyor;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.FieldPath;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Surveys a page of a partition on a node that holds it, so that no value leaves that node. */
+final class SurveyDesk {
+  private static final Method<SurveyRequest, SurveyPage> SURVEY =
+      Method.of("policies.survey", Method.Lane.BULK, SurveyRequest.class, SurveyPage.class);
+  private static final long PAGE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int READ_BYTES = 256 << 10;
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Partitions partitions;
+  private final Workers workers;
+
+  SurveyDesk(NodeContext node, Keys keys, Partitions partitions) {
+    this.node = node;
+    this.keys = keys;
+    this.partitions = partitions;
+    this.workers = node.env().threads().bulk();
+  }
+
+  void serve() {
+    node.env()
+        .rpc()
+        .serve(SURVEY, (_, request) -> workers.compose(() -> new Reading(request).step()));
+    node.admin()
+        .serve(
+            PolicyRoutes.SURVEY,
+            (_, request) -> node.metadata().latest().thenCompose(_ -> forward(request)));
+  }
+
+  private CompletableFuture<SurveyPage> forward(SurveyRequest request) {
+    StreamInfo stream = StreamInfo.require(node.metadata().image(), request.stream());
+    if (request.partition() < 0 || request.partition() >= stream.partitions()) {
+      throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
+    }
+    return node.leaders()
+        .call(
+            stream.group(request.partition()),
+            SURVEY,
+            request,
+            Duration.ofSeconds(12),
+            Duration.ofSeconds(25));
+  }
+
+  private final class Reading {
+    private final long startedAtNanos = node.env().clock().nanos();
+    private final EventBatch events = new EventBatch();
+    private final SurveyRequest request;
+    private final Partition partition;
+    private final PartitionState state;
+    private final Surveyor surveyor;
+    private final int partitionCount;
+    private long next;
+    private long read;
+
+    Reading(SurveyRequest request) {
+      this.request = request;
+      this.partition =
+          partitions
+              .find(new PartitionId(request.stream(), request.partition()))
+              .filter(found -> found.replica().hasLeaderLease())
+              .orElseThrow(() -> Refusal.notLeader(null));
+      this.state = partition.state();
+      this.partitionCount =
+          StreamInfo.require(node.metadata().image(), request.stream()).partitions();
+      this.next = Math.max(request.offset(), state.startOffset());
+      this.surveyor =
+          new Surveyor(
+              keys.hasher(),
+              request.policy() == null ? null : Policy.parse(request.policy()),
+              request.type() == null ? null : FieldPath.parseType(request.type()));
+    }
+
+    CompletableFuture<SurveyPage> step() {
+      long end = next + Math.min(state.endOffset() - next, request.events() - read);
+      if (end <= next || (read > 0 && node.env().clock().nanos() - startedAtNanos > PAGE_NANOS)) {
+        return CompletableFuture.completedFuture(
+            new SurveyPage(
+                surveyor.survey(), next, state.startOffset(), state.endOffset(), partitionCount));
+      }
+      var view = new View(state.oldestGeneration(), true, true);
+      return partition.read(view, next, end, READ_BYTES).thenComposeAsync(this::take, workers);
+    }
+
+    private CompletableFuture<SurveyPage> take(ViewPage page) {
+      Form form = state.policies().isEmpty() ? Form.PRODUCED : Form.MASKED;
+      surveyor.read(events.clear().readAll(page.batch().duplicate()), form, request.partition());
+      read += events.count();
+      next = page.endOffset();
+      return step();
+    }
+  }
+}

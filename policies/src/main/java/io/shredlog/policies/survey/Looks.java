@@ -1,0 +1,67 @@
+package io.shredlog.policies.survey;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Guesses what a piece of text is. A character count keeps most text from any pattern. */
+final class Looks {
+  private static final int MOST_CHARS_READ = 2000;
+  private static final int LONGEST_SHORT_FORM = 64;
+  private static final Pattern EMAIL = Pattern.compile("[\\p{L}\\p{N}]@[\\p{L}\\p{N}-]++\\.\\p{L}");
+  private static final Pattern PHONE_INSIDE =
+      Pattern.compile("(?<![\\w:])\\+\\d[\\d ()-]{7,18}\\d");
+  private static final Pattern PHONE =
+      Pattern.compile("0\\d{8,13}|\\(?\\d{2,5}\\)?([ ./-]\\d{2,8}){1,4}");
+  private static final Pattern TIME =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d([T ]\\d\\d:[\\d:.,]+(Z|[+-][\\d:]+)?)?");
+  private static final Pattern IP_ADDRESS =
+      Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|(\\p{XDigit}{0,4}:){3,7}\\p{XDigit}{1,4}");
+  private static final Pattern DECIMAL = Pattern.compile("\\d+\\.\\d+");
+  private static final Pattern NAME =
+      Pattern.compile("\\p{Lu}[\\p{L}'’.-]*+( \\p{Lu}[\\p{L}'’.-]*+){1,3}");
+  private static final Pattern FIELD_NAME =
+      Pattern.compile("[\\p{L}_$@][\\p{L}\\p{N}_$.:/ -]{0,63}");
+  private static final Pattern NUMBERED = Pattern.compile("\\d.*\\d.*\\d|[-:]\\d");
+
+  private Looks() {}
+
+  static @Nullable Trait of(String whole) {
+    String text = whole.length() > MOST_CHARS_READ ? whole.substring(0, MOST_CHARS_READ) : whole;
+    if (whole.indexOf('@') > 0 && EMAIL.matcher(whole).find()) {
+      return Trait.EMAIL;
+    }
+    if (text.indexOf('+') >= 0 && PHONE_INSIDE.matcher(text).find()) {
+      return Trait.PHONE;
+    }
+    boolean spaced = text.indexOf(' ') >= 0;
+    if (text.length() > LONGEST_SHORT_FORM) {
+      return spaced ? Trait.PROSE : null;
+    }
+    int digits = 0;
+    for (int at = 0; at < text.length(); at++) {
+      digits += text.charAt(at) >= '0' && text.charAt(at) <= '9' ? 1 : 0;
+    }
+    if (digits >= 8 && TIME.matcher(text).matches()) {
+      return Trait.TIME;
+    } else if (digits >= 4 && IP_ADDRESS.matcher(text).matches()) {
+      return Trait.IP_ADDRESS;
+    } else if (digits >= 7
+        && digits <= 15
+        && PHONE.matcher(text).matches()
+        && !DECIMAL.matcher(text).matches()) {
+      return Trait.PHONE;
+    } else if (spaced) {
+      return NAME.matcher(text).matches() ? Trait.NAME : Trait.PROSE;
+    }
+    return digits > 0 ? Trait.OPAQUE : null;
+  }
+
+  /**
+   * Whether a member's name is likely a programmer's word, and so may be shown, rather than data.
+   */
+  static boolean isFieldName(String name) {
+    return FIELD_NAME.matcher(name).matches()
+        && !NUMBERED.matcher(name).find()
+        && !NAME.matcher(name).matches();
+  }
+}

@@ -1,0 +1,27 @@
+package io.shredlog.policies.survey;
+
+/** What a survey counts about the values at one place. */
+public enum Trait {
+  SEEN,
+  /** The total size of the values, not a count of them. */
+  BYTES,
+  NULL,
+  OBJECT,
+  /** An object with so many different names that they must be data. */
+  MAP,
+  LIST,
+  NUMBER,
+  BOOLEAN,
+  STRING,
+  NOT_JSON,
+  EMAIL,
+  PHONE,
+  /** Two to four capitalised words. */
+  NAME,
+  IP_ADDRESS,
+  /** Text with a space in it, of no other kind here. */
+  PROSE,
+  TIME,
+  /** A number, or one word with a digit in it, as made-up ids are. */
+  OPAQUE
+}

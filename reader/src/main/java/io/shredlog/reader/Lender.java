@@ -1,0 +1,16 @@
+package io.shredlog.reader;
+
+import io.shredlog.sealing.lending.Lending.KeyReply;
+import io.shredlog.sealing.lending.Lending.KeyRequest;
+import io.shredlog.sealing.lending.Lending.Renewal;
+import io.shredlog.sealing.lending.Lending.Renewed;
+
+/** The cluster, as a reader sees it. Each call blocks, or throws a {@link ReaderException}. */
+interface Lender extends AutoCloseable {
+  Renewed renew(Renewal renewal);
+
+  KeyReply keys(KeyRequest request);
+
+  @Override
+  default void close() {}
+}

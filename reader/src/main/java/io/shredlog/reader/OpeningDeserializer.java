@@ -1,0 +1,99 @@
+package io.shredlog.reader;
+
+import io.shredlog.records.Event;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.SerializationException;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's {@code value.deserializer} that opens a sealed record's value and headers, and then
+ * hands the value to the consumer's own deserializer. A record that is not sealed passes through,
+ * so it can be installed before the consumer's cutover.
+ *
+ * <p>Kafka never passes a null to a deserializer, so a sealed record key, or a value that is sealed
+ * whole, needs {@link SealedReader}.
+ */
+public final class OpeningDeserializer<T> implements Deserializer<T> {
+  public static final String PROFILE = "shredlog.profile";
+  public static final String DELEGATE = "shredlog.value.deserializer";
+  public static final String PATIENCE = "shredlog.patience.ms";
+
+  private static final ConfigDef SETTINGS =
+      new ConfigDef()
+          .define(
+              PROFILE, ConfigDef.Type.STRING, Importance.HIGH, "The file of the reader's profile.")
+          .define(
+              DELEGATE,
+              ConfigDef.Type.CLASS,
+              ByteArrayDeserializer.class,
+              Importance.HIGH,
+              "Reads the opened value.")
+          .define(
+              PATIENCE,
+              ConfigDef.Type.LONG,
+              30_000L,
+              Importance.LOW,
+              "How long to wait for an unreachable cluster.");
+
+  private @Nullable SealedReader reader;
+  private @Nullable Deserializer<T> delegate;
+
+  /** For Kafka to make and configure. */
+  public OpeningDeserializer() {}
+
+  /** For a consumer that is given its deserializers. Closing this closes both. */
+  public OpeningDeserializer(SealedReader reader, Deserializer<T> delegate) {
+    this.reader = reader;
+    this.delegate = delegate;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // As in any consumer, the settings vouch for the value's type.
+  public void configure(Map<String, ?> settings, boolean isKey) {
+    if (isKey) {
+      throw new ConfigException(
+          "OpeningDeserializer opens values. Use SealedReader for sealed keys.");
+    }
+    if (reader == null) {
+      var config = new AbstractConfig(SETTINGS, settings, false);
+      delegate = config.getConfiguredInstance(DELEGATE, Deserializer.class);
+      delegate.configure(settings, false);
+      ReaderSettings profile = ReaderSettings.fromProfile(Path.of(config.getString(PROFILE)));
+      reader =
+          SealedReader.connect(profile.withPatience(Duration.ofMillis(config.getLong(PATIENCE))));
+    }
+  }
+
+  @Override
+  public T deserialize(String topic, byte[] value) {
+    throw new SerializationException("A record cannot be opened without its headers.");
+  }
+
+  @Override
+  public T deserialize(String topic, Headers headers, byte[] value) {
+    var event = new Event(-1, 0, null, value, KafkaRecords.toList(headers));
+    Event opened =
+        Objects.requireNonNull(reader, "not configured").openEvents(List.of(event)).getFirst();
+    return Objects.requireNonNull(delegate)
+        .deserialize(topic, KafkaRecords.replace(headers, opened.headers()), opened.value());
+  }
+
+  @Override
+  public void close() {
+    if (reader != null && delegate != null) {
+      reader.close();
+      delegate.close();
+    }
+  }
+}

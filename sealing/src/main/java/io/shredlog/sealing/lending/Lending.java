@@ -1,0 +1,48 @@
+package io.shredlog.sealing.lending;
+
+import java.time.Duration;
+
+/**
+ * What a reader outside the cluster and a log node say to each other, as JSON over the admin API.
+ * Key ids are packed as 16 bytes each.
+ */
+public final class Lending {
+  public static final String RENEW_PATH = "reader/renew";
+  public static final String KEYS_PATH = "reader/keys";
+
+  /** How long a lease lasts, counted from when it was asked for. */
+  public static final Duration LEASE = Duration.ofSeconds(5);
+
+  /** The most ids in one message. */
+  public static final int MOST_IDS = 16_384;
+
+  /** The position of a reader that has yet to start. */
+  public static final long NO_POSITION = -1;
+
+  private Lending() {}
+
+  /**
+   * Asks for a lease, from a reader that holds no key whose tombstone is at or before the position.
+   */
+  public record Renewal(String holder, long position) {}
+
+  /**
+   * The answer, with the tombstones that follow the reader's position.
+   *
+   * @param dropAll whether they were too many to list, so that the reader must drop every key
+   * @param position the reader's position once it has done so
+   */
+  public record Renewed(boolean granted, byte[] erased, boolean dropAll, long position) {}
+
+  /** Asks for keys. */
+  public record KeyRequest(byte[] ids) {}
+
+  /**
+   * The keys.
+   *
+   * @param outcomes for each id, the ordinal of its outcome; a withheld key is not erased
+   * @param keys 32 bytes for each id
+   * @param position the outcomes reflect every tombstone through here
+   */
+  public record KeyReply(byte[] outcomes, byte[] keys, long position) {}
+}
