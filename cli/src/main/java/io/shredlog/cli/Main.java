@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +51,7 @@ public final class Main {
     BackupCommands.addTo(tree);
     AccessCommands.addTo(tree);
     RecoveryCommands.addTo(tree);
-    root.addSubcommand("completion", new AutoComplete.GenerateCompletion());
+    tree.add(List.of(CompletionCommand.class));
     // An id such as @alice is an id, not the name of a file of arguments.
     return root.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -27,6 +27,7 @@ final class Steward {
   private final Hosted hosted;
   private final Replica<?> replica;
   private int ticksPreferredInSync;
+  private int promotionsTried;
   private boolean busy;
 
   Steward(Env env, Loop loop, Metadata metadata, Hosted hosted) {
@@ -84,9 +85,13 @@ final class Steward {
       if (!members.contains(node)) {
         return replica.addLearner(node);
       }
-      if (!members.voters().contains(node)) {
-        return provided(hosted.mayPromote(node), () -> replica.promote(node));
-      }
+    }
+    List<NodeId> learners =
+        placement.replicas().stream().filter(node -> !members.voters().contains(node)).toList();
+    if (!learners.isEmpty()) {
+      // In turn, so that one that is down or behind doesn't keep the others waiting.
+      NodeId learner = learners.get(Math.floorMod(promotionsTried++, learners.size()));
+      return provided(hosted.mayPromote(learner), () -> replica.promote(learner));
     }
     List<NodeId> surplus =
         members.all().stream().filter(node -> !placement.replicas().contains(node)).toList();
