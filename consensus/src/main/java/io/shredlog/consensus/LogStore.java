@@ -3,7 +3,9 @@ package io.shredlog.consensus;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.StoredFormat;
+import io.shredlog.runtime.Workers;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One replica's entries on disk.
@@ -50,6 +52,11 @@ public interface LogStore extends AutoCloseable {
 
   /** Makes durable every change that returned before this call. */
   void sync();
+
+  /** The sync that a replica asks for, on its loop. A store may share it with other logs. */
+  default CompletableFuture<Void> sync(Workers disk) {
+    return disk.run(this::sync);
+  }
 
   /**
    * The entries from {@code from} to at most {@code to}, inclusive, stopping once about {@code

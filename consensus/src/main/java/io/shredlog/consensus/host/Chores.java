@@ -62,7 +62,11 @@ final class Chores {
   }
 
   void perform(Workers workers, Runnable work, Runnable success, Consumer<Throwable> failure) {
-    track(workers.run(work), _ -> success.run(), failure);
+    await(workers.run(work), success, failure);
+  }
+
+  void await(CompletableFuture<Void> work, Runnable success, Consumer<Throwable> failure) {
+    track(work, _ -> success.run(), failure);
   }
 
   CompletableFuture<Void> close() {

@@ -9,9 +9,12 @@ import io.shredlog.consensus.core.Timing;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,13 +39,7 @@ public final class Host implements GroupHost {
     env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
-    transport.listen(
-        (from, addressed) -> {
-          HostedReplica<?> replica = replicas.get(addressed.group());
-          if (replica != null) {
-            replica.receive(from, addressed.message());
-          }
-        });
+    transport.listen(this::deliver);
     counter.start();
     ticks =
         env.threads()
@@ -106,6 +103,20 @@ public final class Host implements GroupHost {
               ticks.cancel();
               return counter.close();
             });
+  }
+
+  /** Gives each loop its share of a batch as one task. */
+  private void deliver(NodeId from, List<Wire.Addressed> batch) {
+    var shares = new LinkedHashMap<Loop, List<Runnable>>();
+    for (Wire.Addressed addressed : batch) {
+      HostedReplica<?> replica = replicas.get(addressed.group());
+      if (replica != null) {
+        shares
+            .computeIfAbsent(replica.loop(), _ -> new ArrayList<>())
+            .add(() -> replica.receive(from, addressed.message()));
+      }
+    }
+    shares.forEach((loop, steps) -> loop.execute(() -> steps.forEach(Runnable::run)));
   }
 
   private void requireNotOpen(GroupId id) {

@@ -95,8 +95,9 @@ final class HostedReplica<R> implements Replica<R> {
     }
   }
 
+  /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    chores.post(() -> core.receive(from, message));
+    chores.run(() -> core.receive(from, message));
   }
 
   CompletableFuture<Void> whenClosed() {
@@ -342,7 +343,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final class World implements Effects {
     @Override
     public void send(NodeId to, Message message) {
-      transport.send(to, id(), message);
+      transport.send(to, id(), message, loop);
     }
 
     @Override
@@ -366,9 +367,8 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public void sync(Runnable synced) {
-      chores.perform(
-          env.threads().disk(),
-          store::sync,
+      chores.await(
+          store.sync(env.threads().disk()),
           synced,
           error -> {
             throw env.halt().now("The log of group " + id() + " can't be synced.", error);
