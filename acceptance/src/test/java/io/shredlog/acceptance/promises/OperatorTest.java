@@ -230,7 +230,7 @@ class OperatorTest {
         Files.readString(cluster.profile().file())
             .replaceAll(":\\d{5}", ":" + LocalCluster.freePorts());
     var file = Folders.write(cluster.scratch().resolve("elsewhere.yaml"), profile);
-    assertRefused("reach", "alarms", "--profile", file);
+    assertRefused("check the profile", "alarms", "--profile", file);
   }
 
   private static void assertRefused(String naming, Object... command) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** What an operator does to one stream. Frequent and timed calls use HTTP, to spare a JVM each. */
@@ -104,6 +105,19 @@ public final class Admin {
       status = next;
     }
     return status;
+  }
+
+  /** Waits until the backfill's counts have stood still for this long. */
+  public void awaitRest(Duration rest) {
+    Time.whileProgressing(
+        rest,
+        () -> {
+          JsonNode status = status();
+          return Stream.of("events_sealed", "events_verified", "mismatches")
+              .mapToLong(count -> status.required(count).asLong())
+              .sum();
+        },
+        () -> false);
   }
 
   /** Whether a status says that this step is finished. */

@@ -17,6 +17,8 @@ public final class PlantedMismatch {
 
   private static final Duration PROMISED = Duration.ofSeconds(60);
 
+  private static final Duration REST = Duration.ofSeconds(10);
+
   private PlantedMismatch() {}
 
   /**
@@ -32,9 +34,11 @@ public final class PlantedMismatch {
             .toList();
     quayside.truth().transcript().add("fault", "planted_mismatch", kind, type.label());
     long started = Time.now();
-    quayside.startBackfill();
+    quayside.admin().startBackfill(0);
     Time.within(PROMISED, () -> !typesReported(quayside).isEmpty());
     double seconds = Time.secondsSince(started);
+    // Every range is spoiled and audited before the fault is lifted, so a later mismatch is news.
+    quayside.admin().awaitRest(REST);
     hooks.forEach(Folders::delete);
 
     var violations = quayside.violations();
@@ -44,8 +48,7 @@ public final class PlantedMismatch {
         Rule.STREAMS_MATCH,
         "%.0f s after a %s in %s, the alarms name %s"
             .formatted(seconds, kind, type.label(), reported));
-    // Left alone, the backfill goes as far as it can, so that only the mismatch bars the cutover.
-    quayside.admin().awaitStatus(status -> !status.required("state").asString().equals("running"));
+
     var cutover = cluster.shredlog().attempt("migrate", "cutover", quayside.stream(), "--all");
     violations.require(
         cutover.exitCode() == 1
