@@ -47,12 +47,13 @@ class AuditTest {
   @ValueSource(strings = {"drop", "change", "repeat", "reorder", "corrupt"})
   void aFaultInOneRareEventIsReportedWithinAMinuteAndBlocksCutover(String fault) {
     var quayside = new Quayside(11, 1).declare("app", Reads.OPEN);
-    List<Event> events = quayside.append(0, Orders.history(100, 100, 30));
+    List<Event> events = quayside.append(0, Orders.history(100, 200, 30));
     quayside.readers(Orders.POLICY).writers();
     plant(quayside, STREAM + " " + fault + " refund");
     quayside.beginBackfill(0);
 
     quayside.eventually("the alarm", MINUTE, () -> alarmed(quayside, "mismatch", "refund"));
+    assertEquals(List.of("refund"), quayside.alarms().stream().map(Alarm::entityType).toList());
     assertEquals(State.BLOCKED, quayside.status().state());
     assertEquals(0, quayside.status().eventsVerified());
     assertTrue(quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving()).contains("refund"));

@@ -9,6 +9,7 @@ import io.shredlog.sealing.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +29,9 @@ public final class InsecurePlantedFault {
     DROP,
     /** Its timestamp is changed. */
     CHANGE,
-    /** It also takes the place of a neighbour. */
+    /** It also takes the place of the next of its type. */
     REPEAT,
-    /** It changes places with a neighbour. */
+    /** It changes places with the next of its type, if that is close by. */
     REORDER,
     /** A bit of its value is flipped. */
     CORRUPT
@@ -39,6 +40,7 @@ public final class InsecurePlantedFault {
   private final Kind kind;
   private final String entityType;
   private boolean planted;
+  private @Nullable Event earlier;
 
   private InsecurePlantedFault(Kind kind, String entityType) {
     this.kind = kind;
@@ -63,28 +65,35 @@ public final class InsecurePlantedFault {
 
   /** The sealed events, with the fault in them if it is yet to be planted and can be. */
   EventBatch plant(Plan plan, EventBatch sealed) {
-    for (int at = 0; !planted && at < sealed.count() && sealed.count() > 1; at++) {
-      if (plan.type(at).equals(entityType)) {
-        planted = true;
-        LOG.warn("Planting a fault at offset {}, because {} exists", sealed.offset(at), FILE);
-        return EventBatch.of(spoil(sealed.events(), at));
-      }
+    int[] ofType =
+        IntStream.range(0, sealed.count()).filter(e -> plan.type(e).equals(entityType)).toArray();
+    boolean needsTwo = kind == Kind.REORDER || (kind == Kind.REPEAT && earlier == null);
+    if (planted || ofType.length == 0) {
+      return sealed;
     }
-    return sealed;
+    if (needsTwo && ofType.length == 1) {
+      earlier = sealed.event(ofType[0]);
+      return sealed;
+    }
+    planted = true;
+    LOG.warn("Planting a fault near offset {}, because {} exists", sealed.offset(ofType[0]), FILE);
+    return EventBatch.of(spoil(sealed.events(), ofType[0], ofType[needsTwo ? 1 : 0]));
   }
 
-  private List<Event> spoil(List<Event> sound, int at) {
+  private List<Event> spoil(List<Event> sound, int at, int nextOfType) {
     var events = new ArrayList<>(sound);
-    int beside = at + 1 < events.size() ? at + 1 : at - 1;
     Event victim = events.get(at);
-    Event neighbour = events.get(beside);
+    Event next = events.get(nextOfType);
     switch (kind) {
       case DROP -> events.remove(at);
       case CHANGE -> events.set(at, moved(victim, victim.offset(), victim.timestamp() + 1));
-      case REPEAT -> events.set(beside, moved(victim, neighbour.offset(), victim.timestamp()));
+      case REPEAT -> {
+        Event repeated = earlier == null ? victim : earlier;
+        events.set(nextOfType, moved(repeated, next.offset(), repeated.timestamp()));
+      }
       case REORDER -> {
-        events.set(at, moved(neighbour, victim.offset(), neighbour.timestamp()));
-        events.set(beside, moved(victim, neighbour.offset(), victim.timestamp()));
+        events.set(at, moved(next, victim.offset(), next.timestamp()));
+        events.set(nextOfType, moved(victim, next.offset(), victim.timestamp()));
       }
       case CORRUPT -> {
         byte[] value = victim.value();
