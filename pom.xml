@@ -20,6 +20,8 @@
     <module>keys</module>
     <module>log</module>
     <module>migration</module>
+    <module>policies</module>
+    <module>reader</module>
     <module>kafka</module>
     <module>objectstore</module>
     <module>backup</module>

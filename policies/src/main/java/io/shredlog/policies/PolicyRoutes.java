@@ -29,7 +29,7 @@ public final class PolicyRoutes {
    * One page of a survey.
    *
    * @param offset where to start; the partition's start if that is later
-   * @param events the most to read; the server may stop sooner
+   * @param endOffset where to stop at the latest; the server stops sooner after two seconds
    * @param policy a policy's YAML to dry-run
    * @param type with no policy, the path by which to sort events into types
    */
@@ -37,7 +37,7 @@ public final class PolicyRoutes {
       String stream,
       int partition,
       long offset,
-      long events,
+      long endOffset,
       @Nullable String policy,
       @Nullable String type) {}
 

@@ -74,7 +74,6 @@ final class SurveyDesk {
     private final Surveyor surveyor;
     private final int partitionCount;
     private long next;
-    private long read;
 
     Reading(SurveyRequest request) {
       this.request = request;
@@ -95,8 +94,10 @@ final class SurveyDesk {
     }
 
     CompletableFuture<SurveyPage> step() {
-      long end = next + Math.min(state.endOffset() - next, request.events() - read);
-      if (end <= next || (read > 0 && node.env().clock().nanos() - startedAtNanos > PAGE_NANOS)) {
+      long end = Math.min(state.endOffset(), request.endOffset());
+      if (end <= next
+          || (next > request.offset()
+              && node.env().clock().nanos() - startedAtNanos > PAGE_NANOS)) {
         return CompletableFuture.completedFuture(
             new SurveyPage(
                 surveyor.survey(), next, state.startOffset(), state.endOffset(), partitionCount));
@@ -108,7 +109,7 @@ final class SurveyDesk {
     private CompletableFuture<SurveyPage> take(ViewPage page) {
       Form form = state.policies().isEmpty() ? Form.PRODUCED : Form.MASKED;
       surveyor.read(events.clear().readAll(page.batch().duplicate()), form, request.partition());
-      read += events.count();
+
       next = page.endOffset();
       return step();
     }

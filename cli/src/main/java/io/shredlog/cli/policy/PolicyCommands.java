@@ -1,10 +1,147 @@
 package io.shredlog.cli.policy;
 
+import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
+import io.shredlog.node.Documents;
+import io.shredlog.policies.PolicyRoutes;
+import io.shredlog.policies.PolicyRoutes.Destruction;
+import io.shredlog.policies.check.CheckReport;
+import io.shredlog.policies.check.Checker;
+import io.shredlog.policies.suggest.Drafter;
+import io.shredlog.policies.survey.Survey;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.FieldPath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/** The commands for policies. */
+/** The commands that draft and check policies, and destroy quarantine keys. */
 public final class PolicyCommands {
   private PolicyCommands() {}
 
-  public static void addTo(CommandTree tree) {}
+  public static void addTo(CommandTree tree) {
+    tree.add("policy", "Draft, check and amend policies.", List.of(Suggest.class, Check.class));
+    tree.add("quarantine", "Deal with events that name nobody.", List.of(Destroy.class));
+  }
+
+  /** A command that reads a stream's history, or a sample file. */
+  abstract static class Surveying extends ClusterCommand {
+    @Parameters(
+        paramLabel = "STREAM",
+        arity = "0..1",
+        description = "The stream to read. Not needed with --sample.")
+    @Nullable String stream;
+
+    @Option(
+        names = "--sample",
+        paramLabel = "FILE",
+        description =
+            "Read this file, with no cluster: one value a line, or the output of kcat -J.")
+    @Nullable Path sample;
+
+    @Option(
+        names = "--events",
+        paramLabel = "N",
+        description = "Read about this many, spread over history. By default, all.")
+    long events = Long.MAX_VALUE;
+
+    final Survey survey(long most, @Nullable Policy policy, @Nullable FieldPath type)
+        throws IOException {
+      if (most < 1) {
+        throw Refusal.invalid("--events must be 1 or more.");
+      } else if (sample != null) {
+        return SampleFile.survey(sample, most, policy, type).finish();
+      } else if (stream == null) {
+        throw Refusal.invalid("Name a stream, or give --sample FILE.");
+      }
+      return new StreamSurvey(client().profile(), stream, policy, type)
+          .run(most, this::progress)
+          .finish();
+    }
+  }
+
+  @Command(name = "suggest", description = "Draft a policy from the data, erring toward sealing.")
+  static final class Suggest extends Surveying {
+    private static final long EVENTS_TO_FIND_THE_TYPE = 20_000;
+
+    @Option(
+        names = "--type",
+        paramLabel = "PATH",
+        description = "Where the entity type is, as $.type or header:NAME. By default, guessed.")
+    @Nullable String type;
+
+    @Override
+    protected void run() throws IOException {
+      FieldPath typePath =
+          type != null
+              ? FieldPath.parseType(type)
+              : Drafter.guessTypePath(
+                  survey(Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, null));
+      if (typePath == null) {
+        say(
+            "No field looks like the entity type, so the draft has one entity. If there is one, give --type.");
+      }
+      String draft = Drafter.draft(survey(events, null, typePath), typePath);
+      print(Map.of("policy", draft), () -> draft);
+    }
+  }
+
+  @Command(name = "check", description = "Dry-run a policy. Fails if it would refuse any event.")
+  static final class Check extends Surveying {
+    @Option(names = "--policy", required = true, paramLabel = "FILE", description = "The policy.")
+    Path file = Path.of("");
+
+    @Option(
+        names = "--strict",
+        description = "Also fail on quarantine, drift, or a clear field that looks personal.")
+    boolean strict;
+
+    @Override
+    protected void run() throws IOException {
+      Policy policy = Policy.parse(Documents.text(file));
+      CheckReport report = Checker.check(policy, survey(events, policy, null));
+      print(report, () -> CheckText.of(report));
+      if (report.unattributed() > 0 && !report.quarantines()) {
+        throw Refusal.conflict(
+            "The policy cannot attribute %d events. Declare their fields, or set `unattributed: quarantine`."
+                .formatted(report.unattributed()));
+      }
+      if (strict && (report.unattributed() + report.drifted() > 0 || report.hasSuspects())) {
+        throw Refusal.conflict(
+            "The policy does not pass a strict check. See the report's findings, drift and warnings.");
+      }
+    }
+  }
+
+  @Command(name = "destroy", description = "Destroy the key of a stream's events that name nobody.")
+  static final class Destroy extends ClusterCommand {
+    @Parameters(paramLabel = "STREAM", description = "The stream, which may have been deleted.")
+    String stream = "";
+
+    @Option(names = "--yes", description = "Don't ask first.")
+    boolean yes;
+
+    @Override
+    protected void run() {
+      confirm(
+          yes,
+          "The quarantined parts of "
+              + stream
+              + "'s events that name nobody will be unreadable for ever.");
+      Destruction done =
+          client().call(PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.OfStream(stream));
+      print(
+          done,
+          () ->
+              done.keysDestroyed() == 0
+                  ? "Nothing is under " + stream + "'s quarantine key."
+                  : "Destroyed " + stream + "'s quarantine key.");
+    }
+  }
 }

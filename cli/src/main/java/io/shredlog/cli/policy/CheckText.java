@@ -1,0 +1,78 @@
+package io.shredlog.cli.policy;
+
+import io.shredlog.cli.Text;
+import io.shredlog.policies.check.CheckReport;
+import io.shredlog.policies.check.CheckReport.EntityReport;
+import io.shredlog.policies.check.CheckReport.FieldReport;
+import java.util.List;
+import java.util.Locale;
+
+/** A policy's check, for people. */
+final class CheckText {
+  private CheckText() {}
+
+  static String of(CheckReport report) {
+    var text = new StringBuilder();
+    report.entities().forEach(entity -> describe(entity, text));
+    if (!report.findings().isEmpty()) {
+      text.append(
+          report.quarantines()
+              ? "Would be quarantined:\n"
+              : "Would be refused, or be findings in history:\n");
+      text.append(
+              Text.table(
+                      List.of("TYPE", "REASON", "AT", "EVENTS", "EXAMPLE (PARTITION:OFFSET)"),
+                      report.findings(),
+                      found ->
+                          List.of(
+                              found.entityType(),
+                              found.reason(),
+                              found.path(),
+                              found.events(),
+                              found.partition() + ":" + found.offset()))
+                  .indent(2))
+          .append('\n');
+    }
+    // Rounded down, so that one bad event in a million does not read as 100%.
+    double percent = Math.floor(report.coverage() * 10_000) / 100;
+    return text.append(
+            String.format(
+                Locale.ROOT,
+                "%,d events: %.2f%% fully declared, %,d with drift, %,d not attributable.",
+                report.events(),
+                percent,
+                report.drifted(),
+                report.unattributed()))
+        .append(report.hasSuspects() ? "\nWarning: some clear fields look personal." : "")
+        .toString();
+  }
+
+  private static void describe(EntityReport entity, StringBuilder text) {
+    text.append(entity.type()).append(": ").append(Text.word(entity.events())).append(" events");
+    text.append(entity.declared() ? "" : ", not in the policy");
+    text.append(entity.drifted() == 0 ? "" : ", " + Text.word(entity.drifted()) + " with drift")
+        .append('\n');
+    if (!entity.fields().isEmpty()) {
+      text.append(
+          Text.table(
+                  List.of("FIELD", "FATE", "VALUES", "NOTE"),
+                  entity.fields(),
+                  field -> List.of(field.path(), field.fate(), field.values(), note(field)))
+              .indent(2));
+    }
+    if (!entity.unusedPaths().isEmpty()) {
+      text.append("  In the policy, and in no event: ")
+          .append(String.join(", ", entity.unusedPaths()))
+          .append('\n');
+    }
+    text.append('\n');
+  }
+
+  private static String note(FieldReport field) {
+    if (!field.looksLike().isEmpty()) {
+      return "WARNING: looks like " + String.join(", ", field.looksLike());
+    }
+    return (field.owner() == null ? "" : "with " + field.owner() + "  ")
+        + (field.turnsNull() ? "(turns null whole)" : "");
+  }
+}

@@ -1,0 +1,106 @@
+package io.shredlog.cli.policy;
+
+import io.shredlog.cli.AdminClient;
+import io.shredlog.cli.Profile;
+import io.shredlog.policies.PolicyRoutes;
+import io.shredlog.policies.PolicyRoutes.SurveyPage;
+import io.shredlog.policies.PolicyRoutes.SurveyRequest;
+import io.shredlog.policies.survey.Survey;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.FieldPath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Has a cluster survey a stream's history, several slices at a time, and adds the pages up. */
+final class StreamSurvey {
+  private static final int SLICES_AT_ONCE = 8;
+  private static final int LEAST_SLICES = 16;
+  private static final long LEAST_SLICE_EVENTS = 500;
+  private static final long MOST_SLICE_EVENTS = 1_000_000;
+
+  private record Slice(int partition, long from, long to) {}
+
+  private final Profile profile;
+  private final String stream;
+  private final @Nullable String policy;
+  private final @Nullable String type;
+
+  StreamSurvey(Profile profile, String stream, @Nullable Policy policy, @Nullable FieldPath type) {
+    this.profile = profile;
+    this.stream = stream;
+    this.policy = policy == null ? null : policy.text();
+    this.type = type == null ? null : type.toString();
+  }
+
+  /** Reads about that many events, or all that there are now. */
+  Survey run(long events, Consumer<String> progress) {
+    List<Slice> slices = slices(events);
+    long total = slices.stream().mapToLong(slice -> slice.to - slice.from).sum();
+    Survey all = Survey.empty();
+    slices.stream()
+        .gather(Gatherers.mapConcurrent(SLICES_AT_ONCE, this::read))
+        .forEach(
+            part -> {
+              all.merge(part);
+              progress.accept("Read %,d of about %,d events.".formatted(all.events(), total));
+            });
+    return all;
+  }
+
+  /** The same share of every stretch of every partition, so that old and new shapes both show. */
+  private List<Slice> slices(long events) {
+    int partitions =
+        new AdminClient(profile).call(PolicyRoutes.SURVEY, request(0, 0, 0)).partitions();
+    List<SurveyPage> extents =
+        IntStream.range(0, partitions)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(SLICES_AT_ONCE, partition -> page(partition, 0, 0)))
+            .toList();
+    long total =
+        extents.stream().mapToLong(extent -> extent.endOffset() - extent.startOffset()).sum();
+    double share = Math.min(1, (double) events / Math.max(total, 1));
+    var slices = new ArrayList<Slice>();
+    for (int partition = 0; partition < partitions; partition++) {
+      long start = extents.get(partition).startOffset();
+      long end = extents.get(partition).endOffset();
+      long length =
+          Math.clamp(
+              (long) ((end - start) * share / LEAST_SLICES), LEAST_SLICE_EVENTS, MOST_SLICE_EVENTS);
+      // Offsets can have wide gaps, and each slice costs a call.
+      long stride = Math.max((long) (length / share), (end - start) / 10_000);
+      for (long from = start; from < end; from += stride) {
+        slices.add(
+            new Slice(partition, from, Math.min(end, from + (share == 1 ? stride : length))));
+      }
+    }
+    return slices;
+  }
+
+  private Survey read(Slice slice) {
+    Survey all = Survey.empty();
+    for (long next = slice.from; next < slice.to; ) {
+      SurveyPage page = page(slice.partition, next, slice.to);
+      if (page.nextOffset() <= next) {
+        throw Refusal.conflict(
+            "The stream was replaced while it was being read. Run the command again.");
+      }
+      all.merge(page.survey());
+      next = page.nextOffset();
+    }
+    return all;
+  }
+
+  private SurveyPage page(int partition, long from, long to) {
+    return new AdminClient(profile)
+        .callPatiently(PolicyRoutes.SURVEY, request(partition, from, to));
+  }
+
+  private SurveyRequest request(int partition, long from, long to) {
+    return new SurveyRequest(stream, partition, from, to, policy, type);
+  }
+}
