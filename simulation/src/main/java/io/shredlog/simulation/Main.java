@@ -3,29 +3,36 @@ package io.shredlog.simulation;
 import io.shredlog.simulation.raft.RaftScenario;
 import io.shredlog.simulation.system.SystemScenario;
 import io.shredlog.simulator.SimWorld;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
-/** Runs a range of seeds on all cores: {@code SCENARIO FIRST_SEED COUNT}. */
+/** Runs a range of seeds on all cores, or the planted bugs. */
 public final class Main {
-  private static final int MAX_FAILURES = 100;
+  /** The system property that says after how many failures a run stops. */
+  static final String MAX_FAILURES = "simulation.failures";
+
   private static final Map<String, Scenario> SCENARIOS =
       Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
 
   private Main() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException, InterruptedException {
+    if (args.length > 0 && args[0].equals("planted")) {
+      System.exit(PlantedBugs.areCaught(args.length > 1 ? args[1] : "") ? 0 : 1);
+    }
     Scenario scenario = args.length == 3 ? SCENARIOS.get(args[0]) : null;
     if (scenario == null || !args[1].matches("\\d{1,18}") || !args[2].matches("[1-9]\\d{0,9}")) {
-      System.err.println("Give a scenario (raft or system), the first seed, and how many seeds.");
+      System.err.println("Usage: simulation/run (raft | system) FIRST_SEED COUNT");
+      System.err.println("       simulation/run planted [PART_OF_NAME]");
       System.exit(2);
       return;
     }
-    long first = Long.parseLong(args[1]);
     long count = Long.parseLong(args[2]);
     var coverage = new Coverage();
-    Map<Long, Throwable> failures = run(scenario, first, count, coverage);
+    Map<Long, Throwable> failures = run(scenario, Long.parseLong(args[1]), count, coverage);
     coverage.counts().forEach((what, times) -> System.out.printf("%,12d  %s%n", times, what));
     failures.forEach(
         (seed, failure) -> System.out.println("FAILED seed " + seed + ": " + describe(failure)));
@@ -38,16 +45,21 @@ public final class Main {
   /** The failures, by seed. It stops early once there are enough to look at. */
   static Map<Long, Throwable> run(Scenario scenario, long first, long count, Coverage coverage) {
     var failures = new ConcurrentSkipListMap<Long, Throwable>();
-    LongStream.range(first, first + count)
+    int enough = Integer.getInteger(MAX_FAILURES, 50);
+    var next = new AtomicLong(first);
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
-        .filter(_ -> failures.size() < MAX_FAILURES)
         .forEach(
-            seed -> {
-              try {
-                scenario.run(new SimWorld(seed), coverage);
-                coverage.reached("seeds passed");
-              } catch (AssertionError | RuntimeException failure) {
-                failures.put(seed, failure);
+            _ -> {
+              for (long seed = next.getAndIncrement();
+                  seed < first + count && failures.size() < enough;
+                  seed = next.getAndIncrement()) {
+                try {
+                  scenario.run(new SimWorld(seed), coverage);
+                  coverage.reached("seeds passed");
+                } catch (AssertionError | RuntimeException failure) {
+                  failures.put(seed, failure);
+                }
               }
             });
     return failures;
@@ -55,6 +67,7 @@ public final class Main {
 
   private static String describe(Throwable failure) {
     Throwable cause = failure.getCause();
-    return failure + (cause == null ? "" : " <- " + describe(cause));
+    return (failure instanceof AssertionError ? failure.getMessage() : failure.toString())
+        + (cause == null ? "" : " <- " + describe(cause));
   }
 }
