@@ -47,6 +47,11 @@ public final class LogService implements Partitions {
   }
 
   @Override
+  public Counters counters() {
+    return replicas.meter.read();
+  }
+
+  @Override
   public long recentAppendNanos() {
     return appends.recentAppendNanos();
   }

@@ -36,6 +36,9 @@ public interface Partitions {
   /** The longest that an append took on this node in the last 100 to 200 ms, or 0. */
   long recentAppendNanos();
 
+  /** This node's totals, for metrics. */
+  Counters counters();
+
   /** This node's replica of a partition, whether or not it leads. */
   Optional<Partition> find(PartitionId partition);
 

@@ -43,6 +43,9 @@ class FetchTest {
     ByteBuffer first = log.fetch("one", 0).batches().getFirst();
 
     assertThat(log.fetch("two", 0).batches().getFirst().array()).isSameAs(first.array());
+    assertThat(log.partitions(log.leader()).counters())
+        .extracting(Counters::appendedEvents, Counters::deliveredEvents)
+        .containsExactly(1L, 2L);
   }
 
   @Test

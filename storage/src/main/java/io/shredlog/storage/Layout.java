@@ -36,6 +36,11 @@ public interface Layout {
     return NONE;
   }
 
+  /** Whether the {@link Journal} may hold a copy of the command for some seconds. */
+  default boolean mayJournal(Entry command) {
+    return true;
+  }
+
   /** Whether the disk may take the command now. If not, appending it fails as on a full disk. */
   default boolean hasRoomFor(Entry command) {
     return true;

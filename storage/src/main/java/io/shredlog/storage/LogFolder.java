@@ -37,6 +37,10 @@ final class LogFolder {
               bytes ->
                   new Synced(ByteBuffer.wrap(bytes).getLong(), ByteBuffer.wrap(bytes).getLong(8))));
 
+  // Both are empty files, which a full disk has room for.
+  private static final String REVISION = "revision-";
+  private static final String DOUBT = "/doubt";
+
   private final Disk disk;
   private final String folder;
   private final DiskFile syncedFile;
@@ -54,6 +58,32 @@ final class LogFolder {
       startDamaged = true;
     }
     syncedFile = disk.create(folder + "/synced");
+  }
+
+  /** How often the log has been truncated after using the journal, plus one; 0 if it uses none. */
+  static long revisionOf(Disk disk, String folder) {
+    return disk.list(folder).stream()
+        .filter(name -> name.startsWith(REVISION))
+        .mapToLong(name -> Long.parseLong(name.substring(REVISION.length())))
+        .max()
+        .orElse(0);
+  }
+
+  /** Durably voids the journal's patches of this log, and gives the revision for later ones. */
+  long revise() {
+    long old = revisionOf(disk, folder);
+    disk.create(folder + "/" + REVISION + (old + 1)).close();
+    sync();
+    disk.delete(folder + "/" + REVISION + old);
+    return old + 1;
+  }
+
+  /** If the log uses the journal, records that it may have lost synced entries. */
+  static void castDoubt(Disk disk, String folder) {
+    if (revisionOf(disk, folder) > 0) {
+      disk.create(folder + DOUBT).close();
+      disk.syncFolder(folder);
+    }
   }
 
   private long lastEpoch() {
@@ -107,9 +137,9 @@ final class LogFolder {
     return segments;
   }
 
-  /** Whether loading stopped at bytes that are either a torn write or damage to synced entries. */
+  /** Whether the log, or the journal, ended in bytes that are either a torn write or damage. */
   boolean foundBadBytes() {
-    return badBytes;
+    return badBytes || disk.exists(folder + DOUBT);
   }
 
   private long sizeOf(String path) {
@@ -150,6 +180,7 @@ final class LogFolder {
 
   /** Durably deletes every segment but these, with unfinished rewrites. */
   void keepOnly(List<Segment> segments) {
+    disk.delete(folder + DOUBT);
     Set<String> kept = new HashSet<>();
     for (Segment segment : segments) {
       kept.add(segment.path());

@@ -84,12 +84,8 @@ final class Segment {
   /** Opens and syncs a file, up to its first bad frame; nothing if even its header is bad. */
   static Optional<Segment> load(Disk disk, Layout layout, String path, long firstIndex) {
     DiskFile file = disk.create(path);
-    Header header;
-    try {
-      var bytes = ByteBuffer.allocate((int) Math.min(HEADER_BYTES, file.size()));
-      file.read(0, bytes);
-      header = HEADER.decode(path, bytes.array());
-    } catch (DamagedException _) {
+    Header header = headerOf(file, path).orElse(null);
+    if (header == null) {
       file.close();
       return Optional.empty();
     }
@@ -107,6 +103,26 @@ final class Segment {
       }
     }
     return Optional.of(segment);
+  }
+
+  /** The id of the segment at a path, if one is there with its header intact. */
+  static Optional<Long> fileIdOf(Disk disk, String path) {
+    if (!disk.exists(path)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = disk.open(path)) {
+      return headerOf(file, path).map(Header::fileId);
+    }
+  }
+
+  private static Optional<Header> headerOf(DiskFile file, String path) {
+    var bytes = ByteBuffer.allocate((int) Math.min(HEADER_BYTES, file.size()));
+    file.read(0, bytes);
+    try {
+      return Optional.of(HEADER.decode(path, bytes.array()));
+    } catch (DamagedException _) {
+      return Optional.empty();
+    }
   }
 
   private static Optional<SegmentIndex> savedIndex(Disk disk, String path, Header header) {
@@ -132,6 +148,10 @@ final class Segment {
     return index.end().nextIndex();
   }
 
+  long fileId() {
+    return header.fileId();
+  }
+
   long stamp() {
     return header.stamp();
   }
@@ -140,16 +160,18 @@ final class Segment {
     return index;
   }
 
-  /** Adds all of the entries or, on a full disk, none. */
-  void append(List<Entry> entries) {
+  /** Adds all of the entries or, on a full disk, none. Gives the bytes that it wrote. */
+  ByteBuffer append(List<Entry> entries) {
+    ByteBuffer frames = Frames.encode(entries);
     long position = index.end().position();
     try {
-      file.write(position, Frames.encode(entries));
+      file.write(position, frames.duplicate());
     } catch (DiskFullException e) {
       file.truncate(position);
       throw e;
     }
     entries.forEach(entry -> index.add(entry, layout));
+    return frames;
   }
 
   /** Entries from one that the segment holds, up to any damage after the first. */

@@ -5,10 +5,14 @@ import io.shredlog.consensus.LogStore;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.runtime.Workers;
 import io.shredlog.storage.LogFolder.Start;
 import io.shredlog.storage.SegmentIndex.Point;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +58,7 @@ public final class SegmentLog implements LogStore {
   private final Env env;
   private final Layout layout;
   private final LogFolder folder;
+  private final @Nullable Journal journal;
   private final Object reshaping = new Object();
   private final Object syncing = new Object();
 
@@ -72,7 +77,14 @@ public final class SegmentLog implements LogStore {
   /** The last segment, unless the next append must start a new one. */
   private @Nullable Segment growing;
 
-  private SegmentLog(Env env, String path, Layout layout) {
+  private Unsynced sinceAsked = new Unsynced();
+  private long revision;
+
+  /** Whether the journal may hold patches of this revision. */
+  private boolean patched;
+
+  private SegmentLog(Env env, String path, Layout layout, @Nullable Journal journal) {
+    this.journal = journal;
     this.env = env;
     this.layout = layout;
     folder = new LogFolder(env.disk(), path);
@@ -87,7 +99,15 @@ public final class SegmentLog implements LogStore {
 
   /** Opens the log in a folder, or makes an empty one. Blocks on the disk. */
   public static SegmentLog open(Env env, String folder, Layout layout) {
-    var log = new SegmentLog(env, folder, layout);
+    return open(env, folder, layout, null);
+  }
+
+  /** The same, for a log whose small appends are made durable by a journal. */
+  public static SegmentLog open(Env env, String folder, Layout layout, @Nullable Journal journal) {
+    var log = new SegmentLog(env, folder, layout, journal);
+    if (journal != null) {
+      log.revision = log.folder.revise();
+    }
     log.endsInDamage = log.folder.startDamaged() || log.folder.synced() > log.lastIndex();
     log.endsInDoubt = !log.endsInDamage && log.folder.foundBadBytes();
     if (!log.endsInDamage && !log.endsInDoubt) {
@@ -158,6 +178,10 @@ public final class SegmentLog implements LogStore {
     }
   }
 
+  private boolean mayJournal(Entry entry) {
+    return entry.kind() != Entry.Kind.COMMAND || layout.mayJournal(entry);
+  }
+
   private boolean startsSegment(Entry entry) {
     return entry.kind() == Entry.Kind.COMMAND && layout.startsSegment(entry);
   }
@@ -167,7 +191,13 @@ public final class SegmentLog implements LogStore {
     if (last != null
         && last.index().end().position() < layout.segmentBytes()
         && !startsSegment(entries.getFirst())) {
-      last.append(entries);
+      long position = last.index().end().position();
+      ByteBuffer frames = last.append(entries);
+      if (journal != null && entries.stream().allMatch(this::mayJournal)) {
+        sinceAsked.add(position, frames);
+      } else {
+        sinceAsked.requireOwnSync();
+      }
       markUnsynced(last);
       return;
     }
@@ -186,6 +216,7 @@ public final class SegmentLog implements LogStore {
     }
     markUnsynced(fresh);
     folderUnsynced = true;
+    sinceAsked.requireOwnSync();
     growing = fresh;
     List<Segment> segments = new ArrayList<>(shape.segments());
     segments.add(fresh);
@@ -198,6 +229,24 @@ public final class SegmentLog implements LogStore {
     }
   }
 
+  @Override
+  public CompletableFuture<Void> sync(Workers disk) {
+    Optional<Patch> patch = takePatch();
+    return journal != null && patch.isPresent()
+        ? journal.write(this, patch.get())
+        : disk.run(this::sync);
+  }
+
+  private synchronized Optional<Patch> takePatch() {
+    List<Segment> segments = shape.segments();
+    Optional<Patch> patch =
+        segments.isEmpty() ? Optional.empty() : sinceAsked.toPatch(segments.getLast(), revision);
+    sinceAsked = new Unsynced();
+    patched |= patch.isPresent();
+    return patch;
+  }
+
+  /** Syncs the log's own files. */
   @Override
   public void sync() {
     synchronized (syncing) {
@@ -237,6 +286,12 @@ public final class SegmentLog implements LogStore {
     synchronized (reshaping) {
       synchronized (syncing) {
         synchronized (this) {
+          if (patched) {
+            sync();
+            revision = folder.revise();
+            patched = false;
+          }
+          sinceAsked.requireOwnSync();
           folder.lowerSynced(index - 1);
           List<Segment> kept = keep(segment -> segment.firstIndex() < index);
           folder.keepOnly(kept);
@@ -306,7 +361,15 @@ public final class SegmentLog implements LogStore {
       }
       dropped.forEach(Segment::close);
       folder.deleteBeforeStart();
+      purgeJournal();
       deletedBefore = firstIndex;
+    }
+  }
+
+  /** Deleted entries must not live on in the journal's copy. */
+  private void purgeJournal() {
+    if (journal != null) {
+      journal.checkpoint();
     }
   }
 
@@ -394,6 +457,7 @@ public final class SegmentLog implements LogStore {
           return null;
         }
         if (old.equals(growing)) {
+          sinceAsked.requireOwnSync();
           growing = null;
         }
       }
@@ -418,6 +482,7 @@ public final class SegmentLog implements LogStore {
         }
       }
       sync();
+      purgeJournal();
       env.disk().rename(temporary, old.path());
       folder.sync();
       synchronized (syncing) {
@@ -438,6 +503,7 @@ public final class SegmentLog implements LogStore {
       synchronized (syncing) {
         synchronized (this) {
           if (!closed) {
+            sync(); // A checkpoint can't sync a closed log, and would still drop its patches.
             closed = true;
             shape = shape.with(shape.segments());
             shape.segments().forEach(Segment::close);

@@ -124,7 +124,11 @@ final class OrderedAppender implements Appender {
     if (batch.sequence().idempotent()) {
       remember(batch, result.isDone() && result.resultNow().outcome() != Outcome.OK);
     }
-    Futures.forward(result, batch.result);
+    result.thenAccept(
+        answer -> {
+          path.replicas.meter.answered(answer.outcome() == Outcome.OK, batch.bytes.remaining());
+          batch.result.complete(answer);
+        });
   }
 
   private synchronized boolean followsRefusal(Submission batch) {

@@ -44,6 +44,7 @@ final class Preparer {
   private static final int MAX_RECORD_ERRORS = 20;
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final int ZSTD_CODEC = 4;
+  private static final String OWN_STREAMS = "shredlog-";
 
   /** One batch's decoded events and their plan. */
   static final class Draft {
@@ -163,6 +164,8 @@ final class Preparer {
     String fault = null;
     if (keys.readOnly()) {
       fault = "This cluster is a restore drill, or is being restored, and takes no appends.";
+    } else if (batch.id.stream().startsWith(OWN_STREAMS)) {
+      fault = "Only the cluster writes to streams whose names start with " + OWN_STREAMS + ".";
     } else if (BatchHeader.size(bytes) != bytes.remaining()) {
       fault = "A request may have one batch for each partition.";
     } else if (BatchHeader.isTransactional(bytes) || BatchHeader.isControl(bytes)) {

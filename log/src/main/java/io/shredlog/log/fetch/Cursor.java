@@ -6,6 +6,8 @@ import io.shredlog.log.Fetch;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
+import io.shredlog.log.replica.Meter;
+import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +145,7 @@ final class Cursor {
   }
 
   /** The part that may be sent now, under the route that the consumer has now. */
-  Fetch.Part release(Consumers.Route routeNow, boolean takesEmptyBatches) {
+  Fetch.Part release(Consumers.Route routeNow, boolean takesEmptyBatches, Meter meter) {
     PartitionState state = feed.partition.state();
     List<ByteBuffer> batches = new ArrayList<>();
     if (!failed() && route.equals(routeNow) && state.policies().size() == policies) {
@@ -153,6 +155,7 @@ final class Cursor {
       while (valid < cuts.size() && sources.get(valid).check() == KeyTicket.State.VALID) {
         Cut cut = cuts.get(valid++);
         batches.add(cut.batch().duplicate());
+        meter.delivered(BatchHeader.count(cut.batch()), cut.bytes());
         covered = cut.endOffset();
         afterLastEvent = cut.afterLastEvent();
       }

@@ -187,7 +187,7 @@ final class PendingFetch implements Fetch.Answer {
         Outcome outcome = refused ? Outcome.REFUSED : Outcome.NOT_LEADER;
         parts.add(new Fetch.Part(want.partition(), outcome, -1, -1, List.of()));
       } else {
-        parts.add(cursor.release(route, fetch.reader().takesEmptyBatches()));
+        parts.add(cursor.release(route, fetch.reader().takesEmptyBatches(), path.replicas.meter));
       }
     }
     return parts;

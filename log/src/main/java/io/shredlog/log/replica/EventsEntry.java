@@ -84,6 +84,14 @@ public final class EventsEntry {
     return payload.get(LOADED_AT) != 0;
   }
 
+  int count() {
+    return hasBatch() ? BatchHeader.count(batch().bytes()) : 0;
+  }
+
+  boolean sealed() {
+    return payload.get(FORM_AT) == code(Form.SEALED);
+  }
+
   boolean hasBatch() {
     return payload.limit() > HEADER_BYTES;
   }

@@ -63,7 +63,7 @@ public final class LocalPartition implements Partition {
     env = host.node.env();
     streamId = Objects.requireNonNull(placement.streamId());
     id = new PartitionId(stream == null ? streamId : stream.name(), placement.number());
-    log = SegmentLog.open(env, placement.group().logFolder(), host.layout);
+    log = SegmentLog.open(env, placement.group().logFolder(), host.layout, host.journal);
     reader = new LogReader(log);
     repair = new Repair(host.node, this, log);
     Applied initial = Applied.initial(stream == null ? null : stream.foundingPolicy());
@@ -363,8 +363,9 @@ public final class LocalPartition implements Partition {
     }
 
     @Override
-    public void eventsCommitted() {
+    public void committed(EventsEntry events) {
       if (leads()) {
+        host.meter.committed(events.count(), events.tally());
         host.onEvents.run();
       }
     }

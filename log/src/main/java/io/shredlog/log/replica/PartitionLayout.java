@@ -27,6 +27,12 @@ record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
     return command.payload()[0] == Control.FIRST_IN_FILE_TYPE;
   }
 
+  /** Plaintext is kept only where a scrub reaches it. */
+  @Override
+  public boolean mayJournal(Entry command) {
+    return !EventsEntry.is(command) || EventsEntry.in(command).sealed();
+  }
+
   @Override
   public boolean hasRoomFor(Entry command) {
     return !EventsEntry.is(command) || space.storesEvents();

@@ -21,7 +21,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
 
     void attached(Replica<PartitionState> replica);
 
-    void eventsCommitted();
+    void committed(EventsEntry events);
 
     /** Something other than the end offset has changed. */
     void changed(PartitionState state);
@@ -67,7 +67,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       EventsEntry events = EventsEntry.in(command);
       producers.add(events);
       applied = before.after(command.index(), events);
-      owner.eventsCommitted();
+      owner.committed(events);
       return applied.state();
     }
     Control control = Control.in(command);

@@ -14,6 +14,7 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Timer;
+import io.shredlog.storage.Journal;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -32,8 +33,11 @@ public final class Replicas {
   private static final Method<Through, Boolean> IS_COMPLETE =
       Method.of("log.is-complete", Method.Lane.CONTROL, Through.class, Boolean.class);
 
+  public final Meter meter = new Meter();
+
   final NodeContext node;
   final PartitionLayout layout;
+  final Journal journal;
   final Rulebook rulebook;
   final Pool<PageMaker> pageMakers;
   volatile Runnable onEvents = () -> {};
@@ -43,6 +47,8 @@ public final class Replicas {
   public Replicas(NodeContext node, Keys keys, long segmentBytes) {
     this.node = node;
     layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
+    List<String> logs = node.groups().stored().stream().map(GroupId::logFolder).toList();
+    journal = Journal.open(node.env(), "journal", logs);
     rulebook = new Rulebook(node.metadata(), keys);
     pageMakers =
         new Pool<>(2 * node.env().threads().cores() + 2, 9 << 20, () -> new PageMaker(keys));

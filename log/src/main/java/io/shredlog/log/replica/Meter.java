@@ -1,0 +1,45 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.log.Counters;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Keeps a node's {@link Counters}. Thread-safe. */
+public final class Meter {
+  private final LongAdder appendedEvents = new LongAdder();
+  private final LongAdder appendedBytes = new LongAdder();
+  private final LongAdder refusedBatches = new LongAdder();
+  private final LongAdder lateWrites = new LongAdder();
+  private final LongAdder drifted = new LongAdder();
+  private final LongAdder deliveredEvents = new LongAdder();
+  private final LongAdder deliveredBytes = new LongAdder();
+
+  void committed(int events, Tally tally) {
+    appendedEvents.add(events);
+    lateWrites.add(tally.lateWrites());
+    drifted.add(tally.drifted());
+  }
+
+  public void answered(boolean acknowledged, int bytes) {
+    if (acknowledged) {
+      appendedBytes.add(bytes);
+    } else {
+      refusedBatches.increment();
+    }
+  }
+
+  public void delivered(int events, int bytes) {
+    deliveredEvents.add(events);
+    deliveredBytes.add(bytes);
+  }
+
+  public Counters read() {
+    return new Counters(
+        appendedEvents.sum(),
+        appendedBytes.sum(),
+        refusedBatches.sum(),
+        lateWrites.sum(),
+        drifted.sum(),
+        deliveredEvents.sum(),
+        deliveredBytes.sum());
+  }
+}
