@@ -22,6 +22,7 @@
     <module>migration</module>
     <module>policies</module>
     <module>reader</module>
+    <module>notices</module>
     <module>kafka</module>
     <module>objectstore</module>
     <module>backup</module>

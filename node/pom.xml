@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-migration</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-policies</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-notices</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-backup</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-kafka</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-platform</artifactId><version>${project.version}</version></dependency>

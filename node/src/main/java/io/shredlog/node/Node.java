@@ -17,6 +17,7 @@ import io.shredlog.log.LogService;
 import io.shredlog.log.Partitions;
 import io.shredlog.migration.MigrationService;
 import io.shredlog.policies.PolicyService;
+import io.shredlog.notices.NoticeService;
 import io.shredlog.sealing.Policy;
 import io.shredlog.storage.SegmentLog;
 import java.util.OptionalLong;
@@ -76,6 +77,7 @@ public record Node(NodeContext context, @Nullable Keys keys, @Nullable Partition
             : LogService.start(context, keys, migration.histories());
     migration.start(partitions);
     PolicyService.start(context, keys, partitions);
+    NoticeService.start(context, partitions);
     BackupService.start(context, keys, partitions);
     PartitionRecovery.serve(context);
     if (context.settings().secure()) {

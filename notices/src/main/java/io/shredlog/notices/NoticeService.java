@@ -1,0 +1,85 @@
+package io.shredlog.notices;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.erasure.Notices;
+import io.shredlog.keeper.erasure.People;
+import io.shredlog.keeper.erasure.Purges;
+import io.shredlog.log.Partition;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the erasure topic: any log node makes it, and its leader fills it and expires its ids. */
+public final class NoticeService {
+  private static final Logger LOG = LoggerFactory.getLogger(NoticeService.class);
+  private static final Duration BETWEEN_BATCHES = Duration.ofMillis(200);
+  private static final Duration IDLE = Duration.ofSeconds(1);
+
+  private final NodeContext node;
+  private final Partitions partitions;
+  private final LedgerClient ledger;
+  private final Loop loop;
+  private final Publisher publisher;
+  private final Expiry expiry;
+
+  private NoticeService(NodeContext node, Partitions partitions) {
+    this.node = node;
+    this.partitions = partitions;
+    this.ledger = new LedgerClient(node);
+    this.loop = node.env().threads().sharedLoop();
+    var people = new People(node, ledger);
+    this.publisher =
+        new Publisher(node.env(), ledger, people, new Notices(node, ledger), partitions);
+    this.expiry = new Expiry(node, ledger, people);
+  }
+
+  public static void start(NodeContext node, Partitions partitions) {
+    var service = new NoticeService(node, partitions);
+    service.loop.after(IDLE, service::step);
+  }
+
+  private void step() {
+    loop.when(
+        loop.compose(this::work),
+        _ -> loop.after(BETWEEN_BATCHES, this::step),
+        error -> {
+          if (!(error instanceof Refusal)) {
+            LOG.error("The erasure topic's upkeep failed, and will be tried again", error);
+          }
+          loop.after(IDLE, this::step);
+        });
+  }
+
+  private CompletableFuture<?> work() {
+    if (node.metadata().image().get(StreamInfo.TABLE, Purges.TOPIC) == null) {
+      return createAtFirstErasure();
+    }
+    Partition topic = partitions.find(Topic.PARTITION).orElse(null);
+    if (topic == null || !topic.replica().hasLeaderLease()) {
+      return Futures.done();
+    }
+    long published = topic.state().endOffset();
+    // A topic that can't be written must not keep old ids readable, so neither waits for the other.
+    return CompletableFuture.allOf(publisher.publishAfter(published), expiry.checkIfDue());
+  }
+
+  private CompletableFuture<?> createAtFirstErasure() {
+    return ledger
+        .tombstones(0, 1)
+        .thenCompose(
+            first ->
+                first.size() == 0
+                    ? CompletableFuture.completedFuture(false)
+                    : ledger.identity().thenApply(identity -> identity.owner()))
+        .thenCompose(
+            due ->
+                due ? node.streams().create(Topic.STREAM).thenAccept(_ -> {}) : loop.sleep(IDLE));
+  }
+}

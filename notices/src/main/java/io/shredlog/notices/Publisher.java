@@ -1,0 +1,128 @@
+package io.shredlog.notices;
+
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.erasure.Notices;
+import io.shredlog.keeper.erasure.People;
+import io.shredlog.keeper.ledger.Command.Notice;
+import io.shredlog.keeper.ledger.Erasures.Run;
+import io.shredlog.keeper.ledger.Erasures.Story;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.log.Appender;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.Partitions;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.PersonId;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Copies the ledger to the erasure topic. Each event's offset is fixed by its tombstone's position,
+ * and a load succeeds only at the log's end, so any leader can resume and nothing is written twice.
+ * A tombstone that is no person's leaves a gap.
+ */
+final class Publisher {
+  private static final int RUNS_AT_ONCE = 1000;
+  private static final int EVENTS_PER_BATCH = 2000;
+
+  /** Some runs by their last positions, and their people's ids. */
+  private record Page(TreeMap<Long, Run> runs, Map<KeyId, String> ids) {}
+
+  private final Workers workers;
+  private final LedgerClient ledger;
+  private final People people;
+  private final Notices notices;
+  private final Partitions partitions;
+
+  Publisher(Env env, LedgerClient ledger, People people, Notices notices, Partitions partitions) {
+    this.workers = env.threads().bulk();
+    this.ledger = ledger;
+    this.people = people;
+    this.notices = notices;
+    this.partitions = partitions;
+  }
+
+  /** Publishes some of the tombstones after a position, if there are any. */
+  CompletableFuture<Void> publishAfter(long position) {
+    return ledger
+        .call(LedgerQueries.STORIES, new LedgerQueries.After(position, RUNS_AT_ONCE, true))
+        .thenCompose(
+            reply ->
+                reply.stories().isEmpty()
+                    ? Futures.done()
+                    : open(reply.stories()).thenCompose(page -> publish(page, position)));
+  }
+
+  private CompletableFuture<Page> open(List<Story> stories) {
+    var runs = new TreeMap<Long, Run>();
+    stories.forEach(story -> runs.put(story.run().through(), story.run()));
+    return Futures.all(
+            runs.values().stream()
+                .flatMap(run -> Stream.ofNullable(run.context().notice()))
+                .map(notices::read)
+                .toList())
+        .thenCombineAsync(
+            people.hasher(), (ids, hasher) -> new Page(runs, index(ids, hasher)), workers);
+  }
+
+  private static Map<KeyId, String> index(List<List<String>> lists, PersonHasher hasher) {
+    var ids = new HashMap<KeyId, String>();
+    lists.forEach(list -> list.forEach(id -> ids.put(hasher.hash(new PersonId(id)), id)));
+    return ids;
+  }
+
+  private CompletableFuture<Void> publish(Page page, long after) {
+    long end = page.runs.lastKey();
+    if (after >= end) {
+      return Futures.done();
+    }
+    return ledger
+        .tombstones(after, Math.min(end, after + EVENTS_PER_BATCH))
+        .thenComposeAsync(
+            tombstones ->
+                partitions
+                    .appender()
+                    .load(loadOf(page, tombstones))
+                    .thenCompose(
+                        result -> {
+                          if (result.outcome() != Outcome.OK) {
+                            throw Refusal.unavailable("The erasure topic: " + result.outcome());
+                          }
+                          return publish(page, tombstones.through());
+                        }),
+            workers);
+  }
+
+  private static Appender.Load loadOf(Page page, Tombstones tombstones) {
+    var events = new EventBatch();
+    for (int i = 0; i < tombstones.size(); i++) {
+      long position = tombstones.position(i);
+      Run run = Objects.requireNonNull(page.runs.ceilingEntry(position)).getValue();
+      Notice notice = run.context().notice();
+      if (notice != null) {
+        String id = page.ids.get(new KeyId(tombstones.hi(i), tombstones.lo(i)));
+        events.add(Topic.eventOf(position, id, run, notice.secret()));
+      }
+    }
+    List<ByteBuffer> batches =
+        events.count() == 0
+            ? List.of()
+            : List.of(new BatchWriter(Compression.NONE).addAll(events).endBatch().buffer());
+    return new Appender.Load(
+        Topic.PARTITION, tombstones.after(), batches, tombstones.through(), false);
+  }
+}
