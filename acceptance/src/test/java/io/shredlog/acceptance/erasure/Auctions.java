@@ -2,10 +2,9 @@ package io.shredlog.acceptance.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
-import io.shredlog.benchmark.clients.Connection;
-import io.shredlog.benchmark.operator.Time;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;

@@ -39,7 +39,8 @@ public final class ErasureSpeed {
       int people = Integer.parseInt(args[0]);
       Auctions.create(cluster, people);
       var speed = new ErasureSpeed(cluster, people);
-      System.out.println("   before  one, median  one, worst  storm destroyed  erased  keepers' CPU  keyring");
+      System.out.println(
+          "   before  one, median  one, worst  storm destroyed  erased  keepers' CPU  keyring");
       for (int storm = 0; storm < Integer.parseInt(args[1]); storm++) {
         speed.measure();
       }
@@ -70,7 +71,8 @@ public final class ErasureSpeed {
   }
 
   private long millisToErase(int count, String until) {
-    List<String> ids = people.subList(erased, erased + count).stream().map(String::valueOf).toList();
+    List<String> ids =
+        people.subList(erased, erased + count).stream().map(String::valueOf).toList();
     erased += count;
     long start = System.nanoTime();
     require(until, http.post("erase", Map.of("ids", ids, "until", until)));

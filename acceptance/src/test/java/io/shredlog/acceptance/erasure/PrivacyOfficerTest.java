@@ -3,11 +3,11 @@ package io.shredlog.acceptance.erasure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
-import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.Time;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,10 +44,15 @@ class PrivacyOfficerTest {
 
   @Test
   void aTicketsListIsPreviewedErasedAndProvedOffline() {
-    Path list = file("ticket.csv", "\ufeffMarch;;\r\nTicket;Customer ID;Note\r\nA;1;x, y\r\nB;2.0;\r\nC;nobody;\r\n");
+    Path list =
+        file(
+            "ticket.csv",
+            "\ufeffMarch;;\r\nTicket;Customer ID;Note\r\nA;1;x, y\r\nB;2.0;\r\nC;nobody;\r\n");
 
     JsonNode preview = shredlog.json("erase", "--file", list, "--dry-run");
-    assertThat(List.of("known", "never_seen")).map(name -> preview.get(name).asInt()).containsExactly(2, 1);
+    assertThat(List.of("known", "never_seen"))
+        .map(name -> preview.get(name).asInt())
+        .containsExactly(2, 1);
     assertThat(shredlog.attempt("erase", "--file", list).text()).contains("--yes");
     assertThat(stateOf("1")).isEqualTo("none");
 
@@ -70,7 +75,9 @@ class PrivacyOfficerTest {
     var refused = shredlog.attempt("erase", "10", "11", "--yes");
     assertThat(refused.exitCode()).isNotZero();
     assertThat(refused.text()).contains("legal hold");
-    assertThat(List.of("10", "11")).map(PrivacyOfficerTest::stateOf).containsExactly("held", "erased");
+    assertThat(List.of("10", "11"))
+        .map(PrivacyOfficerTest::stateOf)
+        .containsExactly("held", "erased");
     assertThat(shredlog.attempt("hold", "release", "10").text()).contains("--yes");
 
     shredlog.run("hold", "release", "10", "--yes");
@@ -86,7 +93,8 @@ class PrivacyOfficerTest {
 
     var told = new ArrayList<String>();
     var settings = Map.<String, Object>of("group.id", "search", "auto.offset.reset", "earliest");
-    try (var consumer = new Connection(cluster.bootstrap(), "shredlog-erasures").consumer("search", settings)) {
+    try (var consumer =
+        new Connection(cluster.bootstrap(), "shredlog-erasures").consumer("search", settings)) {
       consumer.subscribe(List.of("shredlog-erasures"));
       Time.within(
           PATIENCE,
@@ -107,7 +115,8 @@ class PrivacyOfficerTest {
   void erasuresGoOnWithOneKeeperLostAndWaitWithTwoDown() throws IOException {
     Server first = cluster.keepers().get(0);
     Path shares = first.folder().resolve("never-back-up");
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(shares))).isEqualTo("rwx------");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(shares)))
+        .isEqualTo("rwx------");
     try {
       first.kill();
       shredlog.run("erase", "30", "--yes", "--timeout", 60);
@@ -132,7 +141,8 @@ class PrivacyOfficerTest {
 
   private static Shredlog.Result verify(String receipts, String key) {
     String file = file("receipts.json", receipts).toString();
-    return Shredlog.execute(Clusters.LAUNCHER.toString(), "erasure", "verify", file, "--public-key", key);
+    return Shredlog.execute(
+        Clusters.LAUNCHER.toString(), "erasure", "verify", file, "--public-key", key);
   }
 
   private static void awaitErased(String id) {
