@@ -38,6 +38,7 @@ final class ApacheKafka implements AutoCloseable {
             node.id=1
             log.dirs=%s
             listeners=PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
             controller.listener.names=CONTROLLER
             controller.quorum.voters=1@%4$s
             sasl.enabled.mechanisms=PLAIN

@@ -54,9 +54,10 @@ class ImportTest {
 
   @AfterAll
   static void stop() {
-    source.close(Duration.ZERO);
-    kafka.close();
-    cluster.close();
+    try (var _ = cluster;
+        var _ = kafka) {
+      source.close(Duration.ZERO);
+    }
   }
 
   @Test

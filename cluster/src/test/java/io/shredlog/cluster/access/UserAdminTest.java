@@ -3,6 +3,7 @@ package io.shredlog.cluster.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.access.UserRoutes.Change;
@@ -69,6 +70,7 @@ class UserAdminTest {
   void theLastAdministratorStays() {
     add("ada");
     call(UserRoutes.GRANT, change(Grant.ADMIN, null));
+    call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
 
     assertThatThrownBy(() -> call(UserRoutes.REVOKE, change(Grant.ADMIN, null)))
         .hasMessageContaining("last administrator");

@@ -1,24 +1,24 @@
 package io.shredlog.kafka.wire;
 
-import java.security.NoSuchAlgorithmException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import javax.security.auth.callback.Callback;
-import javax.security.auth.callback.NameCallback;
-import javax.security.auth.callback.UnsupportedCallbackException;
 import javax.security.sasl.SaslException;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.ScramCredential;
-import org.apache.kafka.common.security.scram.ScramCredentialCallback;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
-import org.apache.kafka.common.security.scram.internals.ScramSaslServer;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFinalMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirstMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFinalMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's SASL/SCRAM exchange. A connection gets one try. */
@@ -26,9 +26,18 @@ final class ScramLogin {
   private static final List<String> MECHANISMS =
       Arrays.stream(ScramMechanism.values()).map(ScramMechanism::mechanismName).toList();
 
+  /** The first round of the exchange, which the client's proof must cover. */
+  private record Opening(
+      String user,
+      ScramCredential credential,
+      ScramFormatter scram,
+      ClientFirstMessage hello,
+      ServerFirstMessage challenge) {}
+
   private final Passwords passwords;
-  private @Nullable ScramSaslServer server;
-  private Peer.@Nullable Login claimed;
+  private @Nullable ScramMechanism mechanism;
+  private @Nullable Opening opening;
+  private Peer.@Nullable Login proven;
   private boolean bareTokens;
 
   ScramLogin(Passwords passwords) {
@@ -37,28 +46,23 @@ final class ScramLogin {
 
   /** Who has proved their password, if anyone has. */
   Peer.@Nullable Login proven() {
-    return server != null && server.isComplete() ? claimed : null;
+    return proven;
   }
 
   /** Whether the next frame is a token with no Kafka header, as after a version 0 handshake. */
   boolean expectsBareToken() {
-    return bareTokens && proven() == null;
+    return bareTokens && proven == null;
   }
 
   Reply handshake(SaslHandshakeRequestData request, short version) {
     var response = new SaslHandshakeResponseData().setMechanisms(MECHANISMS);
-    if (server != null) {
+    if (mechanism != null) {
       return new Reply.Last(response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()));
     }
     if (!MECHANISMS.contains(request.mechanism())) {
       return new Reply.Last(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
     }
-    ScramMechanism mechanism = ScramMechanism.forMechanismName(request.mechanism());
-    try {
-      server = new ScramSaslServer(mechanism, Map.of(), asked -> lookUp(mechanism, asked));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256 and SHA-512", e);
-    }
+    mechanism = ScramMechanism.forMechanismName(request.mechanism());
     bareTokens = version == 0;
     return Reply.of(response);
   }
@@ -76,27 +80,52 @@ final class ScramLogin {
 
   /** The answer to a client's token, or nothing if the login has failed. */
   Optional<byte[]> challenge(byte[] token) {
-    if (server == null || server.isComplete()) {
+    if (mechanism == null || proven != null) {
       return Optional.empty();
     }
     try {
-      return Optional.of(server.evaluateResponse(token));
-    } catch (SaslException | SaslAuthenticationException e) {
+      return opening == null ? open(mechanism, token) : finish(opening, token);
+    } catch (SaslException | GeneralSecurityException | IllegalArgumentException e) {
       return Optional.empty();
     }
   }
 
-  private void lookUp(ScramMechanism mechanism, Callback[] callbacks)
-      throws UnsupportedCallbackException {
-    // A subclass of the credential callback asks for a delegation token, which we don't issue.
-    if (!(callbacks[0] instanceof NameCallback name)
-        || callbacks[1].getClass() != ScramCredentialCallback.class) {
-      throw new UnsupportedCallbackException(callbacks[1]);
+  private Optional<byte[]> open(ScramMechanism chosen, byte[] token)
+      throws SaslException, GeneralSecurityException {
+    var hello = new ClientFirstMessage(token);
+    String user = ScramFormatter.username(hello.saslName());
+    String actingAs = Objects.requireNonNullElse(hello.authorizationId(), "");
+    Optional<ScramCredential> found = passwords.find(user, chosen);
+    if (found.isEmpty() || !(actingAs.isEmpty() || actingAs.equals(user))) {
+      return Optional.empty();
     }
-    Optional<ScramCredential> found = passwords.find(name.getDefaultName(), mechanism);
-    if (found.isPresent()) {
-      claimed = new Peer.Login(name.getDefaultName(), found.get().salt());
-      ((ScramCredentialCallback) callbacks[1]).scramCredential(found.get());
+    var scram = new ScramFormatter(chosen);
+    ScramCredential credential = found.get();
+    var challenge =
+        new ServerFirstMessage(
+            hello.nonce(), scram.secureRandomString(), credential.salt(), credential.iterations());
+    opening = new Opening(user, credential, scram, hello, challenge);
+    return Optional.of(challenge.toBytes());
+  }
+
+  private Optional<byte[]> finish(Opening begun, byte[] token)
+      throws SaslException, GeneralSecurityException {
+    var answer = new ClientFinalMessage(token);
+    // Debian's librdkafka sends its own nonce twice, for which Kafka's server class refuses it.
+    // The proof covers our fresh nonce either way.
+    String nonce = begun.challenge.nonce();
+    if (!answer.nonce().equals(nonce) && !answer.nonce().equals(begun.hello.nonce() + nonce)) {
+      return Optional.empty();
     }
+    byte[] storedKey = begun.credential.storedKey();
+    byte[] signature = begun.scram.clientSignature(storedKey, begun.hello, begun.challenge, answer);
+    if (!MessageDigest.isEqual(storedKey, begun.scram.storedKey(signature, answer.proof()))) {
+      return Optional.empty();
+    }
+    byte[] ours =
+        begun.scram.serverSignature(
+            begun.credential.serverKey(), begun.hello, begun.challenge, answer);
+    proven = new Peer.Login(begun.user, begun.credential.salt());
+    return Optional.of(new ServerFinalMessage(null, ours).toBytes());
   }
 }

@@ -1,0 +1,328 @@
+package io.shredlog.acceptance.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Who can do what on a secure cluster, by every Kafka request and every admin route. */
+class AccessTest {
+  private static final List<String> GRANTS =
+      List.of("write", "read", "open", "quarantine", "export", "erase", "admin");
+  private static final String GROUP = "group";
+  private static final Set<Errors> DENIALS =
+      EnumSet.of(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED);
+
+  private static LocalCluster cluster;
+  private static Path authority;
+  private static SSLContext tls;
+  private static AdminHttp http;
+  private static Path policy;
+  private static final Map<String, JsonNode> secrets = new HashMap<>();
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = Clusters.start("--secure");
+    authority = cluster.folder().resolve("config/authority.pem");
+    tls = AdminHttp.trusting(authority);
+    http = new AdminHttp(cluster, tls);
+    policy = Orders.policyIn(cluster.scratch());
+    cluster.shredlog().run("stream", "create", "orders", "--partitions", 1, "--policy", policy);
+    List<String> everything = new ArrayList<>(GRANTS);
+    everything.add(GROUP);
+    addUser("all", everything);
+    addUser("none", List.of());
+    addUser("only-group", List.of(GROUP));
+    for (String missing : everything) {
+      addUser("no-" + missing, everything.stream().filter(g -> !g.equals(missing)).toList());
+    }
+    for (String user : secrets.keySet()) {
+      declare(user, "orders", "open");
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  /** The users, of those made above, that each request must refuse. It must refuse no other. */
+  private static Set<String> refusedBy(ApiKeys key) {
+    return switch (key) {
+      case PRODUCE -> Set.of("none", "only-group", "no-write");
+      case FETCH -> Set.of("none", "only-group", "no-read", "no-open");
+      case METADATA, LIST_OFFSETS, DESCRIBE_CONFIGS -> Set.of("none", "only-group");
+      case CREATE_TOPICS, DELETE_TOPICS -> Set.of("none", "only-group", "no-admin");
+      case OFFSET_COMMIT, OFFSET_FETCH, OFFSET_DELETE, CONSUMER_GROUP_HEARTBEAT ->
+          Set.of("none", "only-group", "no-group");
+      case INIT_PRODUCER_ID, LIST_GROUPS -> Set.of();
+      default -> Set.of("none", "no-group");
+    };
+  }
+
+  @Test
+  void everyKafkaRequestNeedsExactlyItsGrants() throws Exception {
+    var requests = new Requests("orders", "shared");
+    List<String> users = new ArrayList<>(List.of("all", "none", "only-group", "no-" + GROUP));
+    GRANTS.forEach(grant -> users.add("no-" + grant));
+    for (String user : users) {
+      try (Wire first = logIn(user, 0);
+          Wire second = logIn(user, 1);
+          Wire third = logIn(user, 2)) {
+        for (var api : Requests.offered(first).entrySet()) {
+          for (int version : api.getValue()) {
+            Set<Errors> errors = EnumSet.noneOf(Errors.class);
+            for (Wire wire : List.of(first, second, third)) {
+              var reply = wire.call(requests.sample(api.getKey(), version), version);
+              assertThat(reply).as("%s v%d", api.getKey(), version).isPresent();
+              errors.addAll(reply.get().errorCounts().keySet());
+            }
+            assertThat(errors.stream().anyMatch(DENIALS::contains))
+                .as("%s v%d denies %s: %s", api.getKey(), version, user, errors)
+                .isEqualTo(refusedBy(api.getKey()).contains(user));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void noKafkaRequestIsAnsweredBeforeLoginOrWithoutTls() throws Exception {
+    Map<ApiKeys, List<Integer>> offered;
+    try (Wire wire = connect(0, "all")) {
+      offered = Requests.offered(wire);
+    }
+    for (var api : offered.entrySet()) {
+      int version = api.getValue().getLast();
+      try (Wire wire = connect(0, "all")) {
+        ApiMessage request = new Requests("orders", "all").sample(api.getKey(), version);
+        assertThat(wire.call(request, version)).as(api.getKey().name).isEmpty();
+      }
+    }
+    try (var bare = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "all")) {
+      assertThat(bare.exchange(bare.encode(new ApiVersionsRequestData(), 0)).orElse(null))
+          .matches(bytes -> bytes == null || bytes.remaining() < 8, "at most a TLS alert");
+    }
+  }
+
+  @Test
+  void everyAdminRouteNeedsATokenAndItsGrant() throws Exception {
+    Map<String, JsonNode> operations = http.operations();
+    assertThat(operations).containsKeys("/v1/erase", "/v1/grant", "/v1/stream/import");
+    for (var operation : operations.entrySet()) {
+      String path = operation.getKey();
+      String needed = operation.getValue().path("x-grant").asString();
+      assertThat(needed).as(path).isIn("admin", "erase", "export");
+      assertThat(http.post(null, path, "{").statusCode()).as(path).isEqualTo(401);
+      assertThat(http.post(password("all"), path, "{").statusCode()).as(path).isEqualTo(401);
+      for (String missing : GRANTS) {
+        // The body is broken, so that a call which is let in does nothing.
+        assertThat(http.post(token("no-" + missing), path, "{").statusCode())
+            .as("%s without %s", path, missing)
+            .isEqualTo(missing.equals(needed) ? 403 : 400);
+      }
+    }
+    assertThat(operations.get("/v1/erase").path("x-grant").asString()).isEqualTo("erase");
+  }
+
+  @Test
+  void aWrongPasswordOrUserIsRefusedAtOnce() {
+    for (Account wrong :
+        List.of(
+            Account.on(cluster, "all").withPassword(password("none"), authority),
+            Account.on(cluster, "nobody").withPassword(password("all"), authority))) {
+      try (var admin = wrong.admin()) {
+        assertThatThrownBy(admin.listTopics().names()::get)
+            .cause()
+            .isInstanceOf(SaslAuthenticationException.class)
+            .hasMessage("Wrong user name or password.");
+      }
+    }
+  }
+
+  @Test
+  void aUserSeesOnlyItsOwnStreamsAndGroups() throws Exception {
+    try (var consumer = account("all").consumer("group.id=private")) {
+      consumer.assign(List.of(new TopicPartition("orders", 0)));
+      consumer.position(new TopicPartition("orders", 0));
+      consumer.commitSync();
+    }
+    try (var all = account("all").admin();
+        var none = account("none").admin()) {
+      assertThat(all.listGroups().all().get()).anyMatch(g -> g.groupId().equals("private"));
+      assertThat(all.listTopics().names().get()).contains("orders");
+      assertThat(none.listGroups().all().get()).isEmpty();
+      assertThat(none.listTopics().names().get()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRevocationOrANewPasswordReachesConnectionsThatAreOpen() throws Exception {
+    secrets.put("leaver", cluster.shredlog().json("user", "add", "leaver"));
+    cluster.shredlog().run("grant", "leaver", "read,open", "write", "--stream", "ord*");
+    declare("leaver", "orders", "open");
+    var event = new ProducerRecord<String, String>("orders", Orders.order("w", 1, "ada"));
+    try (var producer = account("leaver").producer();
+        var consumer = account("leaver").consumer();
+        Wire wire = logIn("leaver", 0)) {
+      producer.send(event).get();
+      consumer.subscribe(List.of("orders"));
+      assertThat(Polls.values(consumer, 1).getFirst()).contains(Orders.CANARY);
+
+      cluster.shredlog().run("revoke", "leaver", "open", "--stream", "ord*");
+      String secret = Orders.order("w", 2, "after-revocation");
+      producer.send(new ProducerRecord<>("orders", secret)).get();
+      List<String> read = new ArrayList<>();
+      assertThatThrownBy(
+              () ->
+                  Program.await(
+                      () -> read.addAll(Polls.values(consumer, 1)) && read.contains(secret),
+                      read::toString))
+          .isInstanceOf(TopicAuthorizationException.class);
+
+      cluster.shredlog().run("revoke", "leaver", "write", "--stream", "*");
+      assertThatThrownBy(producer.send(event)::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+
+      var metadata = (MetadataRequestData) new Requests("orders", "").sample(ApiKeys.METADATA, 12);
+      assertThat(wire.call(metadata, 12).orElseThrow().errorCounts())
+          .doesNotContainKey(Errors.TOPIC_AUTHORIZATION_FAILED);
+      cluster.shredlog().run("user", "reset", "leaver", "--yes");
+      assertThat(wire.call(metadata, 12).orElseThrow().errorCounts())
+          .containsKey(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+  }
+
+  @Test
+  void aSealedConsumerGetsNoPersonalValueUnderAnyNameFromAnyNode() throws Exception {
+    cluster.shredlog().run("stream", "create", "legacy", "--partitions", 1, "--plaintext");
+    try (var producer = account("all").producer()) {
+      producer.send(new ProducerRecord<>("legacy", Orders.order("w", 1, "ada"))).get();
+    }
+    addUser("analytics", List.of("read"));
+    assertThat(everythingFetchedBy("analytics", "legacy")).contains(Orders.CANARY);
+    cluster
+        .shredlog()
+        .run("migrate", "readers", "legacy", "--policy", policy, "--all", "open", "--yes");
+    declare("analytics", "legacy", "sealed");
+    declare("all", "legacy", "open");
+    cluster.shredlog().run("migrate", "writers", "legacy", "--yes");
+    cluster.shredlog().run("migrate", "backfill", "legacy");
+
+    cluster.shredlog().run("migrate", "cutover", "legacy", "--consumer", "analytics");
+
+    assertThat(everythingFetchedBy("all", "legacy")).contains(Orders.CANARY);
+    assertThat(everythingFetchedBy("analytics", "legacy"))
+        .contains("\"order\"")
+        .doesNotContain(Orders.CANARY);
+    addUser("undeclared", List.of("read"));
+    assertThat(everythingFetchedBy("undeclared", "legacy")).doesNotContain("\"order\"");
+    for (String path : http.operations().keySet()) {
+      assertThat(http.post(token("analytics"), path, "{").statusCode()).as(path).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void everyStockClientLogsInOverTlsAndNoSecretReachesANodesFiles() throws Exception {
+    cluster.shredlog().run("stream", "create", "secured", "--partitions", 2, "--policy", policy);
+    var orders = new Orders();
+    for (StockClient client : StockClient.values()) {
+      addUser(client.id(), List.of("write", "read", "open"));
+      declare(client.id(), "secured", "open");
+      if (!client.codecs().isEmpty()) {
+        List<String> lines = orders.next(client.id(), 100);
+        try (Program writer = client.produce(account(client.id()), "secured", "gzip", lines)) {
+          writer.succeed();
+        }
+      }
+    }
+    for (StockClient client : StockClient.values()) {
+      try (Program reader = client.consume(account(client.id()), "secured")) {
+        orders.assertAllIn(client.id(), reader.awaitLines(orders.count()));
+      }
+    }
+    assertThat(new DiskScan(password("kcat")).all(cluster.folder())).isEmpty();
+    assertThat(new DiskScan(token("kcat")).all(cluster.folder())).isEmpty();
+  }
+
+  /** Fetches from every node, with an open reader's client id, as a consumer and as a replica. */
+  private static String everythingFetchedBy(String user, String topic) throws Exception {
+    var text = new StringBuilder();
+    for (int node = 0; node < 3; node++) {
+      try (Wire wire = connect(node, "all").logIn(user, password(user))) {
+        for (int replicaId : List.of(-1, 2)) {
+          var fetch = new Requests(topic, "").fetch().setMaxWaitMs(2000).setReplicaId(replicaId);
+          text.append(UTF_8.decode(wire.exchange(wire.encode(fetch, 12)).orElseThrow()));
+        }
+      }
+    }
+    return text.toString();
+  }
+
+  private static void addUser(String user, List<String> rights) throws Exception {
+    secrets.put(user, call("user/add", Map.of("user", user)));
+    for (String right : rights) {
+      call(
+          "grant",
+          right.equals(GROUP)
+              ? Map.of("user", user, "group", "*")
+              : Map.of("user", user, "grants", List.of(right), "stream", "*"));
+    }
+  }
+
+  private static void declare(String user, String stream, String reads) {
+    cluster.shredlog().run("consumer", "set", user, "--stream", stream, "--reads", reads);
+  }
+
+  private static JsonNode call(String route, Map<String, ?> body) throws Exception {
+    var response = http.postAsAdmin("/v1/" + route, JsonMapper.shared().writeValueAsString(body));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return JsonMapper.shared().readTree(response.body());
+  }
+
+  private static String password(String user) {
+    return secrets.get(user).path("password").asString();
+  }
+
+  private static String token(String user) {
+    return secrets.get(user).path("token").asString();
+  }
+
+  private static Account account(String user) {
+    return Account.on(cluster, user).withPassword(password(user), authority);
+  }
+
+  private static Wire connect(int node, String clientId) throws Exception {
+    return new Wire(tls.getSocketFactory(), cluster.bootstrap(), node, clientId);
+  }
+
+  private static Wire logIn(String user, int node) throws Exception {
+    return connect(node, user).logIn(user, password(user));
+  }
+}

@@ -1,0 +1,80 @@
+package io.shredlog.acceptance.clients;
+
+import io.shredlog.benchmark.operator.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One try at a time at the first node's admin API, with any token and any body. */
+final class AdminHttp {
+  private final String url;
+  private final String adminToken;
+  private final HttpClient client;
+
+  AdminHttp(LocalCluster cluster, SSLContext tls) {
+    url = cluster.profile().adminUrls().getFirst();
+    adminToken = cluster.profile().token();
+    client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).sslContext(tls).build();
+  }
+
+  /** TLS that trusts this certificate alone. */
+  static SSLContext trusting(Path authority) throws IOException, GeneralSecurityException {
+    var store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    try (InputStream in = Files.newInputStream(authority)) {
+      store.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+    }
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    var tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    return tls;
+  }
+
+  /** Posts with no token if it is null. */
+  HttpResponse<String> post(String token, String path, String body) throws Exception {
+    return send(token, request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  HttpResponse<String> postAsAdmin(String path, String body) throws Exception {
+    return post(adminToken, path, body);
+  }
+
+  JsonNode openApi() throws Exception {
+    return JsonMapper.shared().readTree(send(adminToken, request("/v1/openapi")).body());
+  }
+
+  /** Each operation's description, by path. */
+  Map<String, JsonNode> operations() throws Exception {
+    Map<String, JsonNode> operations = new TreeMap<>();
+    openApi().path("paths").forEachEntry((path, item) -> operations.put(path, item.path("post")));
+    return operations;
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(URI.create(url + path)).timeout(Duration.ofSeconds(90));
+  }
+
+  private HttpResponse<String> send(String token, HttpRequest.Builder request) throws Exception {
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

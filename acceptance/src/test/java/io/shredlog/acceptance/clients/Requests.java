@@ -1,0 +1,196 @@
+package io.shredlog.acceptance.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+
+/** A well-formed request of every kind that the cluster offers after login, in any version. */
+record Requests(String topic, String group) {
+
+  /** Throws for a kind with no sample, so that a new API can't go untested. */
+  ApiMessage sample(ApiKeys key, int version) {
+    return switch (key) {
+      case PRODUCE -> produce(batch(Compression.NONE));
+      case FETCH -> fetch();
+      case LIST_OFFSETS -> listOffsets();
+      case METADATA ->
+          new MetadataRequestData()
+              .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+      case INIT_PRODUCER_ID -> new InitProducerIdRequestData().setTransactionalId(null);
+      case CREATE_TOPICS -> validateTopic();
+      case DELETE_TOPICS ->
+          version < 6
+              ? new DeleteTopicsRequestData().setTopicNames(List.of("absent"))
+              : new DeleteTopicsRequestData()
+                  .setTopics(
+                      List.of(new DeleteTopicsRequestData.DeleteTopicState().setName("absent")));
+      case DESCRIBE_CONFIGS ->
+          new DescribeConfigsRequestData()
+              .setResources(
+                  List.of(
+                      new DescribeConfigsRequestData.DescribeConfigsResource()
+                          .setResourceType((byte) 2)
+                          .setResourceName(topic)));
+      default -> groupSample(key, version);
+    };
+  }
+
+  private ApiMessage groupSample(ApiKeys key, int version) {
+    return switch (key) {
+      case FIND_COORDINATOR ->
+          version < 4
+              ? new FindCoordinatorRequestData().setKey(group)
+              : new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group));
+      case JOIN_GROUP ->
+          new JoinGroupRequestData()
+              .setGroupId(group)
+              .setMemberId("stranger")
+              .setSessionTimeoutMs(10_000)
+              .setProtocolType("consumer");
+      case SYNC_GROUP ->
+          new SyncGroupRequestData()
+              .setGroupId(group)
+              .setProtocolType("consumer")
+              .setProtocolName("range");
+      case HEARTBEAT -> new HeartbeatRequestData().setGroupId(group);
+      case LEAVE_GROUP ->
+          version < 3
+              ? new LeaveGroupRequestData().setGroupId(group).setMemberId("stranger")
+              : new LeaveGroupRequestData()
+                  .setGroupId(group)
+                  .setMembers(
+                      List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId("stranger")));
+      case CONSUMER_GROUP_HEARTBEAT ->
+          new ConsumerGroupHeartbeatRequestData()
+              .setGroupId(group)
+              .setMemberId("stranger")
+              .setMemberEpoch(1)
+              .setSubscribedTopicNames(List.of(topic));
+      case OFFSET_COMMIT -> commit();
+      case OFFSET_FETCH -> fetchOffsets(version);
+      case OFFSET_DELETE -> deleteOffsets();
+      case LIST_GROUPS -> new ListGroupsRequestData();
+      case DESCRIBE_GROUPS -> new DescribeGroupsRequestData().setGroups(List.of(group));
+      case CONSUMER_GROUP_DESCRIBE ->
+          new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group));
+      case DELETE_GROUPS -> new DeleteGroupsRequestData().setGroupsNames(List.of(group));
+      default -> throw new AssertionError(key + " is offered, but has no sample");
+    };
+  }
+
+  /** The versions that both the cluster and this client library have, of each kind after login. */
+  static Map<ApiKeys, List<Integer>> offered(Wire wire) throws IOException {
+    var reply =
+        (ApiVersionsResponseData) wire.call(new ApiVersionsRequestData(), 0).orElseThrow().data();
+    Map<ApiKeys, List<Integer>> offered = new EnumMap<>(ApiKeys.class);
+    for (var api : reply.apiKeys()) {
+      ApiKeys key = ApiKeys.forId(api.apiKey());
+      int oldest = Math.max(api.minVersion(), key.oldestVersion());
+      offered.put(key, IntStream.rangeClosed(oldest, api.maxVersion()).boxed().toList());
+    }
+    offered
+        .keySet()
+        .removeAll(Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE));
+    return offered;
+  }
+
+  static MemoryRecords batch(Compression compression) {
+    var event =
+        new SimpleRecord(1, "k".getBytes(UTF_8), Orders.order("w", 0, "ada").getBytes(UTF_8));
+    return MemoryRecords.withRecords(compression, event, event);
+  }
+
+  ProduceRequestData produce(MemoryRecords batch) {
+    var request = new ProduceRequestData().setAcks((short) -1);
+    var partition = new ProduceRequestData.PartitionProduceData().setRecords(batch);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName(topic)
+                .setPartitionData(List.of(partition)));
+    return request;
+  }
+
+  FetchRequestData fetch() {
+    var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 16);
+    var wanted =
+        new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition));
+    return new FetchRequestData().setMinBytes(1).setMaxWaitMs(100).setTopics(List.of(wanted));
+  }
+
+  private ApiMessage listOffsets() {
+    var partition = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(1);
+    var wanted = new ListOffsetsRequestData.ListOffsetsTopic().setName(topic);
+    return new ListOffsetsRequestData()
+        .setTopics(List.of(wanted.setPartitions(List.of(partition))));
+  }
+
+  private ApiMessage validateTopic() {
+    var request = new CreateTopicsRequestData().setValidateOnly(true);
+    var wanted = new CreateTopicsRequestData.CreatableTopic().setName(topic).setNumPartitions(1);
+    request.topics().add(wanted.setReplicationFactor((short) -1));
+    return request;
+  }
+
+  private ApiMessage commit() {
+    var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition();
+    var offsets = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(topic);
+    return new OffsetCommitRequestData()
+        .setGroupId(group)
+        .setTopics(List.of(offsets.setPartitions(List.of(partition))));
+  }
+
+  private ApiMessage fetchOffsets(int version) {
+    var request = new OffsetFetchRequestData();
+    if (version < 8) {
+      var wanted = new OffsetFetchRequestData.OffsetFetchRequestTopic().setName(topic);
+      return request.setGroupId(group).setTopics(List.of(wanted.setPartitionIndexes(List.of(0))));
+    }
+    var wanted = new OffsetFetchRequestData.OffsetFetchRequestTopics().setName(topic);
+    var one = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(group);
+    return request.setGroups(
+        List.of(one.setTopics(List.of(wanted.setPartitionIndexes(List.of(0))))));
+  }
+
+  private ApiMessage deleteOffsets() {
+    var request = new OffsetDeleteRequestData().setGroupId(group);
+    var partition = new OffsetDeleteRequestData.OffsetDeleteRequestPartition();
+    var offsets = new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName(topic);
+    request.topics().add(offsets.setPartitions(List.of(partition)));
+    return request;
+  }
+}
