@@ -7,14 +7,17 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Runs a range of seeds on all cores, or the planted bugs. */
 public final class Main {
-  /** The system property that says after how many failures a run stops. */
-  static final String MAX_FAILURES = "simulation.failures";
+  /** A system property: a pattern for the failure at which a run stops. */
+static final String SYMPTOM = "simulation.symptom";
 
-  private static final Map<String, Scenario> SCENARIOS =
+private static final int MAX_FAILURES = 50;
+
+  static final Map<String, Scenario> SCENARIOS =
       Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
 
   private Main() {}
@@ -45,20 +48,23 @@ public final class Main {
   /** The failures, by seed. It stops early once there are enough to look at. */
   static Map<Long, Throwable> run(Scenario scenario, long first, long count, Coverage coverage) {
     var failures = new ConcurrentSkipListMap<Long, Throwable>();
-    int enough = Integer.getInteger(MAX_FAILURES, 50);
+    var symptom = Pattern.compile(System.getProperty(SYMPTOM, "(?!)"));
     var next = new AtomicLong(first);
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
         .forEach(
             _ -> {
               for (long seed = next.getAndIncrement();
-                  seed < first + count && failures.size() < enough;
+                  seed < first + count && failures.size() < MAX_FAILURES;
                   seed = next.getAndIncrement()) {
                 try {
                   scenario.run(new SimWorld(seed), coverage);
                   coverage.reached("seeds passed");
                 } catch (AssertionError | RuntimeException failure) {
                   failures.put(seed, failure);
+if (symptom.matcher(describe(failure)).find()) {
+next.set(first + count);
+}
                 }
               }
             });

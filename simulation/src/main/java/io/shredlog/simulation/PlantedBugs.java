@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +29,7 @@ final class PlantedBugs {
   private static final Pattern HEADING = Pattern.compile("(raft|system) (\\d+): (.+)");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
-  private record Bug(String scenario, String seeds, String name, List<String> edits) {}
+  private record Bug(String scenario, String seeds, String name, String symptom, List<String> edits) {}
 
   private PlantedBugs() {}
 
@@ -47,10 +49,12 @@ final class PlantedBugs {
 
   private static List<Bug> read() throws IOException {
     var bugs = new ArrayList<Bug>();
-    for (String line : Files.readAllLines(LIST)) {
+    for (Iterator<String> lines = Files.readAllLines(LIST).iterator(); lines.hasNext(); ) {
+String line = lines.next();
       Matcher heading = HEADING.matcher(line);
       if (heading.matches()) {
-        bugs.add(new Bug(heading.group(1), heading.group(2), heading.group(3), new ArrayList<>()));
+        String symptom = lines.next().substring("shown by: ".length());
+bugs.add(new Bug(heading.group(1), heading.group(2), heading.group(3), symptom, new ArrayList<>()));
       } else if (line.startsWith("  ")) {
         bugs.getLast().edits().add(line.strip());
       }
@@ -111,7 +115,7 @@ final class PlantedBugs {
                 "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors(),
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=off",
-                "-D" + Main.MAX_FAILURES + "=1",
+                "-D" + Main.SYMPTOM + "=" + bug.symptom(),
                 "-cp",
                 classes + ":" + CLASS_PATH,
                 Main.class.getName(),
@@ -123,7 +127,12 @@ final class PlantedBugs {
     try (var output = run.inputReader()) {
       List<String> failures = output.lines().filter(line -> line.startsWith("FAILED")).toList();
       run.waitFor();
-      return failures.stream().findFirst();
-    }
-  }
+      return failures.stream().filter(line -> isDueTo(bug, line)).findFirst(); } }
+
+/** The failure must be of the expected kind, on a seed that the real code passes. */
+private static boolean isDueTo(Bug bug, String failure) {
+long seed = Long.parseLong(failure.split("[ :]", -1)[2]);
+return Pattern.compile(bug.symptom()).matcher(failure).find()
+&& Main.run(Objects.requireNonNull(Main.SCENARIOS.get(bug.scenario())), seed, 1, new Coverage()).isEmpty();
+}
 }
