@@ -23,8 +23,9 @@ public interface GroupHost {
   DiskId diskId();
 
   /**
-   * Completes once enough witnesses have answered: true if this data folder is an old copy of
-   * itself, so that anything it once confirmed, a deletion for instance, may have been undone.
+   * Completes once enough witnesses have answered: true if this data folder was ever found to be an
+   * old copy of itself, so that anything it once confirmed, a deletion for instance, may have been
+   * undone. It stays true, because the process that found out may have died before it could act.
    */
   CompletableFuture<Boolean> diskWasRolledBack();
 

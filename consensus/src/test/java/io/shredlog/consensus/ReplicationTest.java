@@ -68,6 +68,23 @@ class ReplicationTest {
   }
 
   @Test
+  void followerThatGaveUpOnItsLeaderLearnsOfTheLastCommitInAnIdleGroup() {
+    group.commit("a");
+    group.runSeconds(1);
+    group
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && method.equals("raft.signals") ? null : Duration.ZERO);
+    group.commit("b");
+    group.runSeconds(3);
+    group.world.network().heal();
+
+    group.awaitLines(3, "a", "b");
+  }
+
+  @Test
   void followerBehindTheCompactedLogGetsSnapshotOfSeveralPieces() {
     String large = "x".repeat(5 << 20);
     group.machine(3).kill();

@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 /** Runs a range of seeds on all cores, or the planted bugs. */
 public final class Main {
   /** A system property: a pattern for the failure at which a run stops. */
-static final String SYMPTOM = "simulation.symptom";
+  static final String SYMPTOM = "simulation.symptom";
 
-private static final int MAX_FAILURES = 50;
+  private static final int MAX_FAILURES = 50;
 
   static final Map<String, Scenario> SCENARIOS =
       Map.of("raft", RaftScenario::run, "system", SystemScenario::run);
@@ -62,9 +62,9 @@ private static final int MAX_FAILURES = 50;
                   coverage.reached("seeds passed");
                 } catch (AssertionError | RuntimeException failure) {
                   failures.put(seed, failure);
-if (symptom.matcher(describe(failure)).find()) {
-next.set(first + count);
-}
+                  if (symptom.matcher(describe(failure)).find()) {
+                    next.set(first + count);
+                  }
                 }
               }
             });

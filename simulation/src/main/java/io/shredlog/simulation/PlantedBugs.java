@@ -29,7 +29,8 @@ final class PlantedBugs {
   private static final Pattern HEADING = Pattern.compile("(raft|system) (\\d+): (.+)");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
-  private record Bug(String scenario, String seeds, String name, String symptom, List<String> edits) {}
+  private record Bug(
+      String scenario, String seeds, String name, String symptom, List<String> edits) {}
 
   private PlantedBugs() {}
 
@@ -50,11 +51,13 @@ final class PlantedBugs {
   private static List<Bug> read() throws IOException {
     var bugs = new ArrayList<Bug>();
     for (Iterator<String> lines = Files.readAllLines(LIST).iterator(); lines.hasNext(); ) {
-String line = lines.next();
+      String line = lines.next();
       Matcher heading = HEADING.matcher(line);
       if (heading.matches()) {
         String symptom = lines.next().substring("shown by: ".length());
-bugs.add(new Bug(heading.group(1), heading.group(2), heading.group(3), symptom, new ArrayList<>()));
+        bugs.add(
+            new Bug(
+                heading.group(1), heading.group(2), heading.group(3), symptom, new ArrayList<>()));
       } else if (line.startsWith("  ")) {
         bugs.getLast().edits().add(line.strip());
       }
@@ -127,12 +130,16 @@ bugs.add(new Bug(heading.group(1), heading.group(2), heading.group(3), symptom, 
     try (var output = run.inputReader()) {
       List<String> failures = output.lines().filter(line -> line.startsWith("FAILED")).toList();
       run.waitFor();
-      return failures.stream().filter(line -> isDueTo(bug, line)).findFirst(); } }
+      return failures.stream().filter(line -> isDueTo(bug, line)).findFirst();
+    }
+  }
 
-/** The failure must be of the expected kind, on a seed that the real code passes. */
-private static boolean isDueTo(Bug bug, String failure) {
-long seed = Long.parseLong(failure.split("[ :]", -1)[2]);
-return Pattern.compile(bug.symptom()).matcher(failure).find()
-&& Main.run(Objects.requireNonNull(Main.SCENARIOS.get(bug.scenario())), seed, 1, new Coverage()).isEmpty();
-}
+  /** The failure must be of the expected kind, on a seed that the real code passes. */
+  private static boolean isDueTo(Bug bug, String failure) {
+    long seed = Long.parseLong(failure.split("[ :]", -1)[2]);
+    return Pattern.compile(bug.symptom()).matcher(failure).find()
+        && Main.run(
+                Objects.requireNonNull(Main.SCENARIOS.get(bug.scenario())), seed, 1, new Coverage())
+            .isEmpty();
+  }
 }

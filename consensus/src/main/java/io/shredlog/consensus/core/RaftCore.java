@@ -40,6 +40,9 @@ public final class RaftCore {
   private final RandomGenerator random;
   private @Nullable Role role;
 
+  // Lasts for the term, through any polls: the leader does not repeat what was agreed.
+  private @Nullable Follower following;
+
   // Leaders' leases rest on this. It outlives changes of term, and a restart assumes the worst.
   private long loyalUntilNanos;
   private long campaignAtNanos;
@@ -225,15 +228,14 @@ public final class RaftCore {
   private Follower follow(NodeId leader) {
     loyalUntilNanos = context.now() + Timing.LOYALTY_NANOS;
     postponeCampaign();
-    if (role instanceof Follower follower && follower.leader().equals(leader)) {
-      return follower;
+    if (following == null) {
+      following = new Follower(context, leader);
     }
-    if (knownLeader() != null) {
+    if (role instanceof Leader || !following.leader().equals(leader)) {
       throw new IllegalStateException("term " + term() + " has two leaders");
     }
-    var follower = new Follower(context, leader);
-    role = follower;
-    return follower;
+    role = following;
+    return following;
   }
 
   private void answer(NodeId candidate, VoteRequest request) {
@@ -286,7 +288,7 @@ public final class RaftCore {
       return;
     }
     if (purpose != Purpose.POLL) {
-      promises.enter(term() + 1);
+      enter(term() + 1);
       promises.voteFor(context.self());
     }
     var ballot = new Ballot(context, purpose, random.nextLong());
@@ -328,6 +330,7 @@ public final class RaftCore {
 
   private void enter(long term) {
     resign();
+    following = null;
     promises.enter(term);
   }
 

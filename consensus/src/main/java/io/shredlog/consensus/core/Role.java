@@ -1,4 +1,4 @@
 package io.shredlog.consensus.core;
 
-/** What a replica is doing. Each term, and each ballot in it, gets a new one. */
+/** What a replica is doing. None outlives its term. */
 sealed interface Role permits Follower, Ballot, Leader {}

@@ -91,7 +91,7 @@ final class DiskCounter {
   }
 
   CompletableFuture<Boolean> wasRolledBack() {
-    return era.thenApply(found -> found != eraAtBoot);
+    return era.thenApply(found -> found != 0);
   }
 
   /** Counts once more, so that no copy made while the node ran passes for the disk. */

@@ -79,6 +79,7 @@ public final class RaftScenario implements Nemesis.Target {
   private long commands;
   private long acknowledged;
   private boolean reshaping;
+  private boolean idle;
 
   private RaftScenario(SimWorld world, Coverage coverage) {
     this.world = world;
@@ -146,6 +147,8 @@ public final class RaftScenario implements Nemesis.Target {
 
   private void act() {
     world.after(Duration.ofMillis(random.nextInt(1, 60)), this::act);
+    // Steady proposals would repair, and so hide, whatever a quiet group leaves undone.
+    idle ^= reshaping && random.nextInt(150) == 0;
     for (NodeId node : running()) {
       Member member = member(node);
       ReplicaStatus status = member.replica.status();
@@ -154,7 +157,7 @@ public final class RaftScenario implements Nemesis.Target {
             status.term() >= history.lastTerm(),
             () -> "node " + node + " kept its lease when deposed");
       }
-      if (status.leading() || random.nextInt(50) == 0) {
+      if (!idle && (status.leading() || random.nextInt(50) == 0)) {
         for (int burst = random.nextInt(4); burst > 0; burst--) {
           propose(member, status.term());
         }
@@ -224,6 +227,9 @@ public final class RaftScenario implements Nemesis.Target {
   private void demandRecovery() {
     long before = acknowledged;
     try {
+      long applied = history.lastIndex();
+      world.runUntil("every member catches up unprompted", () -> caughtUp(applied));
+      idle = false;
       world.runUntil("proposals succeed", () -> acknowledged > before + 10);
       long index = history.lastIndex();
       world.runUntil("every member is sound and has caught up", () -> caughtUp(index));

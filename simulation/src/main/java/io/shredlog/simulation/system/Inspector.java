@@ -16,6 +16,7 @@ import io.shredlog.simulator.SimMachine;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -71,7 +72,13 @@ final class Inspector {
                             excused
                                 || truth.erasure(person) != ErasureState.ERASED
                                 || isListedAgain(machine, person),
-                            () -> "P3: reported erased, but on disk: " + what);
+                            () ->
+                                "P3: reported erased, but on disk: "
+                                    + what
+                                    + "; tombstone "
+                                    + truth.tombstone(person)
+                                    + ", "
+                                    + copiesOn(machine));
                     site.violations()
                         .require(excused || !allSealed, () -> "retired, but on disk: " + what);
                   }
@@ -83,10 +90,15 @@ final class Inspector {
   /** An old image's plaintext may wait for its scrub, provided that the cluster lists it. */
   private boolean isListedAgain(SimMachine machine, int person) {
     return everRolledBack.contains(machine.id())
-        && site.nodes().stream()
-            .flatMap(node -> node.context().metadata().image().all(PlaintextCopy.TABLE).stream())
-            .anyMatch(
-                copy -> machine.id().equals(copy.node()) && copy.holdsUp(truth.tombstone(person)));
+        && copiesOn(machine).stream().anyMatch(copy -> copy.holdsUp(truth.tombstone(person)));
+  }
+
+  private List<PlaintextCopy> copiesOn(SimMachine machine) {
+    return site.images().stream()
+        .flatMap(image -> image.all(PlaintextCopy.TABLE).stream())
+        .filter(copy -> machine.id().equals(copy.node()))
+        .distinct()
+        .toList();
   }
 
   /** The master key's roots that the shares on the keepers' disks could open. */

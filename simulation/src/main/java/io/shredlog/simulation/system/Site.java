@@ -2,6 +2,8 @@ package io.shredlog.simulation.system;
 
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
@@ -41,6 +43,8 @@ final class Site {
   private final Violations violations;
   private final Map<NodeId, Node> started = new TreeMap<>();
 
+  private final Map<NodeId, Metadata> metadata = new TreeMap<>();
+
   Site(SimWorld world, int logNodes, int keepers) {
     this.world = world;
     settings = ClusterSettings.local("simulated", logNodes, keepers, 9092, false);
@@ -70,10 +74,12 @@ final class Site {
                 .controlLoop()
                 .when(
                     new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
-                    context ->
-                        Boot.step(
-                            machine,
-                            () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES))),
+                    context -> {
+                      metadata.put(machine.id(), context.metadata());
+                      Boot.step(
+                          machine,
+                          () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES)));
+                    },
                     error -> {
                       throw env.halt().now("the node can't join", error);
                     }));
@@ -86,6 +92,11 @@ final class Site {
   /** The nodes whose services have started, frozen ones included. */
   List<Node> nodes() {
     return started.values().stream().filter(node -> machineOf(node).running()).toList();
+  }
+
+  /** The metadata as each node has it, or last had it. */
+  List<Image> images() {
+    return metadata.values().stream().map(Metadata::image).toList();
   }
 
   boolean allStarted() {
