@@ -12,22 +12,28 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 /** How we compress the batches that we write. All of Kafka's codecs are read. */
 public enum Compression {
   /** For responses, since every client decodes it. */
-  NONE(0),
-  /** For stored batches. */
-  ZSTD(4);
+  NONE(0, 0),
+  /**
+   * For sealed batches. Below level zero, zstd skips the entropy coding that ciphertext defeats.
+   */
+  ZSTD(4, -4),
+  /** For plaintext batches, which entropy coding makes a third smaller. */
+  ZSTD_TEXT(4, 1);
 
   private static final int SNAPPY_CODEC = 2;
-  private static final int ZSTD_LEVEL = 1;
 
   // A context costs more to make than a batch does to compress, and holds native memory.
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(ZSTD_LEVEL));
+      ThreadLocal.withInitial(ZstdCompressCtx::new);
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   final int codec;
 
-  Compression(int codec) {
+  private final int level;
+
+  Compression(int codec, int level) {
+    this.level = level;
     this.codec = codec;
   }
 
@@ -40,6 +46,7 @@ public enum Compression {
     int written =
         COMPRESSOR
             .get()
+            .setLevel(level)
             .compressByteArray(to.reserve(room), to.size(), room, from.array(), 0, from.size());
     to.setSize(to.size() + written);
   }

@@ -22,6 +22,10 @@ public final class Cursor {
 
   /** Reads a zigzag varint. */
   public long varlong() {
+    if (position < end && bytes[position] >= 0) {
+      long only = bytes[position++];
+      return (only >>> 1) ^ -(only & 1);
+    }
     long raw = 0;
     for (int shift = 0; shift < 70 && position < end; shift += 7) {
       byte next = bytes[position++];

@@ -69,7 +69,8 @@ public final class EventBatch {
 
   /**
    * Appends the events of the one batch at the buffer's position, and moves the position past it.
-   * The checksum, every length and the rising order of offsets are checked.
+   * The checksum, every length and the rising order of offsets are checked. The limit holds for the
+   * decompressed bytes, and again for their index.
    *
    * @throws BadBatchException with the events and the position unchanged
    */
@@ -78,21 +79,24 @@ public final class EventBatch {
     int size = BatchHeader.size(batch);
     int start = data.size();
     int countBefore = count;
+    int headerSpansBefore = headerSpansUsed;
     try {
       ByteBuffer records =
           batch.slice(batch.position() + BatchHeader.SIZE, size - BatchHeader.SIZE);
       Compression.decompress(BatchHeader.codec(batch), records, data, limitBytes);
-      indexRecords(batch, start);
+      indexRecords(batch, start, limitBytes);
     } catch (BadBatchException e) {
       data.setSize(start);
       count = countBefore;
+      headerSpansUsed = headerSpansBefore;
       throw e;
     }
     batch.position(batch.position() + size);
     return this;
   }
 
-  private void indexRecords(ByteBuffer header, int start) {
+  private void indexRecords(ByteBuffer header, int start, int limitBytes) {
+    long indexLimit = indexBytes() + limitBytes;
     long baseOffset = BatchHeader.baseOffset(header);
     int lastDelta = (int) (BatchHeader.lastOffset(header) - baseOffset);
     long baseTimestamp = BatchHeader.baseTimestamp(header);
@@ -104,7 +108,13 @@ public final class EventBatch {
       int end = cursor.skip(1) + length;
       long timestamp = baseTimestamp + cursor.varlong();
       delta = cursor.varint(delta + 1, lastDelta);
-      indexBody(baseOffset + delta, appendTime ? BatchHeader.maxTimestamp(header) : timestamp);
+      indexBody(
+          baseOffset + delta,
+          appendTime ? BatchHeader.maxTimestamp(header) : timestamp,
+          limitBytes / (HEADER_COLUMNS * Integer.BYTES));
+      if (indexBytes() > indexLimit) {
+        throw BadBatchException.tooLarge(limitBytes);
+      }
       if (cursor.position() != end) {
         throw BadBatchException.corrupt("a record's length is wrong");
       }
@@ -114,7 +124,7 @@ public final class EventBatch {
     }
   }
 
-  private void indexBody(long offset, long timestamp) {
+  private void indexBody(long offset, long timestamp, int mostHeaders) {
     if (count == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * count);
       timestamps = Arrays.copyOf(timestamps, 2 * count);
@@ -124,7 +134,7 @@ public final class EventBatch {
     spans[row + BODY] = cursor.position();
     indexField(spans, row + KEY, -1);
     indexField(spans, row + VALUE, -1);
-    int headers = cursor.varint(0, cursor.remaining());
+    int headers = cursor.varint(0, mostHeaders);
     spans[row + FIRST_HEADER] = headerSpansUsed;
     spans[row + HEADER_COUNT] = headers;
     for (int h = 0; h < headers; h++) {
@@ -158,7 +168,7 @@ public final class EventBatch {
   /** Completes the event that {@link #beginEvent} started. */
   public void endEvent(long offset, long timestamp) {
     cursor.reset(data.array(), count == 0 ? 0 : spans[(count - 1) * COLUMNS + END], data.size());
-    indexBody(offset, timestamp);
+    indexBody(offset, timestamp, Integer.MAX_VALUE);
   }
 
   /** Appends a copy of another batch's event. */
@@ -194,6 +204,16 @@ public final class EventBatch {
   /** The decoded size of all events. */
   public int sizeBytes() {
     return data.size();
+  }
+
+  /** The memory that the events take, with their index, which outweighs very small ones. */
+  public long heldBytes() {
+    return data.size() + indexBytes();
+  }
+
+  private long indexBytes() {
+    return count * (2L * Long.BYTES + COLUMNS * Integer.BYTES)
+        + (long) headerSpansUsed * Integer.BYTES;
   }
 
   /** The array that every span points into. Adding events may replace it. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
@@ -99,6 +100,14 @@ class BatchesTest {
     assertThat(read).isEqualTo(EVENTS);
     assertThat(BatchHeader.baseSequence(writer.buffer())).isEqualTo(40);
     assertThat(BatchHeader.producerEpoch(writer.buffer())).isEqualTo((short) 2);
+  }
+
+  @Test
+  void indexOfManyTinyEventsIsBoundedToo() {
+    List<Event> tiny =
+        IntStream.range(0, 10_000).mapToObj(offset -> Event.of(offset, null, null)).toList();
+    assertThatThrownBy(() -> new EventBatch().read(fromKafka("zstd", tiny), 100_000))
+        .hasMessageContaining("more than");
   }
 
   @Test

@@ -55,6 +55,11 @@ final class Attribution {
     this.entity = policy.unknown();
   }
 
+  /** Lets go of what an unusually large event needed, since many plans may be kept at once. */
+  void release() {
+    tape.release();
+  }
+
   StreamRules rules() {
     return rules;
   }

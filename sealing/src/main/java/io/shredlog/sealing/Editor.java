@@ -207,6 +207,7 @@ final class Editor {
     for (int edit = erased.nextSetBit(0); edit >= 0; edit = erased.nextSetBit(edit + 1)) {
       paths.add(namer.pathOf(firstHole + edit));
     }
+    tape.release();
     var list = new StringBuilder("[");
     for (String path : paths) {
       JsonText.quote(path, list.append(list.length() > 1 ? "," : ""));

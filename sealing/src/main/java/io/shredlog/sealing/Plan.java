@@ -65,6 +65,7 @@ public final class Plan {
       scanEvent(attribution, event);
       addStarts();
     }
+    attribution.release();
   }
 
   private void addStarts() {

@@ -74,7 +74,7 @@ public final class SealingSpeed {
   private static List<byte[]> history() {
     var traffic = new Traffic(1, EVENTS, EVENTS / 7, 1);
     var made = new io.shredlog.benchmark.traffic.Event();
-    var writer = new BatchWriter(Compression.ZSTD);
+    var writer = new BatchWriter(Compression.ZSTD_TEXT);
     var batch = new EventBatch();
     var batches = new ArrayList<byte[]>();
     for (int number = 0; number < EVENTS; number++) {

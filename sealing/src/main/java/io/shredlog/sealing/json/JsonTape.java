@@ -40,6 +40,8 @@ public final class JsonTape {
   private static final int ESCAPES = 8;
   private static final int COLUMNS = 9;
 
+  private static final int FIRST_VALUES = 64;
+  private static final int MOST_VALUES_KEPT = 8192;
   private static final int NAME_ESCAPED = 1;
   private static final int STRING_ESCAPED = 2;
   private static final int MOST_MEMBERS_COMPARED_IN_PAIRS = 48;
@@ -47,7 +49,7 @@ public final class JsonTape {
 
   private final JsonLexer lexer = new JsonLexer();
   private byte[] bytes = new byte[0];
-  private int[] rows = new int[64 * COLUMNS];
+  private int[] rows = new int[FIRST_VALUES * COLUMNS];
   private int count;
   private boolean repeated;
 
@@ -127,6 +129,14 @@ public final class JsonTape {
         inObject = isMember(value);
         depth--;
       }
+    }
+  }
+
+  /** Forgets the document, and the memory that an unusually large one took. */
+  public void release() {
+    count = 0;
+    if (rows.length > MOST_VALUES_KEPT * COLUMNS) {
+      rows = new int[FIRST_VALUES * COLUMNS];
     }
   }
 

@@ -36,8 +36,7 @@ public final class NameTable<V> {
 
   @Nullable V get(int hash, byte[] bytes, int start, int length) {
     for (int i = 0; i < hashes.length; i++) {
-      if (hashes[i] == hash
-          && Arrays.equals(bytes, start, start + length, names[i], 0, names[i].length)) {
+      if (hashes[i] == hash && names[i].length == length && Names.equal(names[i], bytes, start)) {
         return values.get(i);
       }
     }

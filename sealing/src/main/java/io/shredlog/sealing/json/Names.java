@@ -31,6 +31,15 @@ public final class Names {
     return (int) (((word + length) * 0x9e3779b97f4a7c15L) >>> 32);
   }
 
+  /** Whether the name is at that place. For a few bytes this beats the library's comparison. */
+  static boolean equal(byte[] name, byte[] bytes, int start) {
+    int differences = 0;
+    for (int i = 0; i < name.length; i++) {
+      differences |= name[i] ^ bytes[start + i];
+    }
+    return differences == 0;
+  }
+
   /** What a sealed name reads as. The position keeps the members of an object distinct. */
   public static String placeholder(int position) {
     return PLACEHOLDER + position;
