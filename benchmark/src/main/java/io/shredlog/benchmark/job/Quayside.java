@@ -156,10 +156,8 @@ public final class Quayside implements AutoCloseable {
     admin.redoMismatched(workload.backfillRate());
   }
 
-  /** Lifts the backfill's limit, if it is still running, and waits for the audit. */
-  public void finishBackfillAtFullSpeed() {
+  public void liftBackfillLimit() {
     admin.startBackfill(Integer.MAX_VALUE);
-    awaitVerified();
   }
 
   /**

@@ -34,10 +34,11 @@ public final class PlantedMismatch {
             .toList();
     quayside.truth().transcript().add("fault", "planted_mismatch", kind, type.label());
     long started = Time.now();
-    quayside.admin().startBackfill(0);
+    quayside.startBackfill();
     Time.within(PROMISED, () -> !typesReported(quayside).isEmpty());
     double seconds = Time.secondsSince(started);
     // Every range is spoiled and audited before the fault is lifted, so a later mismatch is news.
+    quayside.liftBackfillLimit();
     quayside.admin().awaitRest(REST);
     hooks.forEach(Folders::delete);
 

@@ -85,7 +85,8 @@ public final class PromiseCheck {
     plantMismatch();
     withACrash(quayside::storm);
     rounds(rounds);
-    quayside.finishBackfillAtFullSpeed();
+    quayside.liftBackfillLimit();
+    quayside.awaitVerified();
     quayside.disks().requireNothingNewInTheClear();
     withACrash(quayside::cutOver);
     withACrash(quayside::retire);
