@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -339,6 +340,34 @@ class SealingTest {
         part[bit / 8] ^= (byte) (1 << (bit % 8));
       }
     }
+  }
+
+  @Test
+  void recordStoredInFormatOneStillOpensAndALaterFormatIsRefused() {
+    byte[] envelopes =
+        HexFormat.of()
+            .parseHex(
+"""
+010a6f72646572061e02be31fcb50c8bf7ec8a1089462d82c2fb1202530aa6cb77ef6a31096213d175c157f3
+1204be31fcb50c8bf7ec8a1089462d82c2fb530aa6cb77ef6a31096213d175c157f373d51abbd89cb8196f0e
+fb680a044e10201e0a1c1a0a0005abb4a77fb134aa9f596f9691d75334399f3fdb8b142e70d0e7aec129380d
+b3a5b1297888fc9ffe4b7ffbcb0f1f5d5fe8645dc11e527dfcb1a023d821be1031e91a0657644b8e7e6ea4c1
+df173cb6b71d"""
+                    .replace("\n", ""));
+    byte[] value = order("'buyer':{'id':1,'name':null},'courier':null,'shredlog_3':null").value();
+    var stored =
+        new Event(
+            7,
+            0,
+            null,
+            value,
+            List.of(new Event.Header("ip", null), new Event.Header("shredlog-sealed", envelopes)));
+    Event opened = bench.open(stored);
+    assertThat(opened.valueText())
+        .isEqualTo(order("'buyer':{'id':1,'name':'Ada'},'courier':{'id':2},'note':3").valueText());
+    assertThat(opened.headerText("ip")).isEqualTo("10.0.0.1");
+    envelopes[0] = 2;
+    assertThatThrownBy(() -> bench.open(stored)).hasMessageContaining("newer than this build");
   }
 
   @Test
