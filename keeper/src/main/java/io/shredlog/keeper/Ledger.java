@@ -46,7 +46,7 @@ public interface Ledger {
    */
   CompletableFuture<Long> erase(long[] ids, String ref, String principal);
 
-  /** Starts holding a lease, and following the ledger. */
+  /** Starts holding this node's one lease, and following the ledger. */
   LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start);
 
   /**

@@ -62,6 +62,13 @@ public final class ShardKeyring implements AutoCloseable {
     return page != null && page.leaf(leaf, out, at);
   }
 
+  /** Whether {@link #leaf} would succeed, at no cost in hashes. */
+  public boolean reaches(long slot) {
+    long leaf = Address.leafOf(shard, slot);
+    Page page = pageOf(leaf);
+    return page != null && page.reaches(leaf);
+  }
+
   /** Forgets a slot's leaf, in this memory alone. Idempotent. */
   public void puncture(long slot) {
     long leaf = Address.leafOf(shard, slot);
@@ -114,6 +121,10 @@ public final class ShardKeyring implements AutoCloseable {
         expanded = true;
       }
       return cover.leaf(address.branchTo(leaf), out, at);
+    }
+
+    synchronized boolean reaches(long leaf) {
+      return cover.reaches(address.branchTo(leaf));
     }
 
     synchronized void puncture(long leaf) {

@@ -162,6 +162,33 @@ class ErasureTest {
   }
 
   @Test
+  void anIdErasedBeforeAPolicyIgnoredItsCaseIsNotErasedUntilItsLowerCaseFormIs() {
+    registry.enrol("ada");
+    setCleanThrough(0);
+    assertThat(registry.erase(KEY_DESTROYED, "Ada").state()).isEqualTo(KEY_DESTROYED);
+    assertThat(registry.living()).containsExactly("ada");
+
+    String policy = "ids: ignore-case\ntype: $.type\nentities: {note: {clear: [$]}}";
+    var stream = new Streams.NewStream("notes", 1, StreamInfo.Contents.SEALED, policy, 0, 0);
+    registry.world.await(registry.cluster.context(1).streams().create(stream));
+    setCleanThrough(1);
+    registry.world.runFor(Duration.ofSeconds(5));
+    assertThat(registry.show("Ada").waitingFor())
+        .singleElement()
+        .asString()
+        .contains("erase them again");
+    assertThat(registry.alarms()).contains("erasure-blocked");
+
+    assertThat(registry.erase(ERASED, "Ada").state()).isEqualTo(KEY_DESTROYED);
+    assertThat(registry.living()).isEmpty();
+    assertThat(registry.call(ErasureRoutes.LIST, new ErasureRoutes.Page(null, null)).erasures())
+        .extracting(ErasureRoutes.Request::state)
+        .containsExactly(KEY_DESTROYED, KEY_DESTROYED);
+    setCleanThrough(2);
+    registry.until("Ada is erased", () -> registry.stateOf("Ada") == ERASED);
+  }
+
+  @Test
   void noKeepersDiskHoldsAReadableId() {
     registry.erase(ERASED, "canary-4711");
 
@@ -184,6 +211,16 @@ class ErasureTest {
     Thief thief = registry.thief();
     backups.forEach(thief::takeBackup);
     return registry.openedBy(thief);
+  }
+
+  private void setCleanThrough(long position) {
+    var copy = new PlaintextCopy("y", "backup", "a backup", null, null, null, null, position, null);
+    registry.world.await(
+        registry
+            .cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(PlaintextCopy.TABLE, "y", copy)));
   }
 
   private HoldsChanged hold(String ref, String... ids) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.keeper.custody.Recovery;
+import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keeper.erasure.KeeperDesk;
 import io.shredlog.keeper.erasure.ReceiptDesk;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +72,36 @@ class RecoveryTest {
     List.of(101, 102, 103).forEach(id -> registry.cluster.machine(id).kill());
     registry.world.runFor(Duration.ofSeconds(10));
     assertThatThrownBy(this::recover).hasMessageContaining("Only 1 of 4");
+  }
+
+  @Test
+  void theLedgerSurvivesInSnapshotsOnItsOwnDisksAndOnAnEmptyOne() {
+    registry.enrol("ada", "ben");
+    registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ben"), "case"));
+    registry.erase(ERASED, "ada", "ben");
+    for (int keeper : registry.keepers()) {
+      var replica =
+          registry.cluster.context(keeper).groups().find(KeeperService.LEDGER).orElseThrow();
+      registry.world.await(replica.snapshotNow());
+      registry.cluster.machine(keeper).cutPower();
+    }
+    registry.emptyDisk(101);
+    registry.cluster.startAll();
+    RootChangeTest.awaitSettled(registry);
+    var leader =
+        registry
+            .cluster
+            .context(registry.leader())
+            .groups()
+            .find(KeeperService.LEDGER)
+            .orElseThrow();
+    registry.world.await(leader.transferLeadership(new NodeId(101)));
+    registry.until("the emptied keeper leads", () -> registry.leader() == 101);
+
+    assertThat(List.of("ada", "ben"))
+        .map(registry::stateOf)
+        .containsExactly(ERASED, ErasureState.HELD);
+    assertThat(registry.living()).containsExactly("ben");
   }
 
   private Recovery.Recovered recover() {

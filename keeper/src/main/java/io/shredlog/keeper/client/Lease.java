@@ -21,6 +21,7 @@ final class Lease implements LeaseHolder {
   private final Loop loop;
   private final Loop sinkLoop;
   private final LedgerClient ledger;
+  private final Relay relay;
   private final Sink sink;
   private final String holder;
 
@@ -34,7 +35,8 @@ final class Lease implements LeaseHolder {
   private int renewalsInFlight;
   private long reportedPosition;
 
-  private Lease(Env env, LedgerClient ledger, Sink sink) {
+  private Lease(Env env, LedgerClient ledger, Relay relay, Sink sink) {
+    this.relay = relay;
     this.clock = env.clock();
     this.loop = env.threads().controlLoop();
     this.sinkLoop = env.threads().sharedLoop();
@@ -44,8 +46,8 @@ final class Lease implements LeaseHolder {
     this.renewedAtNanos = clock.nanos() - WIPE_AFTER_NANOS;
   }
 
-  static Lease start(Env env, LedgerClient ledger, Sink sink, Start start) {
-    var lease = new Lease(env, ledger, sink);
+  static Lease start(Env env, LedgerClient ledger, Relay relay, Sink sink, Start start) {
+    var lease = new Lease(env, ledger, relay, sink);
     lease.loop.execute(
         () -> {
           if (start == Start.FROM_START) {
@@ -99,6 +101,7 @@ final class Lease implements LeaseHolder {
             renewedAtNanos = askedAtNanos;
             wiped = false;
           }
+          relay.heardOfEnd(reply.end());
           if (!following) {
             following = true;
             position = reply.end();
@@ -117,11 +120,7 @@ final class Lease implements LeaseHolder {
 
   private void follow() {
     if (!closed) {
-      var range = new LedgerCalls.Range(position, Long.MAX_VALUE, true);
-      sinkLoop.when(
-          ledger.call(LedgerCalls.TOMBSTONES, range),
-          this::apply,
-          _ -> loop.after(RETRY_AFTER, this::follow));
+      sinkLoop.when(relay.after(position), this::apply, _ -> loop.after(RETRY_AFTER, this::follow));
     }
   }
 

@@ -2,6 +2,7 @@ package io.shredlog.keeper.client;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the ledger's leader on behalf of one cluster. */
 public final class LedgerClient implements Ledger {
@@ -37,15 +39,22 @@ public final class LedgerClient implements Ledger {
   private final Env env;
   private final Leaders leaders;
   private final String cluster;
+  private final @Nullable Metadata metadata;
 
+  /** A client that takes no part in relaying. */
   public LedgerClient(Env env, Leaders leaders, String cluster) {
+    this(env, leaders, cluster, null);
+  }
+
+  private LedgerClient(Env env, Leaders leaders, String cluster, @Nullable Metadata metadata) {
+    this.metadata = metadata;
     this.env = env;
     this.leaders = leaders;
     this.cluster = cluster;
   }
 
   public LedgerClient(NodeContext node) {
-    this(node.env(), node.leaders(), node.settings().clusterId());
+    this(node.env(), node.leaders(), node.settings().clusterId(), node.metadata());
   }
 
   public String cluster() {
@@ -82,7 +91,11 @@ public final class LedgerClient implements Ledger {
 
   @Override
   public LeaseHolder lease(LeaseHolder.Sink sink, LeaseHolder.Start start) {
-    return Lease.start(env, this, sink, start);
+    var relay = new Relay(env, this);
+    if (metadata != null) {
+      relay.join(metadata);
+    }
+    return Lease.start(env, this, relay, sink, start);
   }
 
   @Override

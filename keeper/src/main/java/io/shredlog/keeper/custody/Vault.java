@@ -51,7 +51,9 @@ public final class Vault {
       LOG.error("{} is damaged. The other keepers will give this one a new share.", PATH);
     }
     // The last process may have died before its change was durable, and this one will vouch for it.
-    write(contents);
+    if (disk.exists(PATH)) {
+      disk.syncFolder(FOLDER);
+    }
   }
 
   public synchronized Contents contents() {

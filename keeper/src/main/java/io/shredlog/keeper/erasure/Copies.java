@@ -8,39 +8,44 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Reads the list of plaintext copies, which stand between key-destroyed and erased. */
 final class Copies {
   private static final int MOST_REASONS = 50;
 
+  private static final String LETTER_CASE = "letter-case";
+
   private Copies() {}
 
-  /** The cluster's copies, and those that drills have declared to the keepers. */
+  /** The cluster's copies, and those that only the keepers know of. */
   static List<PlaintextCopy> all(Rows rows, Progress progress) {
-    Stream<PlaintextCopy> drills =
-        progress.drills().entrySet().stream()
-            .map(
-                note ->
-                    new PlaintextCopy(
-                        note.getKey(),
-                        "drill",
-                        new String(note.getValue(), UTF_8),
-                        null,
-                        null,
-                        null,
-                        null,
-                        0,
-                        null));
-    return Stream.concat(rows.all(PlaintextCopy.TABLE).stream(), drills).toList();
+    var all = new ArrayList<>(rows.all(PlaintextCopy.TABLE));
+    progress
+        .drills()
+        .forEach((id, words) -> all.add(unlisted(id, "drill", new String(words, UTF_8), 0)));
+    long first = progress.letterCase().firstUnfolded();
+    if (first > 0
+        && People.anyIgnoresCase(rows)
+        && rows.get(PlaintextCopy.TABLE, LETTER_CASE) == null) {
+      String words =
+          "ids with capitals, from position %d on, erased before a policy ignored case; erase them again"
+              .formatted(first);
+      all.add(unlisted(LETTER_CASE, LETTER_CASE, words, first - 1));
+    }
+    return all;
   }
 
   /** How far everyone is both key-destroyed and gone from every copy that counts. */
   static long erasableThrough(Rows rows, Progress progress) {
-    return all(rows, progress).stream()
-        .filter(copy -> copy.writtenOff() == null)
-        .mapToLong(PlaintextCopy::cleanThrough)
-        .reduce(progress.keyDestroyed(), Math::min);
+    long clean =
+        all(rows, progress).stream()
+            .filter(copy -> copy.writtenOff() == null)
+            .mapToLong(PlaintextCopy::cleanThrough)
+            .reduce(progress.keyDestroyed(), Math::min);
+    // Someone who was erased again is erased only with their second tombstone.
+    return clean < progress.letterCase().lastFolded() && People.anyIgnoresCase(rows)
+        ? progress.erased()
+        : clean;
   }
 
   /** The written-off copies that may hold anyone through a position. */
@@ -76,6 +81,11 @@ final class Copies {
   static String reason(Rows rows, PlaintextCopy copy) {
     String why = lacksPolicy(rows, copy) ? "; the stream has no policy" : "";
     return "%s (%s %s%s)".formatted(copy.description(), copy.kind(), copy.id(), why);
+  }
+
+  private static PlaintextCopy unlisted(
+      String id, String kind, String description, long cleanThrough) {
+    return new PlaintextCopy(id, kind, description, null, null, null, null, cleanThrough, null);
   }
 
   private static boolean lacksPolicy(Rows rows, PlaintextCopy copy) {

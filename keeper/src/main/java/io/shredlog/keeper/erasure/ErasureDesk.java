@@ -84,7 +84,7 @@ public final class ErasureDesk {
         .thenCompose(
             named ->
                 notices
-                    .contextFor(named.forms())
+                    .contextFor(named)
                     .thenCompose(
                         context ->
                             ledger.submit(

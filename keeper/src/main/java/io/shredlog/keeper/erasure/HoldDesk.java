@@ -51,7 +51,7 @@ public final class HoldDesk {
         .thenCompose(
             named ->
                 notices
-                    .contextFor(named.forms())
+                    .contextFor(named)
                     .thenCompose(
                         context ->
                             submit(

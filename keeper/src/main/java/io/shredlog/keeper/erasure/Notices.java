@@ -2,10 +2,12 @@ package io.shredlog.keeper.erasure;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat;
@@ -75,23 +77,30 @@ public final class Notices {
     return !node.metadata().image().all(PlaintextCopy.TABLE).isEmpty();
   }
 
-  CompletableFuture<Context> contextFor(List<String> ids) {
+  CompletableFuture<Context> contextFor(People.Named people) {
     Instant now = Instant.ofEpochMilli(node.env().clock().epochMillis());
     String secret = SECRET_PREFIX + LocalDate.ofInstant(now, ZoneOffset.UTC);
     return key(secret)
-        .thenApplyAsync(
+        .thenComposeAsync(
             key -> {
               if (key.length == 0) {
-                throw Refusal.conflict(
-                    "This node's clock shows a day whose erasure notices have expired. Set it.");
+                return ledger.identity().thenApply(Notices::refuseForWantOfSecret);
               }
               byte[] nonce = node.env().entropy().bytes(Crypto.NONCE_BYTES);
-              byte[] plaintext = FORMAT.encode(ids.toArray(String[]::new));
+              byte[] plaintext = FORMAT.encode(people.forms().toArray(String[]::new));
               var notice =
                   new Notice(secret, nonce, Crypto.encrypt(key, nonce, UNBOUND, plaintext));
-              return new Context(notice, unsealedHistory());
+              return CompletableFuture.completedFuture(
+                  new Context(notice, unsealedHistory(), people.unfolded()));
             },
             node.env().threads().live());
+  }
+
+  private static Context refuseForWantOfSecret(Identity identity) {
+    throw identity.owner()
+        ? Refusal.conflict(
+            "This node's clock shows a day whose erasure notices have expired. Set it.")
+        : LedgerCalls.notTheOwner();
   }
 
   // No bytes if the secret has been destroyed.

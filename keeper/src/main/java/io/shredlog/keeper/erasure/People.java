@@ -1,6 +1,7 @@
 package io.shredlog.keeper.erasure;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
@@ -18,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,9 @@ public final class People {
    * @param forms the text of each key id
    * @param starts where each person's forms start, and then where the last one's end
    * @param ids packed as {@code hi, lo, hi, lo...}
+   * @param unfolded as in a request's context
    */
-  record Named(List<String> forms, int[] starts, long[] ids) {
+  record Named(List<String> forms, int[] starts, long[] ids, long[] unfolded) {
     int count() {
       return starts.length - 1;
     }
@@ -82,7 +85,9 @@ public final class People {
           "Give between 1 and " + ErasureRoutes.MOST_IDS + " ids in one request.");
     }
     return hasher()
-        .thenApplyAsync(h -> name(h, ids, anyIgnoresCase()), node.env().threads().live());
+        .thenApplyAsync(
+            h -> name(h, ids, anyIgnoresCase(node.metadata().image())),
+            node.env().threads().live());
   }
 
   CompletableFuture<Found> find(Named people) {
@@ -91,13 +96,17 @@ public final class People {
 
   static Named name(PersonHasher hasher, List<String> ids, boolean lowerCaseToo) {
     var forms = new ArrayList<String>(ids.size());
+    LongStream.Builder unfolded = LongStream.builder();
     int[] starts = new int[ids.size() + 1];
     for (int person = 0; person < ids.size(); person++) {
       String text = ids.get(person);
       PersonId id = PersonId.parse(text == null ? "" : text);
       forms.add(id.text());
-      if (lowerCaseToo && !id.lowerCase().equals(id)) {
-        forms.add(id.lowerCase().text());
+      PersonId lower = id.lowerCase();
+      if (!lower.equals(id) && lowerCaseToo) {
+        forms.add(lower.text());
+      } else if (!lower.equals(id)) {
+        Stream.of(id, lower).map(hasher::hash).forEach(key -> unfolded.add(key.hi()).add(key.lo()));
       }
       Matcher whole = WHOLE_NUMBER.matcher(id.text());
       if (id.text().endsWith("0") && whole.matches()) {
@@ -111,11 +120,11 @@ public final class People {
       packed[2 * form] = id.hi();
       packed[2 * form + 1] = id.lo();
     }
-    return new Named(forms, starts, packed);
+    return new Named(forms, starts, packed, unfolded.build().toArray());
   }
 
-  private boolean anyIgnoresCase() {
-    return node.metadata().image().all(StreamInfo.TABLE).stream()
+  static boolean anyIgnoresCase(Rows rows) {
+    return rows.all(StreamInfo.TABLE).stream()
         .flatMap(stream -> Stream.ofNullable(stream.policy()))
         .filter(policy -> policy.contains("ignore-case"))
         .anyMatch(policy -> Policy.parse(policy).ignoresCase());

@@ -74,6 +74,11 @@ public final class Cover {
     return true;
   }
 
+  /** Whether a leaf can be derived. */
+  public boolean reaches(int index) {
+    return heightOfCover(index) >= 0;
+  }
+
   /** Punctures a leaf, and gives its seed for the last time; null if it was already punctured. */
   public byte @Nullable [] take(int index) {
     int height = heightOfCover(index);

@@ -19,6 +19,7 @@ final class LeaseTable {
 
   private static final long GRACE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LEAST_PACE_PER_SECOND = 5_000;
+  private static final int MOST_LEASES = 100_000;
   private static final String UNKNOWN = "any that the last leader granted";
 
   private record Lease(long position, long expiresAtNanos) {}
@@ -44,7 +45,7 @@ final class LeaseTable {
 
   /** Records a lease, if its holder has reached the barrier. */
   boolean grant(String holder, long position, long nowNanos) {
-    if (position < barrier) {
+    if (position < barrier || (leases.size() >= MOST_LEASES && !leases.containsKey(holder))) {
       return false;
     }
     var lease = new Lease(position, nowNanos + LONGEST_LEASE.toNanos());

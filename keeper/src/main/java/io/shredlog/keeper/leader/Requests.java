@@ -208,8 +208,7 @@ final class Requests {
 
   private CompletableFuture<Outcome> finish(Command.Request request, Outcome outcome) {
     if (outcome.equals(Outcome.NOT_THE_OWNER)) {
-      throw Refusal.denied(
-          "This cluster is a drill, and only reads the registry. Use the cluster that owns it.");
+      throw LedgerCalls.notTheOwner();
     }
     if (request instanceof Command.TakeOver) {
       return term.replica().loop().sleep(LeaseTable.LONGEST_LEASE).thenApply(_ -> outcome);
@@ -256,7 +255,8 @@ final class Requests {
         state.erasures().keyDestroyedThrough(),
         state.erasures().erasedThrough(),
         leadership.waitingFor(Math.min(position, state.end())),
-        state.drills());
+        state.drills(),
+        state.erasures().letterCase());
   }
 
   private CompletableFuture<byte[]> leaf(long leaf) {

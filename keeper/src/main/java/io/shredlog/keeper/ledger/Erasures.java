@@ -25,7 +25,12 @@ public final class Erasures {
       Context context) {
     Run withoutNotice() {
       return new Run(
-          after, through, ref, principal, atMillis, new Context(null, context.unsealedHistory()));
+          after,
+          through,
+          ref,
+          principal,
+          atMillis,
+          new Context(null, context.unsealedHistory(), null));
     }
   }
 
@@ -48,10 +53,16 @@ public final class Erasures {
     }
   }
 
-  record Stored(List<Run> runs, List<Mark> keyDestroyed, List<Mark> erased, List<HeldPerson> held) {
-    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of());
+  record Stored(
+      List<Run> runs,
+      List<Mark> keyDestroyed,
+      List<Mark> erased,
+      List<HeldPerson> held,
+      LetterCase.@Nullable Stored letterCase) {
+    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of(), null);
   }
 
+  private final LetterCase letterCase;
   private final TombstoneTable tombstones;
   private final List<Run> runs;
   private final List<Mark> keyDestroyed;
@@ -60,6 +71,7 @@ public final class Erasures {
 
   Erasures(TombstoneTable tombstones, Stored stored) {
     this.tombstones = tombstones;
+    this.letterCase = new LetterCase(stored.letterCase);
     this.runs = new ArrayList<>(stored.runs);
     this.keyDestroyed = new ArrayList<>(stored.keyDestroyed);
     this.erased = new ArrayList<>(stored.erased);
@@ -68,6 +80,10 @@ public final class Erasures {
 
   public TombstoneTable tombstones() {
     return tombstones;
+  }
+
+  public LetterCase.Standing letterCase() {
+    return letterCase.standing();
   }
 
   public long keyDestroyedThrough() {
@@ -111,14 +127,11 @@ public final class Erasures {
       }
     }
     if (tombstones.end() > before) {
+      Context given = request.context();
+      var context = new Context(given.notice(), given.unsealedHistory(), null);
       runs.add(
-          new Run(
-              before,
-              tombstones.end(),
-              request.ref(),
-              request.principal(),
-              atMillis,
-              request.context()));
+          new Run(before, tombstones.end(), request.ref(), request.principal(), atMillis, context));
+      letterCase.add(tombstones, before, given.unfolded());
     }
     return new Outcome((int) (tombstones.end() - before), heldCount, last);
   }
@@ -184,6 +197,7 @@ public final class Erasures {
     long through = Math.min(claim.through(), keyDestroyedThrough());
     if (through > erasedThrough()) {
       erased.add(new Mark(through, atMillis, claim.writtenOff()));
+      letterCase.forgetThrough(through);
     }
   }
 
@@ -197,7 +211,12 @@ public final class Erasures {
   }
 
   Stored freeze() {
-    return new Stored(List.copyOf(runs), List.copyOf(keyDestroyed), List.copyOf(erased), held());
+    return new Stored(
+        List.copyOf(runs),
+        List.copyOf(keyDestroyed),
+        List.copyOf(erased),
+        held(),
+        letterCase.freeze());
   }
 
   // A run may take several steps to finish. What any of them wrote off counts against it.

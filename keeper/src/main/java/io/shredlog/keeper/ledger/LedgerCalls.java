@@ -10,6 +10,7 @@ import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.OpenPage;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -38,6 +39,12 @@ public final class LedgerCalls {
       Method.of("ledger.submit", LIVE, Submission.class, Outcome.class);
 
   private LedgerCalls() {}
+
+  /** What a drill is told when it asks for a change. */
+  public static Refusal notTheOwner() {
+    return Refusal.denied(
+        "This cluster is a drill, and only reads the registry. Use the cluster that owns it.");
+  }
 
   public record Caller(String cluster) {}
 

@@ -41,7 +41,8 @@ public final class LedgerQueries {
       long keyDestroyed,
       long erased,
       List<String> waitingFor,
-      SortedMap<String, byte[]> drills) {
+      SortedMap<String, byte[]> drills,
+      LetterCase.Standing letterCase) {
     /** The state of a tombstone's position, or of one of {@link Found}'s constants. */
     public ErasureState stateOf(long position) {
       if (position <= 0) {

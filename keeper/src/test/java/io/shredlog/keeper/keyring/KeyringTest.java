@@ -83,6 +83,7 @@ class KeyringTest {
         boolean gone = ranges.stream().anyMatch(range -> range[0] <= slot && slot < range[1]);
         byte[] expected = gone ? null : leafOf(original, slot);
         assertThat(keyring.leaf(slot)).isEqualTo(expected);
+        assertThat(loaded.reaches(slot)).isEqualTo(!gone);
         assertThat(leafOf(loaded, slot)).isEqualTo(expected);
       }
     }
