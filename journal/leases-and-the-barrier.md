@@ -24,4 +24,7 @@ In simulation, holders that each take over 9 s to follow a storm of 200,000 keep
 Renewals and tombstones are separate calls on separate connections. A long poll that also renewed would have been one call fewer, but
 a lease counts from the request, so each second parked comes off the time left to ride out an election.
 
-Relays for tombstones were designed and not built. [The limit](../docs/keepers.md#limits) is stated.
+## Relays
+
+A storm of 200,000 is 4.8 MB a holder, or 4.8 GB from one leader to 1,000 nodes: half a minute at the 147 MB/s measured earlier for a one-core machine. Letting
+every keeper serve would only quarter that. With a fan-out of 32 it is two hops of 154 MB each. That is arithmetic, and has not been measured at that size.

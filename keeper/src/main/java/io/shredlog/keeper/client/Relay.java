@@ -123,8 +123,8 @@ final class Relay {
     loop.after(
         LONG_POLL,
         () -> {
-          waiting.remove(woken);
           woken.complete(null);
+          waiting.removeIf(CompletableFuture::isDone);
         });
     return woken.thenApply(_ -> kept(after));
   }
