@@ -75,14 +75,14 @@ public final class RaftScenario implements Nemesis.Target {
   private final List<NodeId> founders;
   private final boolean bootstrap;
   private final boolean keepsLog;
-private final boolean journaled;
+  private final boolean journaled;
   private final Map<NodeId, DiskId> foundingDisks = new TreeMap<>();
   private final Map<NodeId, Member> members = new TreeMap<>();
   private long commands;
   private long acknowledged;
   private boolean reshaping;
   private boolean idle;
-private boolean unrepaired;
+  private boolean unrepaired;
 
   private RaftScenario(SimWorld world, Coverage coverage) {
     this.world = world;
@@ -95,7 +95,7 @@ private boolean unrepaired;
     founders = nodes.subList(0, random.nextInt(LEAST_VOTERS, size + 1));
     bootstrap = random.nextBoolean();
     keepsLog = random.nextBoolean();
-journaled = nodes.size() % 2 == 1;
+    journaled = nodes.size() % 2 == 1;
   }
 
   /** Runs one seed. */
@@ -113,10 +113,10 @@ journaled = nodes.size() % 2 == 1;
       reshaping = false;
       nemesis.heal();
       if (!recovers()) {
-coverage.reached("stopped safely, with data lost on two replicas");
-return;
-}
-nemesis.takeImages();
+        coverage.reached("stopped safely, with data lost on two replicas");
+        return;
+      }
+      nemesis.takeImages();
     }
   }
 
@@ -153,14 +153,18 @@ nemesis.takeImages();
   }
 
   /** A log that is kept is stored as a partition's is: indexed, and synced through the journal. */
-private LogStore openLog(Env env) {
-var layout = new SmallSegments(keepsLog);
-return keepsLog && journaled
-? SegmentLog.open(env, GROUP.logFolder(), layout, Journal.open(env, "journal", List.of(GROUP.logFolder())))
-: SegmentLog.open(env, GROUP.logFolder(), layout);
-}
+  private LogStore openLog(Env env) {
+    var layout = new SmallSegments(keepsLog);
+    return keepsLog && journaled
+        ? SegmentLog.open(
+            env,
+            GROUP.logFolder(),
+            layout,
+            Journal.open(env, "journal", List.of(GROUP.logFolder())))
+        : SegmentLog.open(env, GROUP.logFolder(), layout);
+  }
 
-private void act() {
+  private void act() {
     world.after(Duration.ofMillis(random.nextInt(1, 60)), this::act);
     // Steady proposals would repair, and so hide, whatever a quiet group leaves undone.
     idle ^= reshaping && random.nextInt(150) == 0;
@@ -250,15 +254,19 @@ private void act() {
       long index = history.lastIndex();
       world.runUntil("every member is sound and has caught up", () -> caughtUp(index));
     } catch (AssertionError e) {
-// Nothing here repairs a segment, as a partition does, so one loss can come on top of another.
-if (unrepaired && String.valueOf(e.getMessage()).contains("still not so") && running().stream().filter(node -> status(node).standing() != Standing.SOUND).count() > 1) {
-return false;
-}
+      // Nothing here repairs a segment, as a partition does, so one loss can come on top of
+      // another.
+      if (unrepaired
+          && String.valueOf(e.getMessage()).contains("still not so")
+          && running().stream().filter(node -> status(node).standing() != Standing.SOUND).count()
+              > 1) {
+        return false;
+      }
       running().forEach(node -> e.addSuppressed(new AssertionError(node + ": " + status(node))));
       throw e;
     }
     running().forEach(node -> checkLog(member(node)));
-return true;
+    return true;
   }
 
   private boolean caughtUp(long index) {
@@ -290,7 +298,7 @@ return true;
       }
     } catch (DamagedException _) {
       coverage.reached("damage found by a read");
-unrepaired = true;
+      unrepaired = true;
     }
   }
 
