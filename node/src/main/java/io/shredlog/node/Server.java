@@ -156,7 +156,9 @@ public final class Server {
     Keys keys = Objects.requireNonNull(node.keys());
     admin.serve("/", new ConsoleHandler());
     admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context()));
-    admin.serve(MetricsHandler.PATH, new MetricsHandler(node.context(), keys));
+    admin.serve(
+        MetricsHandler.PATH,
+        new MetricsHandler(node.context(), keys, Objects.requireNonNull(node.partitions())));
     admin.serveCheck("/health", () -> true);
     admin.serveCheck("/ready", keys::leased);
     admin.start();

@@ -3,7 +3,6 @@ package io.shredlog.cli.access;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Text;
-import io.shredlog.cli.stream.ImportCommands;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.access.UserRoutes.Change;
@@ -29,7 +28,6 @@ public final class AccessCommands {
         "Manage who can log in to a secure cluster.",
         List.of(Add.class, ListAll.class, Reset.class, Remove.class));
     tree.add(List.of(Give.class, Take.class));
-    ImportCommands.addTo(tree);
   }
 
   private static String describe(Shown... users) {

@@ -30,6 +30,7 @@ public final class StreamCommands {
         "stream",
         "Make and manage streams, which Kafka clients see as topics.",
         List.of(Create.class, ListAll.class, Classify.class, Delete.class));
+    ImportCommands.addTo(tree);
     ConsumerCommands.addTo(tree);
   }
 

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.shredlog.platform.NodeTls;
 import io.shredlog.platform.PeerNetwork;
+import io.shredlog.runtime.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -15,9 +16,12 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The admin port: HTTP on loopback, and HTTPS with TLS settings. */
 public final class AdminServer {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
   private static final int BACKLOG = 256;
 
   static {
@@ -59,8 +63,13 @@ public final class AdminServer {
     server.createContext(
         prefix,
         exchange -> {
-          try (exchange) {
+          try {
             handler.handle(exchange);
+          } catch (RuntimeException e) {
+            LOG.error("An admin request failed", e);
+            ApiHandler.respond(exchange, 500, Problem.of(Refusal.of(e)));
+          } finally {
+            exchange.close();
           }
         });
   }

@@ -19,6 +19,8 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.Counters;
+import io.shredlog.log.Partitions;
 import io.shredlog.log.watch.LogRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -47,9 +49,11 @@ public final class MetricsHandler implements HttpHandler {
 
   private final NodeContext node;
   private final Keys keys;
+  private final Partitions partitions;
   private final LedgerClient ledger;
 
-  public MetricsHandler(NodeContext node, Keys keys) {
+  public MetricsHandler(NodeContext node, Keys keys, Partitions partitions) {
+    this.partitions = partitions;
     this.node = node;
     this.keys = keys;
     this.ledger = new LedgerClient(node);
@@ -80,6 +84,11 @@ public final class MetricsHandler implements HttpHandler {
     void node() {
       new JvmMemoryMetrics().bindTo(registry);
       new ProcessorMetrics().bindTo(registry);
+      Counters totals = partitions.counters();
+      counter("appended_events", "Events that it acknowledged", totals.appendedEvents());
+      counter("appended_bytes", "Their size as sent", totals.appendedBytes());
+      counter("refused_batches", "Batches that it did not acknowledge", totals.refusedBatches());
+      counter("delivered_events", "Events that it sent to consumers", totals.deliveredEvents());
       var replicas = node.groups().replicas();
       gauge("replicas", "Raft replicas on this node", replicas.size());
       gauge(

@@ -41,7 +41,9 @@ final class OpenApi {
     post.put("x-grant", Documents.JSON.convertValue(route.grant(), String.class));
     post.put("x-changes", route.changes());
     content(post.putObject("requestBody"), route.request());
-    content(post.withObject("/responses/200").put("description", "The result."), route.reply());
+    content(
+        post.withObjectProperty("responses").putObject("200").put("description", "The result."),
+        route.reply());
     content(post.withObject("/responses/default").put("description", "Why not."), Problem.class);
   }
 
