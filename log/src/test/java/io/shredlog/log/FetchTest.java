@@ -101,7 +101,9 @@ class FetchTest {
     var asked = log.partitions(old).fetch(fetchOf("reader", 0, 1 << 20, false));
     log.cluster.machine(old).resume();
 
-    assertThat(log.world.await(asked).release().getFirst().batches()).isEmpty();
+    Fetch.Part part = log.world.await(asked).release().getFirst();
+    assertThat(part.batches()).isEmpty();
+    assertThat(part.outcome()).isEqualTo(Outcome.NOT_LEADER);
   }
 
   @Test

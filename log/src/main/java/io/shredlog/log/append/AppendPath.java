@@ -6,7 +6,9 @@ import io.shredlog.log.Appender;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.log.replica.Pool;
 import io.shredlog.log.replica.Replicas;
+import io.shredlog.log.replica.Throttle;
 import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -16,14 +18,21 @@ import org.slf4j.LoggerFactory;
 public final class AppendPath {
   private static final Logger LOG = LoggerFactory.getLogger(AppendPath.class);
 
+  private static final long LEAST_ROOM_BYTES = 256 << 10;
+  private static final long GROWTH = 8;
+
   final Env env;
   final Replicas replicas;
   final RecentWorst latency = new RecentWorst();
 
   private final Pool<Preparer> preparers;
 
+  /** Counts decoded bytes. Sealing and encoding them takes about three times as much. */
+  private final Throttle memory;
+
   public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
     env = node.env();
+    memory = new Throttle(env.threads().live(), node.memoryBytes() / 32);
     var quarantines = new Quarantines(node.metadata(), keys);
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
@@ -41,20 +50,33 @@ public final class AppendPath {
 
   /** Prepares batches on the live workers. It never fails. */
   CompletableFuture<Void> prepare(List<Submission> batches) {
-    return env.threads()
-        .live()
-        .compose(
-            () -> {
-              Preparer preparer = preparers.take();
-              return preparer
-                  .prepare(batches)
-                  .thenRun(() -> preparers.giveBack(preparer, preparer.heldBytes()));
-            })
+    long sentBytes = 0;
+    for (Submission batch : batches) {
+      sentBytes += batch.bytes.remaining();
+    }
+    return prepare(batches, Math.max(LEAST_ROOM_BYTES, GROWTH * sentBytes))
         .exceptionally(
             error -> {
               LOG.error("Could not prepare an append.", error);
               batches.forEach(batch -> batch.postpone("Internal error. See the node's log."));
               return null;
             });
+  }
+
+  /**
+   * Nothing says how far a request will decompress, so one that outgrows its room asks for more.
+   */
+  private CompletableFuture<Void> prepare(List<Submission> batches, long wantedBytes) {
+    int room = (int) Math.min(wantedBytes, Preparer.MAX_DECODED_BYTES);
+    return memory
+        .run(
+            room,
+            () -> {
+              Preparer preparer = preparers.take();
+              return preparer
+                  .prepare(batches, room)
+                  .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
+            })
+        .thenCompose(fitted -> fitted ? Futures.done() : prepare(batches, GROWTH * room));
   }
 }

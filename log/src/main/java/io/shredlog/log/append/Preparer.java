@@ -60,14 +60,16 @@ final class Preparer {
   private final Pool<Draft> drafts;
   private final KeyBatch people = new KeyBatch();
   private final EventBatch sealed = new EventBatch();
-  private final BatchWriter compressing = new BatchWriter(Compression.ZSTD);
+  private final BatchWriter forSealed = new BatchWriter(Compression.ZSTD);
+  private final BatchWriter forPlaintext = new BatchWriter(Compression.ZSTD_TEXT);
   private final BatchWriter plain = new BatchWriter(Compression.NONE);
   private final List<Checked> checked = new ArrayList<>();
 
   /** What must be done before sealing, once the whole request is known to be valid. */
   private final List<Supplier<CompletableFuture<Void>>> declarations = new ArrayList<>();
 
-  private int decodedBytes;
+  private long decodedBytes;
+  private int roomBytes;
 
   Preparer(Env env, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
     this.quarantines = quarantines;
@@ -76,19 +78,29 @@ final class Preparer {
     this.drafts = drafts;
   }
 
-  int heldBytes() {
+  long heldBytes() {
     return decodedBytes;
   }
 
-  /** Leaves each batch ready, rejected or postponed. Runs on the live workers. */
-  CompletableFuture<Void> prepare(List<Submission> request) {
+  /**
+   * Leaves each batch ready, rejected or postponed. Runs on the live workers.
+   *
+   * @return false if the request must be prepared again, with more room to decode it in
+   */
+  CompletableFuture<Boolean> prepare(List<Submission> request, int room) {
     decodedBytes = 0;
-    request.forEach(this::check);
+    roomBytes = room;
+    for (Submission batch : request) {
+      if (!check(batch)) {
+        release();
+        return CompletableFuture.completedFuture(false);
+      }
+    }
     if (request.stream().anyMatch(Submission::invalid)) {
       // Some clients reuse the sequences of every batch in a failed request for other events.
       request.forEach(batch -> batch.postpone("Another batch of the request was refused."));
       release();
-      return Futures.done();
+      return CompletableFuture.completedFuture(true);
     }
     boolean sealing = false;
     for (Checked batch : checked) {
@@ -99,17 +111,18 @@ final class Preparer {
       }
     }
     CompletableFuture<Void> prepared = sealing ? resolveAndSeal() : Futures.done();
-    return prepared.whenComplete((_, _) -> release());
+    return prepared.whenComplete((_, _) -> release()).thenApply(_ -> true);
   }
 
   private void release() {
     people.clear();
-    checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.sizeBytes()));
+    checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.heldBytes()));
     checked.clear();
     declarations.clear();
   }
 
-  private void check(Submission batch) {
+  /** False if the batch did not fit in the room. */
+  private boolean check(Submission batch) {
     LocalPartition partition = batch.partition;
     try {
       Result fault =
@@ -126,6 +139,9 @@ final class Preparer {
         }
       }
     } catch (BadBatchException e) {
+      if (e.reason() == BadBatchException.Reason.TOO_LARGE && roomBytes < MAX_DECODED_BYTES) {
+        return false;
+      }
       Outcome outcome =
           switch (e.reason()) {
             case CORRUPT -> Outcome.CORRUPT_BATCH;
@@ -136,6 +152,7 @@ final class Preparer {
     } catch (Refusal refusal) {
       batch.postpone(refusal.getMessage());
     }
+    return true;
   }
 
   private static @Nullable Result checkLoaded(ByteBuffer bytes, Origin.Stretch stretch) {
@@ -185,8 +202,8 @@ final class Preparer {
   private void decode(Submission batch, LocalPartition partition) {
     Draft draft = drafts.take();
 
-    draft.events.clear().read(batch.bytes.duplicate(), MAX_DECODED_BYTES - decodedBytes);
-    decodedBytes += draft.events.sizeBytes();
+    draft.events.clear().read(batch.bytes.duplicate(), (int) Math.max(0, roomBytes - decodedBytes));
+    decodedBytes += draft.events.heldBytes();
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
       StreamRules rules = partition.rules(policy);
@@ -225,7 +242,7 @@ final class Preparer {
     boolean asItCame =
         BatchHeader.codec(batch.bytes) == ZSTD_CODEC
             && BatchHeader.maxTimestamp(batch.bytes) == maxTimestamp;
-    ByteBuffer stored = asItCame ? batch.bytes : encode(events);
+    ByteBuffer stored = asItCame ? batch.bytes : encode(events, forPlaintext);
     var entry = EventsEntry.of(stored, Form.PRODUCED, batch.offer().origin(), Tally.ZERO);
     batch.ready(new Offer.Ready(entry, null));
   }
@@ -283,11 +300,12 @@ final class Preparer {
       drifted += plan.drifted(event) ? 1 : 0;
     }
     var tally = new Tally(lateWrites, drifted, plan.findings().size());
-    var entry = EventsEntry.of(encode(sealed), Form.SEALED, batch.offer().origin(), tally);
+    var entry =
+        EventsEntry.of(encode(sealed, forSealed), Form.SEALED, batch.offer().origin(), tally);
     batch.ready(new Offer.Ready(entry, checked.policy()));
   }
 
-  private ByteBuffer encode(EventBatch events) {
+  private ByteBuffer encode(EventBatch events, BatchWriter compressing) {
     BatchWriter writer = events.sizeBytes() < MIN_COMPRESSED_BYTES ? plain : compressing;
     return writer.clear().addAll(events).buffer();
   }

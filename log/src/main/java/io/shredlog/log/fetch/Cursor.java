@@ -26,7 +26,7 @@ final class Cursor {
 
   private final List<String> types;
   private final List<Cut> cuts = new ArrayList<>();
-  private final List<Page> sources = new ArrayList<>();
+
   private Outcome outcome = Outcome.OK;
   private long next;
   private int bytes;
@@ -35,8 +35,13 @@ final class Cursor {
   /** Whether the last gathering stopped for want of a page. */
   private boolean starved;
 
-  /** Whether this fetch gets no more from the partition: it is full, or a page can't be made. */
-  private boolean ended;
+  private boolean full;
+
+  /** Whether a page could not be made or served, and is not to be tried again just yet. */
+  private boolean resting;
+
+  /** Whether this replica has held its lease at some moment of the fetch. */
+  private boolean vouched;
 
   private long horizon;
   private @Nullable CompletableFuture<Page> load;
@@ -60,13 +65,21 @@ final class Cursor {
     return outcome != Outcome.OK;
   }
 
+  boolean resting() {
+    return resting;
+  }
+
+  void rouse() {
+    resting = false;
+  }
+
   boolean starved() {
     return starved;
   }
 
-  /** How many offsets lie between this cursor and the horizon. */
-  long behind() {
-    return horizon - next;
+  /** About how large the page that the cursor lacks will be. */
+  long expectedBytes() {
+    return feed.expectedBytes(horizon - next);
   }
 
   /** Takes what the cache has, up to a number of bytes. */
@@ -84,20 +97,21 @@ final class Cursor {
     }
     horizon = feed.horizon(beat);
     int limit = (int) Math.min(want.maxBytes(), (long) bytes + room);
-    while (!ended && next < horizon) {
+    vouched = true;
+    while (!full && !resting && next < horizon) {
       Page page = pageAtNext(state);
       if (page == null) {
-        starved = !ended;
+        starved = !resting;
         return;
       }
       Cut cut = page.cut(next, types, limit - bytes, firstInAnswer && bytes == 0);
       if (cut.bytes() > 0) {
         cuts.add(cut);
-        sources.add(page);
+
         bytes += cut.bytes();
       }
       next = cut.endOffset();
-      ended = next < page.endOffset || (bytes > 0 && bytes >= limit);
+      full = next < page.endOffset || (bytes > 0 && bytes >= limit);
     }
   }
 
@@ -112,13 +126,13 @@ final class Cursor {
     Page page;
     if (loaded != null && loaded.isDone()) {
       load = null;
-      ended = loaded.isCompletedExceptionally();
-      page = ended ? null : loaded.resultNow();
+      resting = loaded.isCompletedExceptionally();
+      page = resting ? null : loaded.resultNow();
     } else {
       page = loaded == null ? feed.cached(state, view(state), next) : null;
     }
     KeyTicket.State check = page == null ? KeyTicket.State.STALE : page.check();
-    ended |= check == KeyTicket.State.NO_LEASE;
+    resting |= check == KeyTicket.State.NO_LEASE;
     return check == KeyTicket.State.VALID ? page : null;
   }
 
@@ -140,19 +154,22 @@ final class Cursor {
     return released == 0
         || (!refusedNow
             && feed.partition.state().policies().size() == policies
-            && sources.subList(0, released).stream()
-                .allMatch(page -> page.check() == KeyTicket.State.VALID));
+            && cuts.subList(0, released).stream().allMatch(Cut::valid));
   }
 
   /** The part that may be sent now, under the route that the consumer has now. */
   Fetch.Part release(Consumers.Route routeNow, boolean takesEmptyBatches, Meter meter) {
     PartitionState state = feed.partition.state();
+    if (!vouched && !feed.partition.serves()) {
+      // Its end offset may be behind what another leader has acknowledged.
+      outcome = Outcome.NOT_LEADER;
+    }
     List<ByteBuffer> batches = new ArrayList<>();
     if (!failed() && route.equals(routeNow) && state.policies().size() == policies) {
       long covered = want.offset();
       long afterLastEvent = want.offset();
       int valid = 0;
-      while (valid < cuts.size() && sources.get(valid).check() == KeyTicket.State.VALID) {
+      while (valid < cuts.size() && cuts.get(valid).valid()) {
         Cut cut = cuts.get(valid++);
         batches.add(cut.batch().duplicate());
         meter.delivered(BatchHeader.count(cut.batch()), cut.bytes());

@@ -1,7 +1,9 @@
 package io.shredlog.log.fetch;
 
+import io.shredlog.keys.KeyTicket;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one consumer gets of a page.
@@ -11,7 +13,16 @@ import java.util.Map;
  * @param endOffset every wanted event before this offset is in the batch
  * @param counts how many events of each entity type it has
  */
-record Cut(ByteBuffer batch, long afterLastEvent, long endOffset, Map<String, Integer> counts) {
+record Cut(
+    ByteBuffer batch,
+    long afterLastEvent,
+    long endOffset,
+    Map<String, Integer> counts,
+    @Nullable KeyTicket ticket) {
+  boolean valid() {
+    return Page.check(ticket) == KeyTicket.State.VALID;
+  }
+
   int bytes() {
     return batch.remaining();
   }

@@ -5,7 +5,6 @@ import io.shredlog.keys.KeyTicket;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
 import io.shredlog.log.replica.LocalPartition;
-import io.shredlog.log.replica.Priority;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.UnopenableException;
@@ -26,6 +25,8 @@ final class Feed {
   /** Stored bytes in a page. Opened, it stays below the size that the collector handles apart. */
   private static final int PAGE_STORED_BYTES = 128 << 10;
 
+  private static final long USUAL_PAGE_BYTES = 3L * PAGE_STORED_BYTES;
+
   /** A reader further than this many offsets from the end is replaying history. */
   private static final long TAIL_OFFSETS = 100_000;
 
@@ -40,6 +41,10 @@ final class Feed {
       new ConcurrentSkipListMap<>(
           Comparator.comparingLong(Key::form).thenComparingLong(Key::offset));
   private final Map<Key, CompletableFuture<Page>> loading = new ConcurrentHashMap<>();
+
+  // What the last page suggests of the next.
+  private volatile long offsetBytes = 600;
+  private volatile long pageBytes = USUAL_PAGE_BYTES;
 
   private long horizonBeat = -1;
   private long horizon;
@@ -57,6 +62,11 @@ final class Feed {
       horizon = partition.state().endOffset();
     }
     return horizon;
+  }
+
+  /** About how large a page will be that may cover this many offsets. */
+  long expectedBytes(long offsets) {
+    return Math.min(Math.min(offsets, pageBytes) * offsetBytes, pageBytes);
   }
 
   private static Key keyOf(PartitionState state, View view, long offset) {
@@ -109,13 +119,18 @@ final class Feed {
     boolean tail =
         key.offset() >= state.marker(view.generation())
             && state.endOffset() - key.offset() < TAIL_OFFSETS;
-    return partition
-        .read(view, key.offset(), end, PAGE_STORED_BYTES, tail ? Priority.LIVE : Priority.BULK)
+    PageBudget budget = tail ? path.tailPages : path.historyPages;
+    return budget
+        .make(
+            expectedBytes(end - key.offset()),
+            () -> partition.read(view, key.offset(), end, PAGE_STORED_BYTES, budget.priority))
         .thenApply(
             read -> {
               var page = new Page(read);
               pages.put(key, page);
-              (tail ? path.tailPages : path.historyPages).add(page, () -> pages.remove(key, page));
+              offsetBytes = 1 + page.bytes() / (page.endOffset - page.baseOffset);
+              pageBytes = Math.max(USUAL_PAGE_BYTES, page.bytes());
+              budget.add(page, () -> pages.remove(key, page));
               return page;
             })
         .whenComplete((_, error) -> report(error));

@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.log.Fetch;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.Priority;
 import io.shredlog.log.replica.Replicas;
 import io.shredlog.runtime.Loop;
 import java.time.Duration;
@@ -36,8 +37,8 @@ public final class FetchPath {
     this.replicas = replicas;
     loop = node.env().threads().sharedLoop();
     beats = new Beats(node.env(), loop);
-    tailPages = new PageBudget(node.env().clock(), node.memoryBytes() / 16);
-    historyPages = new PageBudget(node.env().clock(), node.memoryBytes() / 32);
+    tailPages = new PageBudget(node.env(), Priority.LIVE, node.memoryBytes() / 16);
+    historyPages = new PageBudget(node.env(), Priority.BULK, node.memoryBytes() / 32);
     loop.every(Duration.ofMillis(500), () -> run(this::sweep));
   }
 

@@ -25,7 +25,9 @@ final class Page {
   final long baseOffset;
   final long endOffset;
 
+  /** Null if no erasure can overtake the page. */
   private final @Nullable KeyTicket ticket;
+
   private final byte[] batch;
   private final long[] offsets;
 
@@ -74,6 +76,10 @@ final class Page {
 
   /** Whether the page may be sent now. */
   KeyTicket.State check() {
+    return check(ticket);
+  }
+
+  static KeyTicket.State check(@Nullable KeyTicket ticket) {
     return ticket == null ? KeyTicket.State.VALID : ticket.check();
   }
 
@@ -124,13 +130,13 @@ final class Page {
       }
     }
     if (count == 0) {
-      return new Cut(ByteBuffer.allocate(0), from, end, Map.of());
+      return new Cut(ByteBuffer.allocate(0), from, end, Map.of(), ticket);
     }
     ByteBuffer picked =
         count == offsets.length
             ? ByteBuffer.wrap(batch)
             : WireBatches.finish(copy(first, last, takes, size), count, end);
-    return new Cut(picked, offsets[last] + 1, end, byName(counts));
+    return new Cut(picked, offsets[last] + 1, end, byName(counts), ticket);
   }
 
   private int sizeOf(int event) {

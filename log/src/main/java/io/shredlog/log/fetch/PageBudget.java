@@ -1,27 +1,43 @@
 package io.shredlog.log.fetch;
 
 import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.ViewPage;
+import io.shredlog.log.replica.Priority;
+import io.shredlog.log.replica.Throttle;
 import io.shredlog.runtime.Clock;
+import io.shredlog.runtime.Env;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Bounds the cached pages of all partitions by size and by age, dropping the oldest first. */
+/** Bounds all partitions' pages of one priority: those being made, and those that are cached. */
 final class PageBudget {
   private static final long MAX_AGE_NANOS = 3_000_000_000L;
   private static final int OVERHEAD_BYTES = 1024;
 
   private record Held(Page page, long sinceNanos, Runnable evict) {}
 
+  final Priority priority;
+
+  private final Throttle making;
   private final Clock clock;
   private final long limitBytes;
   private final Deque<Held> held = new ArrayDeque<>();
   private long bytes;
 
-  PageBudget(Clock clock, long limitBytes) {
-    this.clock = clock;
+  PageBudget(Env env, Priority priority, long limitBytes) {
+    this.priority = priority;
     this.limitBytes = limitBytes;
+    clock = env.clock();
+    making = new Throttle(priority.workers(env.threads()), limitBytes / 4);
   }
 
+  CompletableFuture<ViewPage> make(long expectedBytes, Supplier<CompletableFuture<ViewPage>> read) {
+    return making.run(expectedBytes, read);
+  }
+
+  /** Counts a cached page, and drops the oldest to make room. */
   synchronized void add(Page page, Runnable evict) {
     held.addLast(new Held(page, clock.nanos(), evict));
     bytes += weightOf(page);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,7 @@ final class PendingFetch implements Fetch.Answer {
   /** How long past its deadline a fetch that has nothing waits for pages under way. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
-  private static final int GUESSED_EVENT_BYTES = 600;
-  private static final int GUESSED_PAGE_EVENTS = 700;
+  private static final Duration RETRY = Duration.ofMillis(200);
   private static final int MAX_ROUNDS_WITH_EVENTS = 4;
 
   final CompletableFuture<Fetch.Answer> answer = new CompletableFuture<>();
@@ -41,6 +41,7 @@ final class PendingFetch implements Fetch.Answer {
   private boolean loading;
   private int loadRounds;
   private boolean due;
+  private boolean retryDue;
 
   PendingFetch(FetchPath path, Fetch fetch, int maxBytes) {
     this.path = path;
@@ -121,7 +122,17 @@ final class PendingFetch implements Fetch.Answer {
       finish();
     } else {
       path.beats.await(this, beat);
+      if (!retryDue && cursors.stream().anyMatch(cursor -> cursor != null && cursor.resting())) {
+        retryDue = true;
+        after(RETRY, this::retry);
+      }
     }
+  }
+
+  private synchronized void retry() {
+    retryDue = false;
+    cursors.stream().filter(Objects::nonNull).forEach(Cursor::rouse);
+    wake();
   }
 
   private long gather(long beat) {
@@ -150,7 +161,7 @@ final class PendingFetch implements Fetch.Answer {
     for (Cursor cursor : cursors) {
       if (cursor != null && cursor.starved() && (expected == 0 || expected < maxBytes)) {
         loads.add(cursor.load());
-        expected += Math.min(cursor.behind(), GUESSED_PAGE_EVENTS) * GUESSED_EVENT_BYTES;
+        expected += cursor.expectedBytes();
       }
     }
     if (loads.isEmpty()) {

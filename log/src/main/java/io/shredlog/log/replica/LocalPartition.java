@@ -194,7 +194,8 @@ public final class LocalPartition implements Partition {
               PageMaker maker = host.pageMakers.take();
               return maker
                   .make(
-                      new PageMaker.Order(stored, view, offset, endOffset, mask, priority, workers))
+                      new PageMaker.Order(
+                          stored, view, offset, endOffset, maxBytes, mask, priority, workers))
                   .whenComplete((_, _) -> host.pageMakers.giveBack(maker, maker.heldBytes()));
             },
             workers);

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * next.
  */
 final class PageMaker {
-  /** A page ends early at this size, however well its batches were compressed. */
-  private static final int MAX_DECODED_BYTES = 8 << 20;
+  /** A page ends early once it has grown this much, however well its batches were compressed. */
+  private static final long MAX_GROWTH = 8;
 
   /**
    * One page to make.
@@ -43,6 +43,7 @@ final class PageMaker {
       View view,
       long offset,
       long endOffset,
+      int maxBytes,
       @Nullable StreamRules mask,
       Priority priority,
       Workers workers) {}
@@ -61,8 +62,8 @@ final class PageMaker {
     this.keys = keys;
   }
 
-  int heldBytes() {
-    return Math.max(events.sizeBytes(), spare.sizeBytes());
+  long heldBytes() {
+    return Math.max(events.heldBytes(), spare.heldBytes());
   }
 
   CompletableFuture<ViewPage> make(Order order) {
@@ -88,7 +89,10 @@ final class PageMaker {
         continue;
       }
       boolean tooWide = batch.endOffset() - order.offset() > Integer.MAX_VALUE;
-      if (!first && (batch.form() != form || tooWide || events.sizeBytes() > MAX_DECODED_BYTES)) {
+      if (!first
+          && (batch.form() != form
+              || tooWide
+              || events.sizeBytes() > MAX_GROWTH * order.maxBytes())) {
         endOffset = batch.baseOffset();
         return;
       }

@@ -48,7 +48,12 @@ final class Repair {
     this.node = node;
     this.partition = partition;
     this.log = log;
-    log.onDamage(index -> damaged.compareAndSet(0, index));
+    log.onDamage(
+        index -> {
+          if (damaged.compareAndSet(0, index)) {
+            node.env().threads().bulk().execute(this::tick);
+          }
+        });
   }
 
   /** Answers a peer. It blocks on the disk. */
@@ -66,7 +71,7 @@ final class Repair {
   }
 
   /** Starts or retries a repair, if one is needed. */
-  void tick() {
+  synchronized void tick() {
     long index = damaged.get();
     if (index == 0 || running) {
       return;
