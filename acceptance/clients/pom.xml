@@ -24,4 +24,18 @@
       <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.11.0</version></plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- MirrorMaker 2, for timing imports. Maven Central has it only up to this release. -->
+    <profile>
+      <id>mirror</id>
+      <properties>
+        <kafka.version>4.3.2</kafka.version>
+        <outputDirectory>target/mirror</outputDirectory>
+      </properties>
+      <dependencies>
+        <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-mirror</artifactId><version>${kafka.version}</version></dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -63,6 +64,9 @@ class JavaClientTest {
     assertRefused(new NewTopic("wide", 1, (short) 5), InvalidReplicationFactorException.class);
     assertRefused(topic("../escape", 1), InvalidTopicException.class);
     assertRefused(topic("taken", 1), TopicExistsException.class);
+    assertRefused(topic("shredlog-mine", 1), InvalidRequestException.class);
+    assertThatThrownBy(admin.deleteTopics(List.of("shredlog-erasures")).all()::get)
+        .hasCauseInstanceOf(InvalidRequestException.class);
     assertThatThrownBy(
             admin.createPartitions(Map.of("taken", NewPartitions.increaseTo(2))).all()::get)
         .hasCauseInstanceOf(UnsupportedVersionException.class);

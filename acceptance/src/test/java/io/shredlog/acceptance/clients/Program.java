@@ -19,6 +19,7 @@ final class Program implements AutoCloseable {
   /** Where {@code acceptance/install-clients} puts things. */
   static final Path CLIENTS = Clusters.LAUNCHER.resolveSibling("acceptance/clients");
 
+  private static final boolean MEASURING = Boolean.getBoolean("shredlog.measure");
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private final Process process;
@@ -40,19 +41,25 @@ final class Program implements AutoCloseable {
 
   /** The command that runs one of Apache Kafka's main classes. */
   static List<String> kafka(String mainClass, List<String> arguments) {
+    return java("target/dependency", mainClass, arguments);
+  }
+
+  /** The command that runs a main class from the jars in one of the clients' folders. */
+  static List<String> java(String jars, String mainClass, List<String> arguments) {
     var command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx768m",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
+                // Tests want a quick start, and a measurement wants Kafka at its best.
+                MEASURING ? "-Xmx4g" : "-Xmx768m",
+                "-XX:TieredStopAtLevel=" + (MEASURING ? 4 : 1),
+                MEASURING ? "-XX:+UseG1GC" : "-XX:+UseSerialGC",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dfile.encoding=UTF-8",
                 "-Dstdout.encoding=UTF-8",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
                 "-cp",
-                CLIENTS.resolve("target/dependency") + "/*:" + CLIENTS.resolve("target/sink"),
+                CLIENTS.resolve(jars) + "/*:" + CLIENTS.resolve("target/sink"),
                 mainClass));
     command.addAll(arguments);
     return command;

@@ -39,7 +39,8 @@ enum StockClient {
           case JAVA_CLASSIC, JAVA_KIP_848 ->
               console(
                   "ConsoleProducer",
-                  account.file(account.java()),
+                  // The tool gives up far sooner than the library does by default.
+                  account.file(account.java("retries=1000000", "request.timeout.ms=30000")),
                   "--bootstrap-server %s --topic %s --compression-codec %s --reader-property parse.key=true"
                       .formatted(account.bootstrap(), topic, codec));
           case KCAT ->

@@ -122,14 +122,16 @@ public final class TopicAdminApi {
 
   private CompletableFuture<Void> delete(Request<?> request, DeleteTopicState topic) {
     requireAdmin(request);
-    if (topic.name() != null) {
-      return node.streams().delete(topic.name());
+    String name = topic.name();
+    if (name == null) {
+      StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
+      if (stream == null) {
+        throw Errors.UNKNOWN_TOPIC_ID.exception();
+      }
+      name = stream.name();
     }
-    StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
-    if (stream == null) {
-      throw Errors.UNKNOWN_TOPIC_ID.exception();
-    }
-    return node.streams().delete(stream.name());
+    StreamInfo.requireUsers(name);
+    return node.streams().delete(name);
   }
 
   private void requireAdmin(Request<?> request) {
