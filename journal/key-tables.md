@@ -1,0 +1,34 @@
+# Key tables that only grow, and a wrap that needs no slot
+
+## The problem
+
+A migration makes a key for everyone in history, 3 million in the one-machine benchmark, and each is then fetched by up to three nodes.
+A slot is fixed by the entry that makes the key, but a leader has to propose a wrapped key before it knows where that entry will land.
+
+## Options for the wrap
+
+| option | cost | objection |
+|---|---|---|
+| AES-GCM or AES-KW under the slot's leaf | 0.9 or 1.4 µs an unwrap (earlier measurements), and 8-16 more bytes | The leader must predict slots, and a conditional entry that loses wastes or shifts them. |
+| The leaf is the key | Nothing stored | The keepers alone would hold every key, and a slot used twice would give two people one key. |
+| XOR with the leaf | A few nanoseconds beside the leaf itself | No tag, so a wrong master key goes unnoticed. |
+
+We chose XOR. A leaf wraps one key only, so it is a one-time pad. Drawing the wrapped form at random is the same as drawing the key, so the
+leader proposes 32 random bytes, the slot is assigned as the entry is applied, and no open key exists before the commit. In place of a tag, every
+command names its registry, and a shard refuses to serve under another. Logs and snapshots have their own checksums.
+
+## Options for the table
+
+| option | look-up | snapshot |
+|---|---|---|
+| RocksDB | 3-5 µs (earlier measurement) | A checkpoint. It can't run in the simulator. |
+| One open-addressed table of 64-byte entries | 70-375 ns (earlier measurement) | Needs a copy or copy-on-write, and doubling stalls the loop. |
+| Rows that only grow, with an index in 256 parts | One more cache miss | The first n rows, with no copy. |
+
+We chose rows. An erasure adds a row and leaves the old one, which is harmless once its slot is punctured. The same property makes backups of
+keys incremental, and lets a takeover merge copies by taking the longest. The table takes 67-78 bytes a person; a test holds it under 80.
+
+## What failed
+
+The cache had 128 stripes whatever its size. In a test with a 64 KB cache each stripe was one bucket, and 2 of 300 keys were evicted from a cache
+that was a quarter full. Stripes now follow the size, and a stripe grows before it evicts.
