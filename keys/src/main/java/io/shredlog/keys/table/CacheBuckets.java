@@ -62,25 +62,6 @@ final class CacheBuckets {
     return true;
   }
 
-  /** Asks for the tags that a look-up will read. */
-  void wantTags(long hash, Prefetch prefetch) {
-    if (tags.length > 0) {
-      prefetch.want(tags, firstBucket(hash));
-      prefetch.want(tags, secondBucket(hash));
-    }
-  }
-
-  /** Asks for the entry that a look-up will most likely read. Both its ends: it may span lines. */
-  void wantEntry(long hash, Prefetch prefetch) {
-    if (tags.length > 0) {
-      int first = firstBucket(hash);
-      int bucket = waysTagged(first, tagOf(hash)) != 0 ? first : secondBucket(hash);
-      long start = startOf(bucket * WAYS + firstWay(waysTagged(bucket, tagOf(hash))) % WAYS);
-      prefetch.want(entries, start);
-      prefetch.want(entries, start + ENTRY_BYTES - Long.BYTES);
-    }
-  }
-
   void put(long hash, long hi, long lo, byte[] key, int offset) {
     if (find(hash, hi, lo) == MISSING) {
       long start = startOf(claim(hash));

@@ -12,10 +12,6 @@ final class CacheStripe {
     this.maxBuckets = Math.clamp(maxBytes / CacheBuckets.BUCKET_BYTES, 1, 1 << 24);
   }
 
-  CacheBuckets buckets() {
-    return buckets;
-  }
-
   boolean get(long hash, long hi, long lo, byte[] into, int offset) {
     long stamp = lock.tryOptimisticRead();
     boolean hit = buckets.get(hash, hi, lo, into, offset);

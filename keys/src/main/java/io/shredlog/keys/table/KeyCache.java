@@ -28,23 +28,6 @@ public final class KeyCache {
     }
   }
 
-  /**
-   * Brings into the processor's cache what the look-ups of some ids will read, so that their waits
-   * for memory overlap. The ids are packed as {@code hi, lo, hi, lo...}.
-   */
-  public void prefetch(long[] ids, int first, int count, Prefetch prefetch) {
-    for (int i = first; i < first + count; i++) {
-      long hash = IdHash.of(ids[2 * i], ids[2 * i + 1]);
-      stripeOf(hash).buckets().wantTags(hash, prefetch);
-    }
-    prefetch.fetch();
-    for (int i = first; i < first + count; i++) {
-      long hash = IdHash.of(ids[2 * i], ids[2 * i + 1]);
-      stripeOf(hash).buckets().wantEntry(hash, prefetch);
-    }
-    prefetch.fetch();
-  }
-
   /** Copies a key out. On a miss the target holds nothing of use. */
   public boolean get(long hi, long lo, byte[] into, int offset) {
     long hash = IdHash.of(hi, lo);

@@ -65,31 +65,6 @@ public final class RowTable {
     }
   }
 
-  /** Asks for the cell of the index that {@link #find} will read first. */
-  public void wantCell(long hi, long lo, Prefetch prefetch) {
-    long hash = IdHash.of(hi, lo);
-    MemorySegment part = parts.get(partOf(hash));
-    prefetch.want(part, home(tagOf(hash), part.byteSize() - Long.BYTES));
-  }
-
-  /** Asks for the row that {@link #find} will most likely give. It reads the index alone. */
-  public void wantRow(long hi, long lo, Prefetch prefetch) {
-    long hash = IdHash.of(hi, lo);
-    MemorySegment part = parts.get(partOf(hash));
-    long mask = part.byteSize() - Long.BYTES;
-    long cell;
-    long at = home(tagOf(hash), mask);
-    do {
-      cell = (long) CELL.getAcquire(part, at);
-      at = (at + Long.BYTES) & mask;
-    } while (cell != 0 && (int) (cell >>> 32) != tagOf(hash));
-    if (cell != 0) {
-      int row = (int) cell - 1;
-      prefetch.want(chunkOf(row), startOf(row));
-      prefetch.want(chunkOf(row), startOf(row) + rowBytes - Long.BYTES);
-    }
-  }
-
   /** Adds a row, which from now on is the one found for its id. */
   public void append(byte[] from, int offset) {
     int row = size;
