@@ -86,6 +86,33 @@ class TakeoverTest {
   }
 
   @Test
+  void theOldClusterStopsTakingEvenAppendsThatNeedNoKey() {
+    Site old = Site.owner(7, null).visit("ada");
+    old.backUp(store);
+
+    old.attached().restore(store).takeOver(store, null).sleep(Duration.ofSeconds(1));
+
+    assertThat(old.tryVisit("ben")).isNotEqualTo(Outcome.OK);
+    assertThat(old.world.await(old.node().alarms().list())).anyMatch(a -> a.kind().equals("fenced"));
+  }
+
+  @Test
+  void theKeepersRestartWithoutTheClusterThatFoundedThem() {
+    Site old = Site.owner(8, POLICY).visit("ada", "ben");
+    old.backUp(store);
+    old.loseLogNodes();
+    Site heir = old.attached().restore(store).takeOver(store, null);
+
+    for (int keeper : old.cluster.ids().subList(3, 7)) {
+      old.cluster.machine(keeper).cutPower();
+      old.cluster.start(keeper);
+    }
+
+    heir.erase("ada", ERASED);
+    assertThat(heir.names()).containsExactly("null", "BEN");
+  }
+
+  @Test
   void aSecondTakeoverDoesNotLoadKeysThatTheFirstDestroyed() {
     Site old = Site.owner(5, POLICY).visit("ada");
     old.backUp(store);

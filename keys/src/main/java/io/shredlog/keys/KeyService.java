@@ -14,8 +14,7 @@ public final class KeyService {
 
   /** Returns at once. Look-ups are refused until the keepers have granted a lease. */
   public static Keys start(NodeContext node) {
-    var view =
-        new LedgerView(Ledger.connect(node), node.metadata(), node.env().threads().controlLoop());
+    var view = new LedgerView(node);
     var hosted = new HostedShards(node, view);
     var tables = new TableCopier(node, view);
     var resolver = new Resolver(node, view, hosted, tables);

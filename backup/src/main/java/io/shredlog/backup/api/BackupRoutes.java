@@ -9,6 +9,7 @@ import io.shredlog.keys.KeyTables;
 import io.shredlog.runtime.Nothing;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * needs to reach the destination, and the caller sees only ciphertext and wrapped keys.
  */
 public final class BackupRoutes {
+  /** What a backup's id looks like: the time in UTC, and a few random digits. */
+  public static final String ID_PATTERN = "\\d{8}-\\d{6}-[0-9a-f]{7}";
+
   /**
    * Begins a backup.
    *
+   * @param backup an id from {@link #NEW_ID}
    * @param parent the newest backup already at the destination, to share chunks with
    */
-  public record Begin(String destination, List<String> skipStreams, @Nullable Outline parent) {}
+  public record Begin(String backup, String destination, List<String> skipStreams, @Nullable Outline parent) {}
 
   /** One partition of a stream in a backup. */
   public record Place(String backup, SavedStream stream, int partition) {}
@@ -62,7 +67,16 @@ public final class BackupRoutes {
       BackupInfo info,
       SortedMap<String, String> policies,
       BackupInfo newestKeys,
-      List<Integer> keyRowLimits) {}
+      List<Integer> keyRowLimits) {
+
+    /** Whether a takeover that didn't have this backup destroyed some of its keys. */
+    public boolean lostKeysOf(Manifest manifest) {
+      return IntStream.range(0, keyRowLimits.size()).anyMatch(shard -> manifest.keys().get(shard).end() > keyRowLimits.get(shard));
+    }
+  }
+
+  public static final Route<Nothing, Of> NEW_ID =
+      Route.query("backup/new-id", "Draw an id for a backup.", Grant.ADMIN, Nothing.class, Of.class);
 
   public static final Route<Begin, Outline> BEGIN =
       Route.action("backup/begin", "Begin a backup.", Grant.ADMIN, Begin.class, Outline.class);

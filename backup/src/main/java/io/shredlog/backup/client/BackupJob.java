@@ -59,15 +59,13 @@ public final class BackupJob {
    */
   public Result run(List<String> skipStreams, boolean full) {
     if (!full && !repository.ids().isEmpty()) {
-      parent = repository.newest().manifest();
+      parent = newestThere();
       present.addAll(repository.chunks());
     }
-    Outline outline =
-        admin.call(
-            BackupRoutes.BEGIN,
-            new BackupRoutes.Begin(
-                repository.location(), skipStreams, parent == null ? null : parent.outline()));
+    String id = admin.call(BackupRoutes.NEW_ID, Nothing.NOTHING).backup();
+    var begin = new BackupRoutes.Begin(id, repository.location(), skipStreams, parent == null ? null : parent.outline());
     try {
+      Outline outline = admin.call(BackupRoutes.BEGIN, begin);
       var manifest =
           new Manifest(
               outline,
@@ -79,7 +77,15 @@ public final class BackupJob {
       var finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);
       return new Result(admin.call(BackupRoutes.FINISH, finish), newBytes.get());
     } catch (Refusal failure) {
-      throw abandon(outline.id(), failure);
+      throw abandon(id, failure);
+    }
+  }
+
+  private Manifest newestThere() {
+    try {
+      return repository.newest().manifest();
+    } catch (Refusal unreadable) {
+      throw Refusal.invalid(unreadable.getMessage() + " To back up regardless, add --full.");
     }
   }
 
@@ -87,8 +93,11 @@ public final class BackupJob {
     try {
       admin.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
       return cause;
-    } catch (Refusal _) {
-      String advice = " Then clear what it left with `shredlog backup revoke " + id + "`.";
+    } catch (Refusal again) {
+      if (!again.retriable()) {
+        return cause;
+      }
+      String advice = " If `shredlog backup list` shows " + id + ", revoke it.";
       return new Refusal(cause.kind(), cause.getMessage() + advice, null);
     }
   }

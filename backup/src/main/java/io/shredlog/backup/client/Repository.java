@@ -1,5 +1,6 @@
 package io.shredlog.backup.client;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.Manifest.Chunk;
@@ -34,7 +35,7 @@ public final class Repository {
 
   /** The ids of the backups here. They start with the time, so the oldest is first. */
   public List<String> ids() {
-    return store.list(MANIFESTS).stream().filter(name -> name.matches("[0-9a-f-]+")).toList();
+    return store.list(MANIFESTS).stream().filter(name -> name.matches(BackupRoutes.ID_PATTERN)).toList();
   }
 
   /** The backup here that began last. */

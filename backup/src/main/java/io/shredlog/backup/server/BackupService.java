@@ -11,6 +11,7 @@ import io.shredlog.log.Partitions;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Nothing;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts a log node's part in backups and restores. */
 public final class BackupService {
@@ -28,6 +29,7 @@ public final class BackupService {
     chunks.serve();
 
     AdminApi admin = node.admin();
+    admin.serve(BackupRoutes.NEW_ID, (_, _) -> CompletableFuture.completedFuture(backups.newId()));
     admin.serve(BackupRoutes.BEGIN, backups::begin);
     admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
     admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));

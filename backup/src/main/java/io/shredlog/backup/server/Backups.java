@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The life of a backup in the ledger: begun, finished, checked and revoked. */
 final class Backups {
   private static final DateTimeFormatter ID_TIME =
-      DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss").withZone(ZoneOffset.UTC);
+      DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS").withZone(ZoneOffset.UTC);
 
   private final NodeContext node;
   private final Keys keys;
@@ -46,13 +46,23 @@ final class Backups {
     this.copies = copies;
   }
 
+  /** Ids sort by time. They are drawn apart from {@link #begin}, so that it can be repeated. */
+  BackupRoutes.Of newId() {
+    Instant now = Instant.ofEpochMilli(node.env().clock().epochMillis());
+    return new BackupRoutes.Of(ID_TIME.format(now) + node.env().entropy().hex(2));
+  }
+
   CompletableFuture<Outline> begin(String principal, BackupRoutes.Begin request) {
     if (keys.readOnly()) {
-      throw Refusal.conflict("This cluster is a drill. Back up the cluster that owns the keepers.");
+      throw Refusal.conflict("This cluster is a drill, or was taken over. Back up the one that owns the keepers.");
+    }
+    if (!request.backup().matches(BackupRoutes.ID_PATTERN)) {
+      throw Refusal.invalid("That is not a backup's id. Get one from backup/new-id.");
     }
     var identity = keys.tables().identity();
     var offsets = node.admin().call(principal, OffsetRoutes.LIST, Nothing.NOTHING);
-    return CompletableFuture.allOf(identity, offsets)
+    var unused = Catalogue.read(ledger).thenAccept(known -> known.requireOpen(request.backup()));
+    return CompletableFuture.allOf(identity, offsets, unused)
         .thenCompose(_ -> node.metadata().latest())
         .thenCompose(image -> begin(request, identity.resultNow(), offsets.resultNow(), image));
   }
@@ -63,15 +73,12 @@ final class Backups {
     return Catalogue.read(ledger)
         .thenCompose(
             catalogue -> {
-              BackupInfo.State state = catalogue.state(catalogue.require(finish.backup()));
-              if (state == BackupInfo.State.REVOKED
-                  || (state == BackupInfo.State.COMPLETE && !catalogue.has(done))) {
-                throw Refusal.conflict(
-                    "Backup %s was revoked or finished meanwhile. Run it again."
-                        .formatted(finish.backup()));
+              if (!catalogue.has(done)) {
+                catalogue.requireOpen(catalogue.require(finish.backup()).backup());
               }
               return Catalogue.write(ledger, done);
             })
+        .thenCompose(_ -> copies.review())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenApply(catalogue -> info(catalogue, finish.backup()));
   }
@@ -121,12 +128,12 @@ final class Backups {
             .toList();
     List<String> names = streams.stream().map(StreamInfo::name).toList();
     long now = node.env().clock().epochMillis();
-    String id = ID_TIME.format(Instant.ofEpochMilli(now)) + "-" + node.env().entropy().hex(3);
+    String id = request.backup();
     List<Held> held = streams.stream().map(stream -> Held.of(stream, image)).toList();
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
     return Catalogue.write(
             ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
-        .thenCompose(_ -> copies.settle())
+        .thenCompose(_ -> copies.review())
         .thenCompose(
             _ -> Futures.all(streams.stream().map(s -> save(id, s, request.parent())).toList()))
         .thenApply(

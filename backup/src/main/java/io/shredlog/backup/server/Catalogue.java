@@ -25,9 +25,11 @@ import java.util.stream.IntStream;
 /** The ledger's facts about backups, at one moment. */
 final class Catalogue {
   private final SortedMap<String, Fact> facts = new TreeMap<>();
+  private final List<Fact.PolicyAttached> policies;
 
   private Catalogue(Map<String, byte[]> notes) {
     notes.forEach((name, bytes) -> facts.put(name, Fact.FORMAT.decode("Note " + name, bytes)));
+    policies = all(Fact.PolicyAttached.class);
   }
 
   static CompletableFuture<Catalogue> read(Ledger ledger) {
@@ -54,6 +56,13 @@ final class Catalogue {
             () ->
                 Refusal.notFound(
                     "The ledger has no backup " + backup + ". See `shredlog backup list`."));
+  }
+
+  /** Refuses the id of a backup that is finished or revoked. */
+  void requireOpen(String backup) {
+    if (has(new Fact.Revoked(backup)) || done(backup).isPresent()) {
+      throw Refusal.conflict("Backup " + backup + " is already finished or revoked. Start another.");
+    }
   }
 
   boolean revoked(Begun backup, Held held) {
@@ -109,16 +118,16 @@ final class Catalogue {
     if (!done.manifestSha256().equals(claim.manifestSha256())) {
       throw Refusal.conflict(name + " is not what the ledger registered. Use another copy of it.");
     }
-    var policies = new TreeMap<String, String>();
+    var later = new TreeMap<String, String>();
     for (Held held : backup.held()) {
-      laterPolicy(held).ifPresent(later -> policies.put(held.streamId(), later.policy()));
+      laterPolicy(held).ifPresent(policy -> later.put(held.streamId(), policy.policy()));
     }
     return new Standing(
-        info(backup, rows), policies, info(newestKeys(), rows), keyRowLimits(backup, identity));
+        info(backup, rows), later, info(newestKeys(), rows), keyRowLimits(backup, identity));
   }
 
   private Optional<Fact.PolicyAttached> laterPolicy(Held held) {
-    return all(Fact.PolicyAttached.class).stream()
+    return policies.stream()
         .filter(policy -> policy.streamId().equals(held.streamId()))
         .filter(policy -> policy.generation() > held.generation())
         .max(Comparator.comparingInt(Fact.PolicyAttached::generation));
@@ -150,7 +159,11 @@ final class Catalogue {
   }
 
   private Optional<Done> done(Begun backup) {
-    return Optional.ofNullable((Done) facts.get(new Done(backup.backup(), "", 0, 0).name()));
+    return done(backup.backup());
+  }
+
+  private Optional<Done> done(String backup) {
+    return Optional.ofNullable((Done) facts.get(new Done(backup, "", 0, 0).name()));
   }
 
   private static List<String> names(Begun backup, Predicate<Held> which) {

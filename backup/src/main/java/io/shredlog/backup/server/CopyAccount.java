@@ -24,12 +24,13 @@ import java.util.concurrent.CompletableFuture;
 final class CopyAccount {
   static final String KIND = "backup";
 
-  private static final Duration REVIEW_EVERY = Duration.ofSeconds(2);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
-  private CompletableFuture<Void> review = Futures.done();
+  private boolean reviewing;
+  private long reviewedVersion;
 
   CopyAccount(NodeContext node, Keys keys) {
     this.node = node;
@@ -41,6 +42,11 @@ final class CopyAccount {
   void start() {
     Loop loop = node.env().threads().controlLoop();
     node.metadata().whileLeading(loop, () -> keepReviewing(loop));
+  }
+
+  /** Acts on the migrations that have overtaken backups. The list is settled before and after. */
+  CompletableFuture<Void> review() {
+    return settle().thenCompose(this::followMigrations).thenCompose(_ -> settle()).thenAccept(_ -> {});
   }
 
   /** Brings the list into line with the ledger as it is now. */
@@ -63,14 +69,23 @@ final class CopyAccount {
         .thenCompose(_ -> Catalogue.write(ledger, new Fact.StreamRevoked(backup, held.streamId())));
   }
 
+  /** Only a change to a stream, or a finished backup, gives a review anything to do. */
   private Timer keepReviewing(Loop loop) {
+    reviewedVersion = -1;
     return loop.every(
-        REVIEW_EVERY,
+        LOOK_EVERY,
         () -> {
-          if (review.isDone() && keys.leased() && !keys.readOnly()) {
-            review = settle().thenCompose(this::followMigrations);
+          long version = node.metadata().image().versionOf(StreamInfo.TABLE);
+          if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
+            reviewing = true;
+            loop.when(review(), _ -> reviewed(version), _ -> reviewed(-1));
           }
         });
+  }
+
+  private void reviewed(long streamsVersion) {
+    reviewing = false;
+    reviewedVersion = streamsVersion;
   }
 
   /** Notes each newer policy for restores, and revokes what a retirement has made needless. */

@@ -85,12 +85,13 @@ public final class Resolver implements Keys {
 
   @Override
   public CompletableFuture<byte[]> confirm(KeyBatch batch) {
-    return inspect(idsOf(batch), Urgency.BULK);
+    long[] ids = idsOf(batch);
+    return threads.bulk().compose(() -> inspect(ids, Urgency.BULK));
   }
 
   @Override
   public KeyInspector inspector() {
-    return ids -> inspect(ids, Urgency.LIVE);
+    return ids -> threads.live().compose(() -> inspect(ids, Urgency.LIVE));
   }
 
   @Override
@@ -231,15 +232,25 @@ public final class Resolver implements Keys {
     return answers.verdict(index) == Answers.Verdict.KEY;
   }
 
+  /** A replica's rows are committed, so its "has a key" is as good as the leader's. */
   private CompletableFuture<byte[]> inspect(long[] ids, Urgency urgency) {
-    int[] all = IntStream.range(0, ids.length / 2).toArray();
+    byte[] findings = new byte[ids.length / 2];
+    Arrays.fill(findings, KeyInspector.HAS_KEY);
+    boolean leased = view.leased();
+    int[] unsure =
+        IntStream.range(0, findings.length)
+            .filter(i -> !leased || !hostsLivingKey(ids[2 * i], ids[2 * i + 1]))
+            .toArray();
     return shards
-        .ask(ids, all, Question.Kind.INSPECT, urgency)
-        .thenApplyAsync(parts -> findings(parts, all.length), threads.live());
+        .ask(ids, unsure, Question.Kind.INSPECT, urgency)
+        .thenApplyAsync(parts -> record(parts, findings), threads.live());
   }
 
-  private static byte[] findings(List<Part> parts, int count) {
-    byte[] findings = new byte[count];
+  private boolean hostsLivingKey(long hi, long lo) {
+    return hosted.hasKey(shards.shardOf(hi, lo), hi, lo) && !view.erased().contains(hi, lo);
+  }
+
+  private static byte[] record(List<Part> parts, byte[] findings) {
     for (Part part : parts) {
       for (int i = 0; i < part.indexes().length; i++) {
         findings[part.indexes()[i]] =

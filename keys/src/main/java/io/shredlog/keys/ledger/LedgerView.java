@@ -2,6 +2,10 @@ package io.shredlog.keys.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
@@ -30,6 +34,7 @@ public final class LedgerView {
 
   private final Ledger ledger;
   private final Metadata metadata;
+  private final Alarms alarms;
   private final Loop loop;
   private final ErasedPeople erased = new ErasedPeople();
   private final List<LeaseHolder.Sink> keyHolders = new CopyOnWriteArrayList<>();
@@ -37,14 +42,16 @@ public final class LedgerView {
   private final CompletableFuture<Identity> met = new CompletableFuture<>();
   private volatile @Nullable Identity identity;
   private volatile long registryTag;
+  private volatile boolean fenced;
   private volatile @Nullable LeaseHolder lease;
   // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
   private volatile long position;
 
-  public LedgerView(Ledger ledger, Metadata metadata, Loop loop) {
-    this.metadata = metadata;
-    this.ledger = ledger;
-    this.loop = loop;
+  public LedgerView(NodeContext node) {
+    this.ledger = Ledger.connect(node);
+    this.metadata = node.metadata();
+    this.alarms = node.alarms();
+    this.loop = node.env().threads().controlLoop();
   }
 
   /** Adds something that holds keys. It hears of tombstones after {@link #erased} has them. */
@@ -71,7 +78,7 @@ public final class LedgerView {
 
   /** Asks the keepers again whether this cluster is their owner, as it is after a takeover. */
   public CompletableFuture<Identity> refreshIdentity() {
-    return ledger.identity().thenApplyAsync(this::adopt, loop);
+    return ledger.identity().whenComplete((_, failure) -> noteFence(failure)).thenApplyAsync(this::adopt, loop);
   }
 
   /** Completes once the keepers have first answered. */
@@ -99,7 +106,7 @@ public final class LedgerView {
   /** Whether this cluster may neither make keys nor speak for its shards to the ledger. */
   public boolean readOnly() {
     Identity known = identity;
-    return (known != null && !known.owner()) || Restoring.find(metadata.image()) != null;
+    return fenced || (known != null && !known.owner()) || Restoring.find(metadata.image()) != null;
   }
 
   /** The registry's identity; or a refusal, until {@link #met}. */
@@ -135,9 +142,16 @@ public final class LedgerView {
             + " See `shredlog cluster status`, and try again.");
   }
 
+  /** A drill may become the owner, and a node with no lease may have been fenced. */
   private void watchForTakeover() {
-    if (!identity().owner()) {
-      refreshIdentity().whenComplete((_, _) -> loop.after(TAKEOVER_POLL, this::watchForTakeover));
+    CompletableFuture<?> asked = identity().owner() && leased() ? Futures.done() : refreshIdentity();
+    asked.whenComplete((_, _) -> loop.after(TAKEOVER_POLL, this::watchForTakeover));
+  }
+
+  private void noteFence(@Nullable Throwable failure) {
+    if (failure != null && Refusal.of(failure).kind() == Refusal.Kind.DENIED) {
+      fenced = true;
+      alarms.raise(Alarm.of("fenced", Refusal.of(failure).getMessage()));
     }
   }
 

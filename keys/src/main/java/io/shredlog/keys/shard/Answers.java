@@ -7,13 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * What a shard says of each id in a {@link Question}: one byte, and then room for a key or a ledger
- * position.
+ * What a shard says of each id in a {@link Question}: one byte and then, unless it was an
+ * inspection, room for a key or a ledger position. The first byte of all is the size of each answer.
  */
 public record Answers(byte[] bytes) {
   static final Codec<Answers> CODEC = Codec.of(Answers::bytes, Answers::new);
 
-  private static final int BYTES_EACH = 1 + KEY_SIZE;
   private static final Verdict[] VERDICTS = Verdict.values();
 
   /** Ordinals are sent, so new verdicts go last. */
@@ -28,17 +27,23 @@ public record Answers(byte[] bytes) {
     PUNCTURED
   }
 
-  static Answers blank(int count) {
-    return new Answers(new byte[count * BYTES_EACH]);
+  static Answers blank(Question question) {
+    return blank(question.size(), question.kind() == Question.Kind.INSPECT ? 1 : 1 + KEY_SIZE);
+  }
+
+  private static Answers blank(int count, int bytesEach) {
+    byte[] bytes = new byte[1 + count * bytesEach];
+    bytes[0] = (byte) bytesEach;
+    return new Answers(bytes);
   }
 
   public Verdict verdict(int index) {
-    return VERDICTS[bytes[index * BYTES_EACH]];
+    return VERDICTS[bytes[startOf(index)]];
   }
 
   /** Where an answer's key starts in {@link #bytes}. */
   public int keyAt(int index) {
-    return index * BYTES_EACH + 1;
+    return startOf(index) + 1;
   }
 
   public long erasedAt(int index) {
@@ -47,29 +52,27 @@ public record Answers(byte[] bytes) {
 
   /** Takes some answers out, and zeroes them here. */
   public Answers take(int first, int count) {
-    var part = Arrays.copyOfRange(bytes, first * BYTES_EACH, (first + count) * BYTES_EACH);
-    Arrays.fill(bytes, first * BYTES_EACH, (first + count) * BYTES_EACH, (byte) 0);
-    return new Answers(part);
+    Answers part = blank(count, bytes[0]);
+    System.arraycopy(bytes, startOf(first), part.bytes, startOf(0), count * bytes[0]);
+    Arrays.fill(bytes, startOf(first), startOf(first + count), (byte) 0);
+    return part;
   }
 
-  /** Zeroes everything but the verdicts. */
-  void wipeKeys() {
-    for (int at = 0; at < bytes.length; at += BYTES_EACH) {
-      Arrays.fill(bytes, at + 1, at + BYTES_EACH, (byte) 0);
-    }
-  }
-
-  /** Zeroes everything. */
+  /** Zeroes every answer. */
   public void wipe() {
-    Arrays.fill(bytes, (byte) 0);
+    Arrays.fill(bytes, startOf(0), bytes.length, (byte) 0);
   }
 
   void set(int index, Verdict verdict) {
-    bytes[index * BYTES_EACH] = (byte) verdict.ordinal();
+    bytes[startOf(index)] = (byte) verdict.ordinal();
   }
 
   void setErased(int index, long position) {
     set(index, Verdict.ERASED);
     ByteBuffer.wrap(bytes).putLong(keyAt(index), position);
+  }
+
+  private int startOf(int index) {
+    return 1 + index * bytes[0];
   }
 }

@@ -49,16 +49,13 @@ public final class HostedShards implements LeaseHolder.Sink {
    */
   public boolean unwrap(int number, long hi, long lo, byte[] into, int offset) {
     ShardMachine shard = shards.get(number);
-    ShardKeyring keyring = shard == null ? null : shard.keyring().get();
-    if (shard == null || keyring == null) {
-      return false;
-    }
-    ShardTable table = shard.table();
-    int row = table.find(hi, lo);
-    return row != RowTable.ABSENT
-        && table.registry() == view.registryTag()
-        && table.erasedAt(row) == 0
-        && table.unwrap(row, keyring, into, offset);
+    return shard != null && shard.unwrap(hi, lo, into, offset);
+  }
+
+  /** Whether {@link #unwrap} would succeed. */
+  public boolean hasKey(int number, long hi, long lo) {
+    ShardMachine shard = shards.get(number);
+    return shard != null && shard.hasKey(hi, lo);
   }
 
   @Override

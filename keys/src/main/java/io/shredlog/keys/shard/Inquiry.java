@@ -80,7 +80,7 @@ final class Inquiry {
       throw notReady();
     }
     ShardTable table = shard.table();
-    var answers = Answers.blank(question.size());
+    var answers = Answers.blank(question);
     boolean whole = true;
     for (int i = 0; i < question.size() && whole; i++) {
       if (question.kind() == Question.Kind.INSPECT) {
@@ -93,9 +93,6 @@ final class Inquiry {
     if (!whole || !keyring.equals(shard.keyring().get()) || !view.leased()) {
       answers.wipe();
       throw notReady();
-    }
-    if (question.kind() == Question.Kind.INSPECT) {
-      answers.wipeKeys();
     }
     return answers;
   }
@@ -120,8 +117,7 @@ final class Inquiry {
     int row = table.find(question.hi(i), question.lo(i));
     long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : table.slot(row);
     if (slot != Ledger.NO_SLOT) {
-      boolean unwraps = keyring.leaf(slot, answers.bytes(), answers.keyAt(i));
-      answers.set(i, unwraps ? Verdict.KEY : Verdict.PUNCTURED);
+      answers.set(i, table.opens(row, keyring) ? Verdict.KEY : Verdict.PUNCTURED);
     }
   }
 

@@ -4,6 +4,8 @@ import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keys.table.RowTable;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.runtime.Refusal;
@@ -50,6 +52,20 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   /** Whether the keys here were wrapped by other keepers than the node's. Needs their identity. */
   boolean foreign() {
     return table.registry() != 0 && table.registry() != view.registryTag();
+  }
+
+  boolean unwrap(long hi, long lo, byte[] into, int offset) {
+    ShardTable rows = table;
+    int row = rowOfKey(rows, hi, lo);
+    ShardKeyring held = keyring.get();
+    return row != RowTable.ABSENT && held != null && rows.unwrap(row, held, into, offset);
+  }
+
+  boolean hasKey(long hi, long lo) {
+    ShardTable rows = table;
+    int row = rowOfKey(rows, hi, lo);
+    ShardKeyring held = keyring.get();
+    return row != RowTable.ABSENT && held != null && rows.opens(row, held);
   }
 
   /** Starts whatever had to wait for the keepers. Called often, from any thread. */
@@ -138,6 +154,12 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
       feed.cancel();
       feed = null;
     }
+  }
+
+  private int rowOfKey(ShardTable rows, long hi, long lo) {
+    int row = rows.find(hi, lo);
+    boolean key = row != RowTable.ABSENT && rows.erasedAt(row) == 0;
+    return key && rows.registry() == view.registryTag() ? row : RowTable.ABSENT;
   }
 
   private synchronized void feedIfLeading() {

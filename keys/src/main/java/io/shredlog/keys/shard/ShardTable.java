@@ -11,6 +11,7 @@ import io.shredlog.sealing.KeyId;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A key shard's replicated state: one row for each key made, and one for each tombstone. One thread
@@ -63,6 +64,14 @@ public final class ShardTable {
           into, offset + i, (long) LONGS.get(into, offset + i) ^ rows.longAt(row, WRAPPED_AT + i));
     }
     return true;
+  }
+
+  /** Whether the keyring still has the leaf of a row's slot. The row must have a slot. */
+  boolean opens(int row, ShardKeyring keyring) {
+    byte[] leaf = new byte[KEY_SIZE];
+    boolean reached = keyring.leaf(slot(row), leaf, 0);
+    Arrays.fill(leaf, (byte) 0);
+    return reached;
   }
 
   /** How many rows there are. */
