@@ -93,7 +93,8 @@ class TakeoverTest {
     old.attached().restore(store).takeOver(store, null).sleep(Duration.ofSeconds(1));
 
     assertThat(old.tryVisit("ben")).isNotEqualTo(Outcome.OK);
-    assertThat(old.world.await(old.node().alarms().list())).anyMatch(a -> a.kind().equals("fenced"));
+    assertThat(old.world.await(old.node().alarms().list()))
+        .anyMatch(a -> a.kind().equals("fenced"));
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.shredlog.keys;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
-import io.shredlog.keeper.Ledger;
 import io.shredlog.keys.client.Resolver;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.shard.HostedShards;

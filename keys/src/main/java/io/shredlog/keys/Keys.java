@@ -48,7 +48,9 @@ public interface Keys {
   /** Whether the node holds a lease now. */
   boolean leased();
 
-  /** Whether this cluster is a drill, is being restored or was taken over, and so takes no appends. */
+  /**
+   * Whether this cluster is a drill, is being restored or was taken over, and so takes no appends.
+   */
   boolean readOnly();
 
   /**
@@ -58,9 +60,9 @@ public interface Keys {
   CompletableFuture<KeyTicket> resolve(KeyBatch batch, Need need, Urgency urgency);
 
   /**
-   * Asks the shards what they hold, past all caches and tombstones aside. Gives one of
-   * {@link KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased
-   * person may still have a key until their erasure is {@code key-destroyed}.
+   * Asks the shards what they hold, past all caches and tombstones aside. Gives one of {@link
+   * KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased person may
+   * still have a key until their erasure is {@code key-destroyed}.
    */
   CompletableFuture<byte[]> confirm(KeyBatch batch);
 

@@ -39,7 +39,7 @@ class BackupUnderLoadTest {
         var producer = producer(cluster)) {
       Diary.create(cluster, PARTITIONS);
       IntStream.range(0, HISTORY).forEach(n -> send(producer, n));
- producer.flush();
+      producer.flush();
       Path backup = cluster.scratch().resolve("backup");
       report("backup", cluster.shredlog().json("backup", "create", backup));
 
@@ -48,7 +48,8 @@ class BackupUnderLoadTest {
         LockSupport.parkNanos(10_000_000);
       }
       long before = acknowledged.get();
-      var taken = CompletableFuture.runAsync(() -> cluster.shredlog().run("backup", "create", backup));
+      var taken =
+          CompletableFuture.runAsync(() -> cluster.shredlog().run("backup", "create", backup));
       while (cluster.shredlog().json("backup", "list").size() < 2 && !taken.isDone()) {
         LockSupport.parkNanos(10_000_000);
       }
@@ -63,9 +64,12 @@ class BackupUnderLoadTest {
       Path drill = cluster.scratch().resolve("drill");
       try {
         JsonNode restored =
-            cluster.shredlog().json("local", "restore", backup, drill, "--port", LocalCluster.freePorts());
+            cluster
+                .shredlog()
+                .json("local", "restore", backup, drill, "--port", LocalCluster.freePorts());
         report("restore", restored);
-        assertThat(checkEveryEvent(restored.get("bootstrap").asString())).isGreaterThanOrEqualTo(before);
+        assertThat(checkEveryEvent(restored.get("bootstrap").asString()))
+            .isGreaterThanOrEqualTo(before);
       } finally {
         cluster.shredlog().attempt("local", "stop", drill);
       }
@@ -102,7 +106,8 @@ class BackupUnderLoadTest {
         assertThat(events.count()).as("events after %d of %d", read, total).isPositive();
         for (var event : events) {
           assertThat(event.offset()).isEqualTo(next[event.partition()]++);
-          assertThat(event.value()).isEqualTo(page(event.offset() * PARTITIONS + event.partition()));
+          assertThat(event.value())
+              .isEqualTo(page(event.offset() * PARTITIONS + event.partition()));
           read++;
         }
       }
@@ -114,7 +119,11 @@ class BackupUnderLoadTest {
   private static byte[] page(long n) {
     byte[] text = new byte[340];
     new SplittableRandom(n).nextBytes(text);
-    return ("{\"type\":\"page\",\"by\":" + n / 2 + ",\"text\":\"" + Base64.getEncoder().encodeToString(text) + "\"}")
+    return ("{\"type\":\"page\",\"by\":"
+            + n / 2
+            + ",\"text\":\""
+            + Base64.getEncoder().encodeToString(text)
+            + "\"}")
         .getBytes(UTF_8);
   }
 
@@ -127,6 +136,7 @@ class BackupUnderLoadTest {
   private static void report(String what, JsonNode result) {
     double megabytes = result.get("bytes").asDouble() / 1e6;
     double seconds = result.get("seconds").asDouble();
-    System.out.printf("%s: %.0f MB in %.1f s, %.0f MB/s%n", what, megabytes, seconds, megabytes / seconds);
+    System.out.printf(
+        "%s: %.0f MB in %.1f s, %.0f MB/s%n", what, megabytes, seconds, megabytes / seconds);
   }
 }

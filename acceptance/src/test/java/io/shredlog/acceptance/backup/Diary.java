@@ -39,7 +39,9 @@ record Diary(String bootstrap) {
 
   static Diary create(LocalCluster cluster, int partitions) throws IOException {
     Path policy = Files.writeString(cluster.scratch().resolve("diary.yaml"), POLICY);
-    cluster.shredlog().run("stream", "create", "diary", "--partitions", partitions, "--policy", policy);
+    cluster
+        .shredlog()
+        .run("stream", "create", "diary", "--partitions", partitions, "--policy", policy);
     return new Diary(cluster.bootstrap());
   }
 

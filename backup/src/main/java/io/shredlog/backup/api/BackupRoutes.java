@@ -26,7 +26,8 @@ public final class BackupRoutes {
    * @param backup an id from {@link #NEW_ID}
    * @param parent the newest backup already at the destination, to share chunks with
    */
-  public record Begin(String backup, String destination, List<String> skipStreams, @Nullable Outline parent) {}
+  public record Begin(
+      String backup, String destination, List<String> skipStreams, @Nullable Outline parent) {}
 
   /** One partition of a stream in a backup. */
   public record Place(String backup, SavedStream stream, int partition) {}
@@ -71,12 +72,14 @@ public final class BackupRoutes {
 
     /** Whether a takeover that didn't have this backup destroyed some of its keys. */
     public boolean lostKeysOf(Manifest manifest) {
-      return IntStream.range(0, keyRowLimits.size()).anyMatch(shard -> manifest.keys().get(shard).end() > keyRowLimits.get(shard));
+      return IntStream.range(0, keyRowLimits.size())
+          .anyMatch(shard -> manifest.keys().get(shard).end() > keyRowLimits.get(shard));
     }
   }
 
   public static final Route<Nothing, Of> NEW_ID =
-      Route.query("backup/new-id", "Draw an id for a backup.", Grant.ADMIN, Nothing.class, Of.class);
+      Route.query(
+          "backup/new-id", "Draw an id for a backup.", Grant.ADMIN, Nothing.class, Of.class);
 
   public static final Route<Begin, Outline> BEGIN =
       Route.action("backup/begin", "Begin a backup.", Grant.ADMIN, Begin.class, Outline.class);

@@ -63,7 +63,9 @@ public final class BackupJob {
       present.addAll(repository.chunks());
     }
     String id = admin.call(BackupRoutes.NEW_ID, Nothing.NOTHING).backup();
-    var begin = new BackupRoutes.Begin(id, repository.location(), skipStreams, parent == null ? null : parent.outline());
+    var begin =
+        new BackupRoutes.Begin(
+            id, repository.location(), skipStreams, parent == null ? null : parent.outline());
     try {
       Outline outline = admin.call(BackupRoutes.BEGIN, begin);
       var manifest =

@@ -35,7 +35,9 @@ public final class Repository {
 
   /** The ids of the backups here. They start with the time, so the oldest is first. */
   public List<String> ids() {
-    return store.list(MANIFESTS).stream().filter(name -> name.matches(BackupRoutes.ID_PATTERN)).toList();
+    return store.list(MANIFESTS).stream()
+        .filter(name -> name.matches(BackupRoutes.ID_PATTERN))
+        .toList();
   }
 
   /** The backup here that began last. */

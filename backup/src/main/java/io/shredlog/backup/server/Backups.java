@@ -54,7 +54,8 @@ final class Backups {
 
   CompletableFuture<Outline> begin(String principal, BackupRoutes.Begin request) {
     if (keys.readOnly()) {
-      throw Refusal.conflict("This cluster is a drill, or was taken over. Back up the one that owns the keepers.");
+      throw Refusal.conflict(
+          "This cluster is a drill, or was taken over. Back up the one that owns the keepers.");
     }
     if (!request.backup().matches(BackupRoutes.ID_PATTERN)) {
       throw Refusal.invalid("That is not a backup's id. Get one from backup/new-id.");

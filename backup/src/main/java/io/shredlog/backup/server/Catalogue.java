@@ -61,7 +61,8 @@ final class Catalogue {
   /** Refuses the id of a backup that is finished or revoked. */
   void requireOpen(String backup) {
     if (has(new Fact.Revoked(backup)) || done(backup).isPresent()) {
-      throw Refusal.conflict("Backup " + backup + " is already finished or revoked. Start another.");
+      throw Refusal.conflict(
+          "Backup " + backup + " is already finished or revoked. Start another.");
     }
   }
 

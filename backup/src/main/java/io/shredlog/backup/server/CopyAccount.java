@@ -46,7 +46,10 @@ final class CopyAccount {
 
   /** Acts on the migrations that have overtaken backups. The list is settled before and after. */
   CompletableFuture<Void> review() {
-    return settle().thenCompose(this::followMigrations).thenCompose(_ -> settle()).thenAccept(_ -> {});
+    return settle()
+        .thenCompose(this::followMigrations)
+        .thenCompose(_ -> settle())
+        .thenAccept(_ -> {});
   }
 
   /** Brings the list into line with the ledger as it is now. */

@@ -98,7 +98,8 @@ abstract class RestoreCommand extends ClusterCommand {
       var job = new RestoreJob(admin, repository, backup, workshop);
       BackupRoutes.Standing standing = check(job);
       if (standing.lostKeysOf(manifest)) {
-        say("An earlier takeover gave up keys that only this backup had. Open readers will stop, with an alarm, at the first event under one.");
+        say(
+            "An earlier takeover gave up keys that only this backup had. Open readers will stop, with an alarm, at the first event under one.");
       }
       job.run(skipStreams);
       List<Unaccounted> destroyed =

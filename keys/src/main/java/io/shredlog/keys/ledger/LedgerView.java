@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.Restoring;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
@@ -78,7 +78,10 @@ public final class LedgerView {
 
   /** Asks the keepers again whether this cluster is their owner, as it is after a takeover. */
   public CompletableFuture<Identity> refreshIdentity() {
-    return ledger.identity().whenComplete((_, failure) -> noteFence(failure)).thenApplyAsync(this::adopt, loop);
+    return ledger
+        .identity()
+        .whenComplete((_, failure) -> noteFence(failure))
+        .thenApplyAsync(this::adopt, loop);
   }
 
   /** Completes once the keepers have first answered. */
@@ -144,7 +147,8 @@ public final class LedgerView {
 
   /** A drill may become the owner, and a node with no lease may have been fenced. */
   private void watchForTakeover() {
-    CompletableFuture<?> asked = identity().owner() && leased() ? Futures.done() : refreshIdentity();
+    CompletableFuture<?> asked =
+        identity().owner() && leased() ? Futures.done() : refreshIdentity();
     asked.whenComplete((_, _) -> loop.after(TAKEOVER_POLL, this::watchForTakeover));
   }
 

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * What a shard says of each id in a {@link Question}: one byte and then, unless it was an
- * inspection, room for a key or a ledger position. The first byte of all is the size of each answer.
+ * inspection, room for a key or a ledger position. The first byte of all is the size of each
+ * answer.
  */
 public record Answers(byte[] bytes) {
   static final Codec<Answers> CODEC = Codec.of(Answers::bytes, Answers::new);

@@ -34,6 +34,7 @@ final class TableSpeed {
       hits += lookUp.test(id) ? 1 : 0;
     }
     long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
-    System.out.printf("%s: %d ns, %.2f%% hits%n", name, nanos / ids.length, 100.0 * hits / ids.length);
+    System.out.printf(
+        "%s: %d ns, %.2f%% hits%n", name, nanos / ids.length, 100.0 * hits / ids.length);
   }
 }
