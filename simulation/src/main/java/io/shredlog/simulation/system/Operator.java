@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.keeper.erasure.CopyDesk;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -24,7 +25,9 @@ final class Operator {
   private static final List<String> PLANTS =
       List.of("drop", "change", "repeat", "reorder", "corrupt");
 
-  private final Site site;
+  private static final int REPLICAS = 3;
+
+private final Site site;
   private final Truth truth;
   private final Inspector inspector;
   private final Coverage coverage;
@@ -35,6 +38,7 @@ final class Operator {
   private boolean planted;
   private boolean mayRollBack;
   private boolean hurried;
+private boolean draining;
 
   Operator(Site site, Truth truth, Inspector inspector, Coverage coverage) {
     this.site = site;
@@ -52,6 +56,9 @@ final class Operator {
     site.machines(Role.LOG).forEach(this::prepare);
     site.repeat(600, () -> site.admin(MigrationRoutes.STATUS, ORDERS).thenCompose(this::act));
     site.repeat(3000, this::writeOffLostDisks);
+if (site.machines(Role.LOG).size() > REPLICAS) {
+site.repeat(25_000, this::moveReplicas);
+}
   }
 
   /** Keeps a planted difference on a disk, until the auditor has reported it. */
@@ -173,7 +180,13 @@ final class Operator {
     return site.admin(route, request).thenRun(() -> coverage.reached("migration: " + route.path()));
   }
 
-  private CompletableFuture<?> writeOffLostDisks() {
+  /** Drains the last log node, or lets it fill again. */
+private CompletableFuture<?> moveReplicas() {
+draining = !draining && !hurried;
+return site.admin(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-" + (REPLICAS + 1), !draining)).thenRun(() -> coverage.reached("a node was drained or refilled"));
+}
+
+private CompletableFuture<?> writeOffLostDisks() {
     return site.admin(CopyDesk.LIST, new CopyDesk.Filter(null))
         .thenCompose(
             copies ->

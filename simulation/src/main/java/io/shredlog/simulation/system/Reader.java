@@ -36,7 +36,12 @@ final class Reader {
       this.filtered = filtered;
     }
 
-    Declaration declaration() {
+    Fetch fetch(PartitionId partition, long offset, int maxBytes) {
+var want = new Fetch.Want(partition, offset, maxBytes);
+return new Fetch(new Fetch.Reader(name(), true), List.of(want), 1, maxBytes, Duration.ofMillis(400));
+}
+
+Declaration declaration() {
       return new Declaration(
           name(), Orders.STREAM, reads, filtered ? List.of(Orders.REFUND) : null, null);
     }
@@ -108,14 +113,7 @@ final class Reader {
     View view =
         kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
     long knownEnd = truth.end(partition.index());
-    var want = new Fetch.Want(partition, position, MAX_BYTES);
-    var fetch =
-        new Fetch(
-            new Fetch.Reader(kind.name(), true),
-            List.of(want),
-            1,
-            MAX_BYTES,
-            Duration.ofMillis(400));
+    Fetch fetch = kind.fetch(partition, position, MAX_BYTES);
     return site.ask(
             site.pickFor(partition),
             node ->

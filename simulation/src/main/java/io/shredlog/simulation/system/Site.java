@@ -1,5 +1,10 @@
 package io.shredlog.simulation.system;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.runtime.Nothing;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Image;
@@ -42,12 +47,11 @@ final class Site {
   private final ClusterSettings settings;
   private final Violations violations;
   private final Map<NodeId, Node> started = new TreeMap<>();
+private final Map<NodeId, Metadata> metadata = new TreeMap<>();
 
-  private final Map<NodeId, Metadata> metadata = new TreeMap<>();
-
-  Site(SimWorld world, int logNodes, int keepers) {
+  Site(SimWorld world, ClusterSettings settings) {
     this.world = world;
-    settings = ClusterSettings.local("simulated", logNodes, keepers, 9092, false);
+    this.settings = settings;
     violations = new Violations(world);
     settings.founders().forEach(node -> boot(world.machine(node.id())));
   }
@@ -56,7 +60,11 @@ final class Site {
     return world;
   }
 
-  Violations violations() {
+  ClusterSettings settings() {
+return settings;
+}
+
+Violations violations() {
     return violations;
   }
 
@@ -76,16 +84,21 @@ final class Site {
                     new ClusterMember(env, Node.setup(self, settings, NOBODY, MEMORY_BYTES)).join(),
                     context -> {
                       metadata.put(machine.id(), context.metadata());
-                      Boot.step(
-                          machine,
-                          () -> started.put(machine.id(), Node.start(context, SEGMENT_BYTES)));
+                      Boot.step(machine, () -> start(context));
                     },
                     error -> {
                       throw env.halt().now("the node can't join", error);
                     }));
   }
 
-  List<SimMachine> machines(Role role) {
+  private void start(NodeContext context) {
+started.put(context.self().id(), Node.start(context, SEGMENT_BYTES));
+// Consumer groups belong to the Kafka listener, which needs sockets. A backup finds none here.
+context.admin().serve(OffsetRoutes.LIST, (_, _) -> completedFuture(new OffsetRoutes.Committed[0]));
+context.admin().serve(OffsetRoutes.SET, (_, _) -> completedFuture(Nothing.NOTHING));
+}
+
+List<SimMachine> machines(Role role) {
     return settings.foundersWith(role).stream().map(world::machine).toList();
   }
 

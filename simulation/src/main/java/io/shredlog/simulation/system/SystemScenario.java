@@ -48,7 +48,7 @@ public final class SystemScenario implements Nemesis.Target {
     this.world = world;
     this.random = world.random();
     this.coverage = coverage;
-    site = new Site(world, random.nextInt(3) == 0 ? 4 : 3, 4);
+    site = new Site(world, Layouts.draw(random));
     truth = new Truth(random.nextInt(1, 4), site.violations(), coverage);
     nemesis = new Nemesis(world, this, EnumSet.allOf(Fault.class), coverage);
     inspector = new Inspector(site, truth, nemesis::isRolledBack);
@@ -92,9 +92,12 @@ public final class SystemScenario implements Nemesis.Target {
   private void play() {
     fillStream();
     var eraser = new Eraser(site, truth, inspector, coverage);
-    operator.start();
+    var archivist = new Archivist(site, truth, coverage);
+operator.start();
     for (int storm = 0; storm < STORMS; storm++) {
-      nemesis.storm(Duration.ofSeconds(random.nextInt(4, 16)));
+      Duration length = Duration.ofSeconds(random.nextInt(4, 16));
+boolean backUp = truth.mustBeSealed(truth.events()) && random.nextInt(3) == 0;
+nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       inspector.checkDisks(false);
       nemesis.heal();
       demandRecovery(eraser);
@@ -104,7 +107,10 @@ public final class SystemScenario implements Nemesis.Target {
       nemesis.takeImages();
     }
     demandCompletion(eraser);
-  }
+archivist.drill();
+// Violations are thrown at the next step.
+world.runFor(Duration.ofMillis(1));
+}
 
   private void fillStream() {
     world.runUntil("the nodes start", site::allStarted);
@@ -199,7 +205,6 @@ public final class SystemScenario implements Nemesis.Target {
     demandReadersCatchUp();
     readers.forEach(Reader::checkNothingSkipped);
     inspector.checkDisks(true);
-    world.runFor(Duration.ofMillis(1));
   }
 
   private void demandReadersCatchUp() {
