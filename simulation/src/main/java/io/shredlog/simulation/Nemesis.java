@@ -73,30 +73,34 @@ public final class Nemesis {
 
   /** Injects faults for that long, and leaves the last of them in place. */
   public void storm(Duration length) {
-storm(length, () -> {});
-}
+    storm(length, () -> {});
+  }
 
-/** The same, while something else also runs the world. */
-public void storm(Duration length, Runnable meanwhile) {
+  /** The same, while something else also runs the world. */
+  public void storm(Duration length, Runnable meanwhile) {
     lostData = false;
     rolledBack = null;
     long end = world.nanos() + length.toNanos();
     strikeUntil(end);
-meanwhile.run();
-world.runFor(Duration.ofNanos(Math.max(0, end - world.nanos())));
-}
+    meanwhile.run();
+    world.runFor(Duration.ofNanos(Math.max(0, end - world.nanos())));
+  }
 
-private void strikeUntil(long endNanos) {
-Duration gap = upTo(2 * meanGapMillis);
-if (world.nanos() + gap.toNanos() < endNanos) {
-world.after(gap, () -> {
-List<SimMachine> important = target.important();
-inject(pick(faults), pick(important.isEmpty() || random.nextBoolean() ? machines : important));
-machines.stream().filter(_ -> random.nextInt(3) == 0).forEach(this::revive);
-strikeUntil(endNanos);
-});
-}
-}
+  private void strikeUntil(long endNanos) {
+    Duration gap = upTo(2 * meanGapMillis);
+    if (world.nanos() + gap.toNanos() < endNanos) {
+      world.after(
+          gap,
+          () -> {
+            List<SimMachine> important = target.important();
+            inject(
+                pick(faults),
+                pick(important.isEmpty() || random.nextBoolean() ? machines : important));
+            machines.stream().filter(_ -> random.nextInt(3) == 0).forEach(this::revive);
+            strikeUntil(endNanos);
+          });
+    }
+  }
 
   /** Ends every fault, and starts every machine. */
   public void heal() {

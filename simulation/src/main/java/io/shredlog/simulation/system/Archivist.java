@@ -73,10 +73,16 @@ final class Archivist {
     long deadline = site.world().nanos() + PATIENCE.toNanos();
     for (long next = 0; next < end; site.world().runFor(PAUSE)) {
       if (site.world().nanos() > deadline) {
-        throw new AssertionError("P2: a restored " + partition + " stops at " + next + " of " + end);
+        throw new AssertionError(
+            "P2: a restored " + partition + " stops at " + next + " of " + end);
       }
       Fetch fetch = Reader.Kind.TAIL.fetch(partition, next, 1 << 20);
-      Fetch.Part part = site.world().await(drill.ask(drill.pickFor(partition), node -> Site.partitions(node).fetch(fetch))).release().getFirst();
+      Fetch.Part part =
+          site.world()
+              .await(
+                  drill.ask(drill.pickFor(partition), node -> Site.partitions(node).fetch(fetch)))
+              .release()
+              .getFirst();
       for (ByteBuffer batch : part.batches()) {
         for (Event event : new EventBatch().read(batch.duplicate()).events()) {
           truth.served("a drill", Truth.View.OPEN, partition.index(), event);
@@ -141,7 +147,10 @@ final class Archivist {
     @Override
     public List<String> list(String folder) {
       String prefix = folder + "/";
-      return objects.keySet().stream().filter(name -> name.startsWith(prefix)).map(name -> name.substring(prefix.length())).toList();
+      return objects.keySet().stream()
+          .filter(name -> name.startsWith(prefix))
+          .map(name -> name.substring(prefix.length()))
+          .toList();
     }
   }
 }

@@ -25,10 +25,10 @@ import java.util.regex.Matcher;
 /** Searches the disks, as someone who had stolen them would. */
 final class Inspector {
   private static final int LENGTH_AT = 8;
-private static final int MAGIC_AT = 16;
+  private static final int MAGIC_AT = 16;
 
   private final EventBatch scratch = new EventBatch();
-private final Site site;
+  private final Site site;
   private final Truth truth;
   private final Predicate<SimMachine> rolledBack;
   private final Set<NodeId> everRolledBack = new HashSet<>();
@@ -136,7 +136,9 @@ private final Site site;
   private String text(byte[] file) {
     var text = new StringBuilder(new String(file, ISO_8859_1));
     for (int at = 0; at + BatchHeader.SIZE <= file.length; at++) {
-      if (file[at + MAGIC_AT] == 2 && ByteBuffer.wrap(file).getInt(at) == 0 && ByteBuffer.wrap(file).getInt(at + LENGTH_AT) >= BatchHeader.SIZE - MAGIC_AT) {
+      if (file[at + MAGIC_AT] == 2
+          && ByteBuffer.wrap(file).getInt(at) == 0
+          && ByteBuffer.wrap(file).getInt(at + LENGTH_AT) >= BatchHeader.SIZE - MAGIC_AT) {
         try {
           EventBatch events = scratch.clear().read(ByteBuffer.wrap(file, at, file.length - at));
           text.append(new String(events.bytes(), 0, events.sizeBytes(), ISO_8859_1));

@@ -27,7 +27,7 @@ final class Operator {
 
   private static final int REPLICAS = 3;
 
-private final Site site;
+  private final Site site;
   private final Truth truth;
   private final Inspector inspector;
   private final Coverage coverage;
@@ -38,7 +38,7 @@ private final Site site;
   private boolean planted;
   private boolean mayRollBack;
   private boolean hurried;
-private boolean draining;
+  private boolean draining;
 
   Operator(Site site, Truth truth, Inspector inspector, Coverage coverage) {
     this.site = site;
@@ -56,9 +56,9 @@ private boolean draining;
     site.machines(Role.LOG).forEach(this::prepare);
     site.repeat(600, () -> site.admin(MigrationRoutes.STATUS, ORDERS).thenCompose(this::act));
     site.repeat(3000, this::writeOffLostDisks);
-if (site.machines(Role.LOG).size() > REPLICAS) {
-site.repeat(25_000, this::moveReplicas);
-}
+    if (site.machines(Role.LOG).size() > REPLICAS) {
+      site.repeat(25_000, this::moveReplicas);
+    }
   }
 
   /** Keeps a planted difference on a disk, until the auditor has reported it. */
@@ -181,12 +181,13 @@ site.repeat(25_000, this::moveReplicas);
   }
 
   /** Drains the last log node, or lets it fill again. */
-private CompletableFuture<?> moveReplicas() {
-draining = !draining && !hurried;
-return site.admin(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-" + (REPLICAS + 1), !draining)).thenRun(() -> coverage.reached("a node was drained or refilled"));
-}
+  private CompletableFuture<?> moveReplicas() {
+    draining = !draining && !hurried;
+    return site.admin(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-" + (REPLICAS + 1), !draining))
+        .thenRun(() -> coverage.reached("a node was drained or refilled"));
+  }
 
-private CompletableFuture<?> writeOffLostDisks() {
+  private CompletableFuture<?> writeOffLostDisks() {
     return site.admin(CopyDesk.LIST, new CopyDesk.Filter(null))
         .thenCompose(
             copies ->

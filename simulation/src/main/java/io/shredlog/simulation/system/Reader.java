@@ -37,11 +37,12 @@ final class Reader {
     }
 
     Fetch fetch(PartitionId partition, long offset, int maxBytes) {
-var want = new Fetch.Want(partition, offset, maxBytes);
-return new Fetch(new Fetch.Reader(name(), true), List.of(want), 1, maxBytes, Duration.ofMillis(400));
-}
+      var want = new Fetch.Want(partition, offset, maxBytes);
+      return new Fetch(
+          new Fetch.Reader(name(), true), List.of(want), 1, maxBytes, Duration.ofMillis(400));
+    }
 
-Declaration declaration() {
+    Declaration declaration() {
       return new Declaration(
           name(), Orders.STREAM, reads, filtered ? List.of(Orders.REFUND) : null, null);
     }

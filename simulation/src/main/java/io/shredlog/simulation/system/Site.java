@@ -2,16 +2,15 @@ package io.shredlog.simulation.system;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.admin.OffsetRoutes;
-import io.shredlog.runtime.Nothing;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.consensus.Replica;
 import io.shredlog.log.PartitionId;
@@ -19,6 +18,7 @@ import io.shredlog.log.Partitions;
 import io.shredlog.node.Node;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.simulation.Boot;
 import io.shredlog.simulation.Violations;
@@ -47,7 +47,7 @@ final class Site {
   private final ClusterSettings settings;
   private final Violations violations;
   private final Map<NodeId, Node> started = new TreeMap<>();
-private final Map<NodeId, Metadata> metadata = new TreeMap<>();
+  private final Map<NodeId, Metadata> metadata = new TreeMap<>();
 
   Site(SimWorld world, ClusterSettings settings) {
     this.world = world;
@@ -61,10 +61,10 @@ private final Map<NodeId, Metadata> metadata = new TreeMap<>();
   }
 
   ClusterSettings settings() {
-return settings;
-}
+    return settings;
+  }
 
-Violations violations() {
+  Violations violations() {
     return violations;
   }
 
@@ -92,13 +92,15 @@ Violations violations() {
   }
 
   private void start(NodeContext context) {
-started.put(context.self().id(), Node.start(context, SEGMENT_BYTES));
-// Consumer groups belong to the Kafka listener, which needs sockets. A backup finds none here.
-context.admin().serve(OffsetRoutes.LIST, (_, _) -> completedFuture(new OffsetRoutes.Committed[0]));
-context.admin().serve(OffsetRoutes.SET, (_, _) -> completedFuture(Nothing.NOTHING));
-}
+    started.put(context.self().id(), Node.start(context, SEGMENT_BYTES));
+    // Consumer groups belong to the Kafka listener, which needs sockets. A backup finds none here.
+    context
+        .admin()
+        .serve(OffsetRoutes.LIST, (_, _) -> completedFuture(new OffsetRoutes.Committed[0]));
+    context.admin().serve(OffsetRoutes.SET, (_, _) -> completedFuture(Nothing.NOTHING));
+  }
 
-List<SimMachine> machines(Role role) {
+  List<SimMachine> machines(Role role) {
     return settings.foundersWith(role).stream().map(world::machine).toList();
   }
 

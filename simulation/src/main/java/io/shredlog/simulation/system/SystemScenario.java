@@ -93,11 +93,11 @@ public final class SystemScenario implements Nemesis.Target {
     fillStream();
     var eraser = new Eraser(site, truth, inspector, coverage);
     var archivist = new Archivist(site, truth, coverage);
-operator.start();
+    operator.start();
     for (int storm = 0; storm < STORMS; storm++) {
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
-boolean backUp = truth.mustBeSealed(truth.events()) && random.nextInt(3) == 0;
-nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
+      boolean backUp = truth.mustBeSealed(truth.events()) && random.nextInt(3) == 0;
+      nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       inspector.checkDisks(false);
       nemesis.heal();
       demandRecovery(eraser);
@@ -107,10 +107,10 @@ nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       nemesis.takeImages();
     }
     demandCompletion(eraser);
-archivist.drill();
-// Violations are thrown at the next step.
-world.runFor(Duration.ofMillis(1));
-}
+    archivist.drill();
+    // Violations are thrown at the next step.
+    world.runFor(Duration.ofMillis(1));
+  }
 
   private void fillStream() {
     world.runUntil("the nodes start", site::allStarted);
