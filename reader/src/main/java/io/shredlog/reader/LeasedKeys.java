@@ -9,8 +9,10 @@ import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.Renewed;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The keys that a reader holds, and its lease on them. Thread-safe.
@@ -28,6 +30,12 @@ final class LeasedKeys {
   private final LinkedHashMap<KeyId, byte[]> held = new LinkedHashMap<>(16, 0.75f, true);
   private long position = Lending.NO_POSITION;
   private long renewedAtNanos;
+
+  // The call in progress, if any, has a batch of its own. These say what has happened since it
+  // began.
+  private final Set<KeyId> erasedDuringCall = new HashSet<>();
+  private boolean callIsTracked;
+  private long callPosition;
 
   LeasedKeys(Clock clock, int capacity) {
     this.clock = clock;
@@ -48,8 +56,14 @@ final class LeasedKeys {
     if (answer.dropAll()) {
       wipe();
     }
+    if (answer.dropAll() || erasedDuringCall.size() > Lending.MOST_IDS) {
+      endCall();
+    }
     for (var ids = ByteBuffer.wrap(answer.erased()); ids.hasRemaining(); ) {
       KeyId id = KeyId.read(ids);
+      if (callIsTracked) {
+        erasedDuringCall.add(id);
+      }
       if (held.containsKey(id)) {
         hold(id, ERASED);
       }
@@ -77,11 +91,11 @@ final class LeasedKeys {
     held.clear();
   }
 
-  /**
-   * Settles the entries that it can, makes the rest pending, and returns the position that this
-   * reflects.
-   */
-  synchronized long fill(KeyBatch batch) {
+  /** Begins a call: settles the entries that it can, and makes the rest pending. */
+  synchronized void beginCall(KeyBatch batch) {
+    erasedDuringCall.clear();
+    callIsTracked = true;
+    callPosition = position;
     for (int entry = 0; entry < batch.size(); entry++) {
       byte[] key = held.get(batch.id(entry));
       if (key == null) {
@@ -92,15 +106,19 @@ final class LeasedKeys {
         batch.setLive(entry, key, 0);
       }
     }
-    return position;
   }
 
-  /** Takes in a reply about these entries, unless tombstones have overtaken it. Zeroes its keys. */
+  /**
+   * Takes in a reply about these entries, unless it is from a node that lags behind this reader.
+   * Zeroes its keys.
+   */
   synchronized boolean accept(KeyReply reply, List<Integer> entries, KeyBatch batch) {
-    boolean current = reply.position() >= position;
+    boolean current = callIsTracked && reply.position() >= callPosition;
     for (int i = 0; current && i < entries.size(); i++) {
       int entry = entries.get(i);
-      switch (OUTCOMES[reply.outcomes()[i]]) {
+      switch (erasedDuringCall.contains(batch.id(entry))
+          ? Outcome.ERASED
+          : OUTCOMES[reply.outcomes()[i]]) {
         case LIVE -> {
           int start = i * KeyBatch.KEY_SIZE;
           batch.setLive(entry, reply.keys(), start);
@@ -118,15 +136,20 @@ final class LeasedKeys {
     return current;
   }
 
-  /** Whether what was opened with a batch filled at that position may be handed out now. */
-  synchronized boolean stillHolds(KeyBatch batch, long filledAt) {
-    for (int entry = 0; position != filledAt && entry < batch.size(); entry++) {
-      byte[] key = held.get(batch.id(entry));
-      if (batch.outcome(entry) == Outcome.LIVE && (key == null || key.length == 0)) {
+  /** Whether what the call opened with its batch may be handed out now. */
+  synchronized boolean stillHolds(KeyBatch batch) {
+    for (KeyId id : erasedDuringCall) {
+      int entry = batch.indexOf(id.hi(), id.lo());
+      if (entry >= 0 && batch.outcome(entry) == Outcome.LIVE) {
         return false;
       }
     }
-    return leased();
+    return callIsTracked && leased();
+  }
+
+  synchronized void endCall() {
+    callIsTracked = false;
+    erasedDuringCall.clear();
   }
 
   private void hold(KeyId id, byte[] key) {

@@ -94,6 +94,7 @@ public final class SealedReader implements AutoCloseable {
     } catch (UnopenableException e) {
       throw new ReaderException(String.valueOf(e.getMessage()), false, e);
     } finally {
+      keys.endCall();
       people.clear();
     }
   }
@@ -121,7 +122,7 @@ public final class SealedReader implements AutoCloseable {
     if (!keys.leased()) {
       throw renewer.failure();
     }
-    long filledAt = keys.fill(people);
+    keys.beginCall(people);
     for (List<Integer> missing = missing(); !missing.isEmpty(); missing = missing()) {
       var ids = ByteBuffer.allocate(missing.size() * KeyId.SIZE);
       missing.forEach(entry -> people.id(entry).write(ids));
@@ -131,7 +132,7 @@ public final class SealedReader implements AutoCloseable {
     }
     var opened = new EventBatch();
     opening.open(people.count(Outcome.NOT_ERASED) == 0, opened);
-    if (!keys.stillHolds(people, filledAt)) {
+    if (!keys.stillHolds(people)) {
       throw keys.leased() ? overtaken() : renewer.failure();
     }
     return opened;

@@ -182,6 +182,31 @@ class SealedReaderTest {
   }
 
   @Test
+  void keyFromANodeThatLagsBehindTheReaderIsDiscarded() {
+    Event sealed = seal(note("a"));
+    cluster.erase("a");
+    reader.renewer().renew();
+    cluster.tombstones.clear();
+    cluster.whileReplyTravels = () -> cluster.erase("a");
+    assertThat(open(sealed).valueText()).doesNotContain("secret");
+  }
+
+  @Test
+  void erasureDuringACallReachesACachedKeyAndCostsOthersNoSecondLookUp() {
+    List<Event> sealed = List.of(seal(note("a")), seal(note("b")));
+    open(sealed.getFirst());
+    cluster.whileReplyTravels =
+        () -> {
+          cluster.erase("a");
+          reader.renewer().renew();
+        };
+    List<Event> opened = reader.openEvents(sealed);
+    assertThat(opened.getFirst().valueText()).doesNotContain("secret");
+    assertThat(opened.getLast()).isEqualTo(note("b"));
+    assertThat(cluster.keysLent).isEqualTo(2);
+  }
+
+  @Test
   void cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys() {
     Event sealed = seal(note("a"));
     open(sealed);
