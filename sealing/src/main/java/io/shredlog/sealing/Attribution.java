@@ -25,6 +25,7 @@ final class Attribution {
   private static final int UNDECLARED = -1;
   private static final int COPIED_MARK = -2;
 
+  private static final int MOST_JSON_HOLES = 250_000;
   private static final String COPIED_MARKS =
       CompiledPolicy.COPIED_PREFIX + CompiledPolicy.RESERVED_PREFIX;
 
@@ -47,6 +48,7 @@ final class Attribution {
   private final Holes found = new Holes();
   private final List<String> foundPaths = new ArrayList<>();
   private final int[] trail = new int[128];
+  private int jsonHoles;
   private byte[] bytes = new byte[0];
 
   Attribution(StreamRules rules) {
@@ -71,6 +73,7 @@ final class Attribution {
     entity = classifier.classify(policy, events, event, headers);
     cast.reset(entity.idPrefixes().size());
     found.clear();
+    jsonHoles = 0;
     foundPaths.clear();
     reason = null;
     drifted = false;
@@ -102,7 +105,7 @@ final class Attribution {
       case MALFORMED -> Reason.MALFORMED_JSON;
       case TOO_COMPLEX -> Reason.TOO_COMPLEX;
       case REPEATED_MEMBER -> Reason.REPEATED_MEMBER;
-      case VALID -> typeOrIdFlaw(valueLength);
+      case VALID -> jsonHoles > MOST_JSON_HOLES ? Reason.TOO_COMPLEX : typeOrIdFlaw(valueLength);
       case null -> typeOrIdFlaw(valueLength);
     };
   }
@@ -213,6 +216,9 @@ final class Attribution {
   }
 
   private void hole(Kind kind, int start, int length, int position, Rule rule, Place place) {
+    if (kind.isJson() && ++jsonHoles > MOST_JSON_HOLES) {
+      return;
+    }
     int owner =
         rule.isUndeclared()
             ? UNDECLARED

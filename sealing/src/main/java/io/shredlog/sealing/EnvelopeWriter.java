@@ -54,7 +54,7 @@ final class EnvelopeWriter {
    * Puts a hole in its owner's envelope. A JSON hole's place counts from the stored value's start.
    */
   void add(int hole, int jsonPlace) {
-    int envelope = envelopeOf(holes.owner(hole));
+    int envelope = envelopeOf(people == 1 ? 0 : holes.owner(hole));
     int length = holes.length(hole);
     envelopes.set(
         envelope, LENGTH, envelopes.get(envelope, LENGTH) + Bytes.varintSize(length) + length);

@@ -14,7 +14,7 @@ public record Finding(
   /** Why an event cannot be attributed. */
   public enum Reason {
     MALFORMED_JSON("its value is not valid JSON"),
-    TOO_COMPLEX("its value is nested over 1,000 deep or holds over 2,000,000 values"),
+    TOO_COMPLEX("it has over 1,000 levels, 2,000,000 values or 250,000 separate personal values"),
     REPEATED_MEMBER("a member, or a header that holds an id, is repeated"),
     UNKNOWN_TYPE("its entity type is missing or is not in the policy"),
     NO_ID("it has personal values and no id to say whose they are"),

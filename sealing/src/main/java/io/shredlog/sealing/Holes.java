@@ -68,8 +68,8 @@ final class Holes {
     return rows.get(hole, OWNER);
   }
 
-  void setOwner(int hole, int owner) {
-    rows.set(hole, OWNER, owner);
+  void truncate(int size) {
+    rows.truncate(size);
   }
 
   int size() {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,17 @@ public final class Plan {
   private static final int FIRST_PERSON = 1;
   private static final int NO_ENTRY = -1;
 
+  // A hole can be two bytes of an event and takes twenty here. Past this share, an event's holes
+  // are
+  // not kept, and are found again when it is written.
+  private static final int EVENT_BYTES_A_KEPT_HOLE = 16;
+
   // One row an event, and a last one that ends them.
   private final IntRows starts = new IntRows(2);
   private final List<String> types = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
   private final BitSet drifted = new BitSet();
+  private final BitSet holesDropped = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet underQuarantineKey = new BitSet();
 
@@ -40,6 +47,8 @@ public final class Plan {
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
+  private int editedFrom;
+  private int editedTo;
 
   /** Reads the events, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
@@ -59,6 +68,7 @@ public final class Plan {
     findings.clear();
     drifted.clear();
     refused.clear();
+    holesDropped.clear();
     underQuarantineKey.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
@@ -98,9 +108,7 @@ public final class Plan {
     }
     boolean needsAll = false;
     for (int hole = firstHole(event); hole < holes.size(); hole++) {
-      if (holes.owner(hole) == Holes.EVERYONE && named.size() == 1) {
-        holes.setOwner(hole, 0);
-      }
+
       if (holes.owner(hole) == Holes.EVERYONE) {
         needsAll = true;
       } else {
@@ -110,6 +118,24 @@ public final class Plan {
     for (int row = first; needsAll && row < keyEntries.size(); row++) {
       needKey(row);
     }
+    if (holes.size() > events.sizeBytes() / EVENT_BYTES_A_KEPT_HOLE) {
+      holes.truncate(firstHole(event));
+      holesDropped.set(event);
+    }
+  }
+
+  /** Starts the editor on the event, and sets the range of its holes. */
+  private void beginEditing(int event) {
+    editedFrom = firstHole(event);
+    editedTo = firstHole(event + 1);
+    if (holesDropped.get(event)) {
+      editedFrom = firstHole(types.size());
+      holes.truncate(editedFrom);
+      Objects.requireNonNull(attribution).attribute(events, event, form, holes);
+      attribution.release();
+      editedTo = holes.size();
+    }
+    editor.begin(events, event, form, editedFrom);
   }
 
   private void addPerson(long hi, long lo) {
@@ -182,10 +208,10 @@ public final class Plan {
 
   private void sealEvent(int event, EventBatch out) {
     boolean anyErased = anyErased(event, true);
-    editor.begin(events, event, form, firstHole(event));
+    beginEditing(event);
     envelopes.begin(firstPerson(event), firstPerson(event + 1) - firstPerson(event));
     int shift = -events.valueStart(event);
-    for (int hole = firstHole(event); hole < firstHole(event + 1); hole++) {
+    for (int hole = editedFrom; hole < editedTo; hole++) {
       int blankLength = editor.blank();
       if (anyErased && isErased(event, hole)) {
         editor.markErased();
@@ -226,8 +252,8 @@ public final class Plan {
         out.add(events, event);
         continue;
       }
-      editor.begin(events, event, form, firstHole(event));
-      for (int hole = firstHole(event); hole < firstHole(event + 1); hole++) {
+      beginEditing(event);
+      for (int hole = editedFrom; hole < editedTo; hole++) {
         if (masks && isErased(event, hole)) {
           editor.blank();
           editor.markErased();

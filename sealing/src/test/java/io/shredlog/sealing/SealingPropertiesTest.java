@@ -50,6 +50,18 @@ class SealingPropertiesTest {
     }
   }
 
+  @Property(tries = 500, seed = "2", shrinking = ShrinkingMode.OFF)
+  void eventFaresTheSameInABatchAsAlone(@ForAll long seed) {
+    var random = new Random(seed);
+    var bench = new Workbench(policy(random));
+    List<Event> events = IntStream.range(0, 30).mapToObj(_ -> event(random)).toList();
+    List<Event> sealed = bench.erase(pick(random, PEOPLE)).seal(events, Form.PRODUCED);
+    List<Event> opened = bench.erase(pick(random, PEOPLE)).open(sealed, true);
+    for (int i = 0; i < events.size(); i++) {
+      assertSame(opened.get(i), bench.mask(events.get(i), Form.PRODUCED), "event " + i);
+    }
+  }
+
   private static void assertSame(Event actual, Event expected, String context) {
     assertThat(show(actual)).as(context).isEqualTo(show(expected));
   }

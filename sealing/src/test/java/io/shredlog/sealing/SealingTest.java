@@ -329,6 +329,20 @@ class SealingTest {
   }
 
   @Test
+  void batchOfEventsThatAreNearlyAllHolesSealsAndOneWithTooManyIsAFinding() {
+    var dense = new Workbench("entities: {trace: {people: [{id: key, owns: '$.*'}]}}");
+    List<Event> events =
+        IntStream.range(0, 40)
+            .mapToObj(i -> Event.of(i, "p" + i, "[" + "1,".repeat(i % 2 * 500) + i + "]"))
+            .toList();
+    assertThat(dense.open(dense.seal(events, Form.PRODUCED), true)).isEqualTo(events);
+    assertThat(dense.scan(Event.of(0, "p", "[" + "1,".repeat(249_999) + "1]")).sealable()).isTrue();
+    assertThat(dense.scan(Event.of(0, "p", "[" + "1,".repeat(250_000) + "1]")).findings())
+        .extracting(Finding::reason)
+        .containsExactly(Reason.TOO_COMPLEX);
+  }
+
+  @Test
   void changingAnyBitOfTheValueOrEnvelopesIsNoticed() {
     Event sealed =
         bench.seal(order("'buyer':{'id':1,'name':'Ada'},'seller':{'id':2,'name':'Ben'}"));

@@ -35,7 +35,11 @@ final class Workbench {
   }
 
   Plan scan(Event event, Form form) {
-    plan.scan(rules, EventBatch.of(List.of(event)), form, keys.clear());
+    return scan(List.of(event), form);
+  }
+
+  private Plan scan(List<Event> events, Form form) {
+    plan.scan(rules, EventBatch.of(events), form, keys.clear());
     resolve(keys);
     return plan;
   }
@@ -49,9 +53,13 @@ final class Workbench {
   }
 
   Event seal(Event event, Form form) {
+    return seal(List.of(event), form).getFirst();
+  }
+
+  List<Event> seal(List<Event> events, Form form) {
     var out = new EventBatch();
-    scan(event, form).seal(random, out);
-    return out.event(0);
+    scan(events, form).seal(random, out);
+    return out.events();
   }
 
   Event mask(Event event, Form form) {
@@ -65,11 +73,15 @@ final class Workbench {
   }
 
   Event open(Event sealed, boolean mayReadQuarantine) {
+    return open(List.of(sealed), mayReadQuarantine).getFirst();
+  }
+
+  List<Event> open(List<Event> sealed, boolean mayReadQuarantine) {
     var out = new EventBatch();
-    opening.collect(EventBatch.of(List.of(sealed)), keys.clear());
+    opening.collect(EventBatch.of(sealed), keys.clear());
     resolve(keys);
     opening.open(mayReadQuarantine, out);
-    return out.event(0);
+    return out.events();
   }
 
   void resolve(KeyBatch batch) {

@@ -1,0 +1,183 @@
+package io.shredlog.acceptance.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Time;
+import io.shredlog.reader.OpeningDeserializer;
+import io.shredlog.reader.ReaderException;
+import io.shredlog.reader.ReaderSettings;
+import io.shredlog.reader.SealedReader;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The reader library against a secure cluster. Note N is by person N, and each test erases its own
+ * people.
+ */
+class ReaderLibraryTest {
+  private static final String POLICY =
+      "{entities: {note: {clear: [key, $.by], people: [{id: $.by, owns: [$.text, 'header:ip']}]}}, unattributed: quarantine}";
+  private static final int NOTES = 2000;
+  private static final List<Event> WRITTEN = new ArrayList<>();
+
+  private static LocalCluster cluster;
+  private static Shredlog shredlog;
+  private static Shelf shelf;
+  private static ReaderSettings settings;
+  private static List<Event> kept;
+
+  @BeforeAll
+  static void keepSealedRecords() throws Exception {
+    cluster = Clusters.start("--secure");
+    shredlog = cluster.shredlog();
+    shelf = new Shelf(cluster, "notes");
+    settings = ReaderSettings.fromProfile(cluster.profile().file());
+    shredlog.run(
+        "stream",
+        "create",
+        "notes",
+        "--partitions",
+        1,
+        "--policy",
+        shelf.file("notes.yaml", POLICY));
+    shredlog.run("consumer", "set", "admin", "--stream", "notes", "--reads", "sealed");
+    for (int person = 0; person < NOTES; person++) {
+      WRITTEN.add(
+          Event.of(person, "k", "{\"by\":" + person + ",\"text\":\"canary\"}")
+              .withHeader("ip", "canary"));
+    }
+    WRITTEN.add(Event.of(NOTES, "k", "{canary"));
+    shelf.append(WRITTEN);
+    kept = Shelf.events(shelf.read("archive", WRITTEN.size()));
+    assertThat(kept).hasSameSizeAs(WRITTEN).noneMatch(ReaderLibraryTest::readable);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static boolean readable(Event event) {
+    return (event.valueText() + event.headerText("ip")).contains("canary");
+  }
+
+  private static ReaderSettings with(List<String> admin, String token) {
+    return new ReaderSettings(
+        admin, token, settings.authority(), settings.patience(), settings.cachedKeys());
+  }
+
+  private static Event open(SealedReader reader, int note) {
+    return reader.openEvents(List.of(kept.get(note))).getFirst();
+  }
+
+  @Test
+  void aConsumerWithTheDeserializerGetsTheProducersValues() {
+    Map<String, Object> config = shelf.login();
+    config.put("bootstrap.servers", cluster.bootstrap());
+    config.put("key.deserializer", ByteArrayDeserializer.class);
+    config.put("value.deserializer", OpeningDeserializer.class);
+    config.put(OpeningDeserializer.DELEGATE, StringDeserializer.class.getName());
+    config.put(OpeningDeserializer.PROFILE, cluster.profile().file().toString());
+    try (var consumer = new KafkaConsumer<byte[], String>(config)) {
+      assertThat(shelf.read(consumer, 10).subList(0, 10))
+          .allSatisfy(
+              record ->
+                  assertThat(record.value())
+                      .isEqualTo(WRITTEN.get((int) record.offset()).valueText()));
+    }
+  }
+
+  @Test
+  void cutOffWithWarmKeysItOpensNobodyOnceTheirKeyIsDestroyed() throws Exception {
+    try (var relay = new Relay(settings.admin().getFirst());
+        var reader =
+            SealedReader.connect(
+                with(List.of(relay.url()), settings.token()).withPatience(Duration.ofSeconds(3)))) {
+      assertThat(reader.openEvents(kept.subList(1000, 1002)))
+          .isEqualTo(WRITTEN.subList(1000, 1002));
+      relay.cut(true);
+      shredlog.run("erase", 1000, "--yes", "--until", "key-destroyed", "--timeout", 10);
+      assertThatThrownBy(() -> open(reader, 1000)).isInstanceOf(ReaderException.class);
+      relay.cut(false);
+      assertThat(open(reader, 1000))
+          .matches(event -> !readable(event) && event.headerText("shredlog-erased") != null);
+      assertThat(open(reader, 1001)).isEqualTo(WRITTEN.get(1001));
+    }
+  }
+
+  @Test
+  void busyReadersNeverOpenTheErasedAndAlwaysTheLivingWhileNodesFreeze() {
+    var erasedBelow = new AtomicInteger(1500);
+    var done = new AtomicBoolean();
+    List<CompletableFuture<Integer>> readers =
+        IntStream.of(100, 10_000)
+            .mapToObj(
+                cache ->
+                    CompletableFuture.supplyAsync(
+                        () -> readUntil(done, cache, erasedBelow), Thread::startVirtualThread))
+            .toList();
+    try {
+      for (int person = 1500; person < 1506; person++) {
+        shredlog.run("erase", person, "--yes", "--until", "key-destroyed");
+        erasedBelow.set(person + 1);
+        if (person % 2 == 0) {
+          var node = cluster.nodes().get(person % 3);
+          node.freeze();
+          Time.sleep(Duration.ofSeconds(2));
+          node.thaw();
+        }
+      }
+      Time.sleep(Duration.ofSeconds(1));
+    } finally {
+      done.set(true);
+    }
+    assertThat(readers).allSatisfy(passes -> assertThat(passes.join()).isPositive());
+  }
+
+  private static int readUntil(AtomicBoolean done, int cachedKeys, AtomicInteger erasedBelow) {
+    int passes = 0;
+    try (var reader = SealedReader.connect(settings.withCachedKeys(cachedKeys))) {
+      for (; !done.get(); passes++) {
+        int erased = erasedBelow.get() - 1500;
+        List<Event> opened = reader.openEvents(kept.subList(1500, NOTES));
+        assertThat(opened.subList(0, erased)).noneMatch(ReaderLibraryTest::readable);
+        assertThat(opened.subList(6, opened.size())).isEqualTo(WRITTEN.subList(1506, NOTES));
+      }
+    }
+    return passes;
+  }
+
+  @Test
+  void keysNeedTheOpenGrantOnTheClusterAndQuarantineItsOwn() {
+    ReaderSettings limited =
+        with(settings.admin(), shredlog.json("user", "add", "audit").path("token").asString());
+    shredlog.run("grant", "audit", "open", "--stream", "notes");
+    try (var reader = SealedReader.connect(limited)) {
+      assertThatThrownBy(() -> open(reader, 0)).hasMessageContaining("lacks the open grant");
+    }
+    shredlog.run("grant", "audit", "open", "--stream", "*");
+    try (var reader = SealedReader.connect(limited)) {
+      assertThat(open(reader, 0)).isEqualTo(WRITTEN.getFirst());
+      assertThat(open(reader, NOTES).headerText("shredlog-quarantined")).isNotNull();
+      shredlog.run("grant", "audit", "quarantine", "--stream", "notes");
+      assertThat(open(reader, NOTES)).isEqualTo(WRITTEN.getLast());
+    }
+  }
+}
