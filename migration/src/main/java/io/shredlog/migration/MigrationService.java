@@ -60,7 +60,8 @@ public final class MigrationService {
     var histories = new Histories(partitions);
     var shipping = new Shipping(node.env(), loop, histories);
     var jobs = new Jobs(node, loop, keys, shipping);
-    var started = new Crew(node, loop, histories, jobs, new Throttle(node));
+    var throttle = new Throttle(node.env().threads().cores(), node.memoryBytes());
+var started = new Crew(node, loop, histories, jobs, throttle);
     loop.execute(() -> crew = started);
     started.start();
     new Reconciler(node, loop, histories).start();

@@ -20,7 +20,11 @@ final class Side {
   /** The offset of a cursor that has passed the last event. */
   static final long END = Long.MAX_VALUE;
 
-  private static final int PAGE_BYTES = 384 << 10;
+  /** Masking needs no round trip, so its pages can be small enough to stay in a core's cache. */
+  private static final int PLAINTEXT_PAGE_BYTES = 96 << 10;
+
+  /** Each of these pages costs a look-up in the key shards. */
+  private static final int SEALED_PAGE_BYTES = 256 << 10;
 
   private final Comparison.Extent extent;
   private final View view;
@@ -98,7 +102,7 @@ final class Side {
     long end = Math.min(unopenable, extent.to());
     return extent
         .partition()
-        .read(view, next, end, PAGE_BYTES)
+        .read(view, next, end, view.generation() == 0 ? PLAINTEXT_PAGE_BYTES : SEALED_PAGE_BYTES)
         .thenAccept(this::take)
         .exceptionallyCompose(
             error -> {

@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Jobs {
   private static final Duration CATCH_UP = Duration.ofSeconds(2);
 
+  /** A range with more offsets than this is probably mostly gaps. */
+  private static final long MOST_EVENTS_GUESSED = 100_000;
+
   private final NodeContext node;
   private final Loop loop;
   private final Shipping shipping;
@@ -50,7 +53,7 @@ public final class Jobs {
         .thenCompose(
             _ ->
                 switch (task.kind()) {
-                  case SEAL -> seal(history, task, limit).thenApply(Optional::of);
+                  case SEAL -> paced(history, task, limit).thenApply(Optional::of);
                   case AUDIT -> audit(history, task).thenApply(Optional::of);
                   case AUDIT_TAIL -> auditTail(history, task).thenApply(Optional::of);
                   case CONFIRM_KEYS -> confirmKeys(history, task);
@@ -91,7 +94,22 @@ public final class Jobs {
     };
   }
 
-  private CompletableFuture<Note> seal(History history, Task task, RateLimit limit) {
+  /** The wait comes before the sealing, so that a low rate never delays a range's audit. */
+  private CompletableFuture<Note> paced(History history, Task task, RateLimit limit) {
+    long guess = Math.min(task.to() - task.from(), MOST_EVENTS_GUESSED);
+    return loop.compose(() -> limit.admit(guess))
+        .thenCompose(_ -> seal(history, task))
+        .thenApplyAsync(
+            note -> {
+              if (note instanceof Note.Sealed sealed) {
+                limit.refund(guess - sealed.file().events());
+              }
+              return note;
+            },
+            loop);
+  }
+
+  private CompletableFuture<Note> seal(History history, Task task) {
     AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
     return sealer
         .seal(history, build(history, task), task.index(), policy)
@@ -107,10 +125,7 @@ public final class Jobs {
                         policy.version(),
                         outcome.findings()));
               }
-              return loop.compose(() -> limit.admit(file.events()))
-                  .thenCombine(
-                      shipping.spread(history, file),
-                      (_, holders) ->
+              return shipping.spread(history, file).thenApply(holders ->
                           new Note.Sealed(
                               task.generation(),
                               task.round(),

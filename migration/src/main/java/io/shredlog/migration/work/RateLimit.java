@@ -42,7 +42,14 @@ final class RateLimit {
     return share == 0 ? Long.MAX_VALUE : 2 + (long) share / EVENTS_PER_SEALER;
   }
 
-  /** Completes when that many more events may count as sealed. */
+  /** Corrects what was admitted, once the true count is known. It may be negative. */
+  void refund(long events) {
+    if (share() != 0) {
+      credit += events;
+    }
+  }
+
+  /** Completes when that many more events may be sealed. */
   CompletableFuture<Void> admit(long events) {
     if (share() == 0) {
       return Futures.done();
@@ -60,7 +67,7 @@ final class RateLimit {
     credit += share / TICKS_PER_SECOND;
     while (!waiters.isEmpty() && (share == 0 || credit >= waiters.element().events)) {
       Waiter waiter = waiters.remove();
-      credit = Math.max(0, credit - waiter.events);
+      credit = share == 0 ? 0 : credit - waiter.events;
       loop.execute(() -> waiter.admitted.complete(null));
     }
     if (!waiters.isEmpty()) {

@@ -1,0 +1,75 @@
+package io.shredlog.migration.work;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.shredlog.migration.history.Build;
+import io.shredlog.migration.history.Note;
+import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.runtime.NodeId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeskTest {
+  private static final NodeId A = new NodeId(1);
+  private static final NodeId B = new NodeId(2);
+
+  private final Migration migration = Migration.begin("s", 1).at(Stage.BACKFILLING);
+  private Build build = Build.of(new Note.Planned(1, 0, 0, 300, 100));
+  private final Desk desk = new Desk(build, 0);
+
+  private static long at(int seconds) {
+    return Duration.ofSeconds(seconds).toNanos();
+  }
+
+  private Task claim(NodeId worker, int seconds) {
+    return desk.claim(worker, true, new Desk.Facts(migration, build, 1, 300, 3, at(seconds)));
+  }
+
+  private static String what(Task task) {
+    return task.kind() + " " + task.index();
+  }
+
+  private void sealed(Task task, NodeId by) {
+    var file = new RangeRef(1, task.index(), 0, task.from(), task.to(), "0".repeat(64), 1, 1, 0, 1);
+    build = build.apply(new Note.Sealed(1, 0, file, by, List.of(A, B), List.of()));
+    desk.finished(task);
+  }
+
+  @Test
+  void aRangeIsNeverAuditedByItsSealer() {
+    sealed(claim(A, 0), A);
+    assertEquals("SEAL 1", what(claim(A, 0)));
+    assertEquals("AUDIT 0", what(claim(B, 0)));
+  }
+
+  @Test
+  void sealingWaitsWhileTheAuditIsHalfAMinuteBehind() {
+    sealed(claim(A, 0), A);
+    sealed(claim(A, 1), A);
+    assertNull(claim(A, 32));
+
+    for (int index = 0; index < 2; index++) {
+      build = build.apply(new Note.Audited(1, 0, index, List.of(), List.of()));
+    }
+    assertEquals("SEAL 2", what(claim(A, 33)));
+  }
+
+  @Test
+  void aClaimLapsesUnlessItIsRenewed() {
+    Task kept = claim(A, 0);
+    claim(A, 0);
+    desk.renew(A, kept, at(3));
+    assertEquals("SEAL 1", what(claim(B, 5)));
+  }
+
+  @Test
+  void aFailedTaskGoesToAnotherReplicaFirst() {
+    desk.abandon(A, claim(A, 0), at(0));
+    assertEquals("SEAL 1", what(claim(A, 1)));
+    assertEquals("SEAL 0", what(claim(B, 1)));
+  }
+}
