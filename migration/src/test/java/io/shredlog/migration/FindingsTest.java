@@ -94,15 +94,13 @@ class FindingsTest {
   @Test
   void anAmendmentCannotMakeAClearFieldPersonal() {
     var quayside = new Quayside(33, 1).readers(Orders.POLICY);
-    String stricter =
-        Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
     assertTrue(
         quayside
-            .refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, stricter))
+            .refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, Orders.STRICTER))
             .contains("city"));
     assertTrue(
         quayside
-            .refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, stricter, null))
+            .refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, Orders.STRICTER, null))
             .contains("another policy"));
   }
 

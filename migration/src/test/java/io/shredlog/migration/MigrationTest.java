@@ -195,9 +195,7 @@ class MigrationTest {
     quayside.erase(ErasureState.ERASED, "3");
     assertEquals(LOG_NODES, quayside.disksShowing("city-"));
 
-    String stricter =
-        Orders.POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
-    quayside.readers(stricter);
+    quayside.readers(Orders.STRICTER);
     assertEquals(3, quayside.copies().size(), "the cities are plaintext now");
     quayside.writers();
     events.addAll(quayside.append(0, Orders.history(700, 40, 50)));

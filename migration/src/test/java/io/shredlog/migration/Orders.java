@@ -26,6 +26,9 @@ final class Orders {
               owns: [$.buyer.name]
       """;
 
+  /** The same, but an order's city is its buyer's. */
+  static final String STRICTER = POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
+
   private Orders() {}
 
   /** Events numbered from {@code first}, among that many people. One in a hundred is a refund. */

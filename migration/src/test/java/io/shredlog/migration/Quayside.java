@@ -4,6 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.function.UnaryOperator;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import io.shredlog.sealing.KeyBatch;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -62,25 +66,40 @@ final class Quayside {
   final SimWorld world;
   final SimCluster<Optional<Partitions>> cluster;
 
+  /** Changes what the key shards are heard to say when retirement asks them. */
+  UnaryOperator<byte[]> hearsay = UnaryOperator.identity();
+
   Quayside(long seed, int partitions) {
+    this(seed, new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
+  }
+
+  Quayside(long seed, Streams.NewStream stream) {
     world = new SimWorld(seed);
-    cluster = new SimCluster<>(world, Quayside::startServices);
-    var stream =
-        new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.PLAINTEXT, null, 0, 0);
+    cluster = new SimCluster<>(world, this::startServices);
+    
     world.await(cluster.context(1).streams().create(stream));
   }
 
-  private static Optional<Partitions> startServices(NodeContext node) {
+  private Optional<Partitions> startServices(NodeContext node) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
       return Optional.empty();
     }
     Keys keys = KeyService.start(node);
     ErasureService.start(node, keys.inspector());
-    MigrationService migration = MigrationService.create(node, keys);
+    MigrationService migration = MigrationService.create(node, withHearsay(keys));
     Partitions partitions = LogService.start(node, keys, migration.histories(), SEGMENT_BYTES);
     migration.start(partitions);
     return Optional.of(partitions);
+  }
+
+  private Keys withHearsay(Keys keys) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("confirm")
+                ? keys.confirm((KeyBatch) arguments[0]).thenApply(answers -> hearsay.apply(answers))
+                : method.invoke(keys, arguments);
+    return (Keys) Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);
   }
 
   SimMachine machine(int id) {
@@ -204,13 +223,12 @@ final class Quayside {
 
   /** The node that leads a partition, once one does. */
   int leader(int partition) {
-    eventually("a leader", PATIENCE, () -> LOG_NODES.stream().anyMatch(id -> leads(id, partition)));
-    return LOG_NODES.stream().filter(id -> leads(id, partition)).findFirst().orElseThrow();
+    eventually("a leader", PATIENCE, () -> cluster.ids().stream().anyMatch(id -> leads(id, partition)));
+    return cluster.ids().stream().filter(id -> leads(id, partition)).findFirst().orElseThrow();
   }
 
   private boolean leads(int node, int partition) {
-    return cluster.joined(node)
-        && partitions(node)
+    return cluster.joined(node) && cluster.services(node).isPresent() && partitions(node)
             .find(new PartitionId(STREAM, partition))
             .filter(replica -> replica.replica().hasLeaderLease())
             .isPresent();
@@ -280,9 +298,9 @@ final class Quayside {
     throw new AssertionError(consumer + " stalled after " + events.size() + " events");
   }
 
-  /** The log nodes whose disks show the text, compressed or not. */
+  /** The nodes whose disks show the text, compressed or not. */
   List<Integer> disksShowing(String text) {
-    return LOG_NODES.stream().filter(id -> DiskSearch.finds(machine(id).disk(), text)).toList();
+    return cluster.ids().stream().filter(id -> DiskSearch.finds(machine(id).disk(), text)).toList();
   }
 
   List<String> rangeFiles(int node) {

@@ -44,7 +44,7 @@ final class ScrubPass {
   private final EventBatch scrubbed = new EventBatch();
   private final KeyBatch people = new KeyBatch();
   private final Plan plan = new Plan();
-  private final BatchWriter writer = new BatchWriter(Compression.ZSTD);
+  private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
   private final Quarantines quarantines;
   private boolean attributed = true;
 
