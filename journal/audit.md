@@ -1,0 +1,30 @@
+# What the auditor compares
+
+**Problem.** A difference between the streams must be reported within 60 s, by entity type, while
+people are being erased under both of them. A false alarm blocks cutover, so it is a fault too.
+
+**What to read.** The CPU figures are from the runs in [backfill.md](backfill.md).
+
+| option | microseconds an event | misses |
+|---|---|---|
+| Check the sealer's own tallies | next to none | everything that the sealer got wrong |
+| Compare raw plaintext with the opened event, and mask only where they differ | about 4.5, by subtraction | an erased person's values left in the clear in the new stream; faults in the old stream's read path |
+| Read both through the consumers' path, on another replica | 6.3 to 7.6, measured | a fault that both paths share, such as a wrong policy |
+
+**Choice.** The third, though it is half of the migration's CPU. Retirement deletes the only other
+copy on this evidence.
+
+Events are compared byte for byte, so the checksums are only a record. We had planned to store
+their key until retirement. But the scrub changes the old stream, so no stored checksum can be
+recomputed, and a key on disk would let a guess at a rare type's one event be tested. The key is
+now drawn for each comparison and forgotten.
+
+**Erasures in flight.** The first idea was to trust a difference when neither page had been
+overtaken by a tombstone on this node. That is wrong: a key shard can say "erased" before this node
+has the tombstone, which masks the new side alone. Within a lease period, though, the node either
+has the tombstone or stops reading. So a difference is reported only if it is found, at the same
+offset, three times over 6.2 s.
+
+**Confirming keys.** Decompressing every range again at retirement, to find its key ids, would add
+a decompression and a parse to every event. The sealer leaves them in a side file instead, and the
+range is read only if that is lost. The questions themselves cost 1 microsecond an event.
