@@ -61,7 +61,7 @@ public final class MigrationService {
     var shipping = new Shipping(node.env(), loop, histories);
     var jobs = new Jobs(node, loop, keys, shipping);
     var throttle = new Throttle(node.env().threads().cores(), node.memoryBytes());
-var started = new Crew(node, loop, histories, jobs, throttle);
+    var started = new Crew(node, loop, histories, jobs, throttle);
     loop.execute(() -> crew = started);
     started.start();
     new Reconciler(node, loop, histories).start();

@@ -100,7 +100,8 @@ class FindingsTest {
             .contains("city"));
     assertTrue(
         quayside
-            .refusal(MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, Orders.STRICTER, null))
+            .refusal(
+                MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, Orders.STRICTER, null))
             .contains("another policy"));
   }
 

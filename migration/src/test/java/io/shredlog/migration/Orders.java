@@ -27,7 +27,8 @@ final class Orders {
       """;
 
   /** The same, but an order's city is its buyer's. */
-  static final String STRICTER = POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
+  static final String STRICTER =
+      POLICY.replace("$.city, ", "").replaceFirst("owns: \\[", "owns: [\\$.city, ");
 
   private Orders() {}
 

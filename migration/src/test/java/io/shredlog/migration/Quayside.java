@@ -4,10 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import java.util.function.UnaryOperator;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import io.shredlog.sealing.KeyBatch;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -40,8 +36,11 @@ import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.KeyBatch;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +48,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A simulated cluster that runs the real services, with one stream, as its operator sees it. */
@@ -70,13 +70,14 @@ final class Quayside {
   UnaryOperator<byte[]> hearsay = UnaryOperator.identity();
 
   Quayside(long seed, int partitions) {
-    this(seed, new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
+    this(
+        seed, new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
   }
 
   Quayside(long seed, Streams.NewStream stream) {
     world = new SimWorld(seed);
     cluster = new SimCluster<>(world, this::startServices);
-    
+
     world.await(cluster.context(1).streams().create(stream));
   }
 
@@ -99,7 +100,8 @@ final class Quayside {
             method.getName().equals("confirm")
                 ? keys.confirm((KeyBatch) arguments[0]).thenApply(answers -> hearsay.apply(answers))
                 : method.invoke(keys, arguments);
-    return (Keys) Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);
+    return (Keys)
+        Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);
   }
 
   SimMachine machine(int id) {
@@ -223,12 +225,15 @@ final class Quayside {
 
   /** The node that leads a partition, once one does. */
   int leader(int partition) {
-    eventually("a leader", PATIENCE, () -> cluster.ids().stream().anyMatch(id -> leads(id, partition)));
+    eventually(
+        "a leader", PATIENCE, () -> cluster.ids().stream().anyMatch(id -> leads(id, partition)));
     return cluster.ids().stream().filter(id -> leads(id, partition)).findFirst().orElseThrow();
   }
 
   private boolean leads(int node, int partition) {
-    return cluster.joined(node) && cluster.services(node).isPresent() && partitions(node)
+    return cluster.joined(node)
+        && cluster.services(node).isPresent()
+        && partitions(node)
             .find(new PartitionId(STREAM, partition))
             .filter(replica -> replica.replica().hasLeaderLease())
             .isPresent();

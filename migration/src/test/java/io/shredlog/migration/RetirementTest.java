@@ -6,9 +6,9 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.placement.NodeRoutes;
@@ -19,6 +19,7 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
+import io.shredlog.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,11 +52,19 @@ class RetirementTest {
   void anErasedPersonWhoseKeyStillUnwrapsRaisesAnAlarmAndDelaysTheDeletion() {
     var quayside = new Quayside(52, 1);
     quayside.append(0, Orders.history(0, 200, 50));
-    quayside.readers(Orders.POLICY).writers().backfill().cutover().erase(ErasureState.KEY_DESTROYED, "7");
+    quayside
+        .readers(Orders.POLICY)
+        .writers()
+        .backfill()
+        .cutover()
+        .erase(ErasureState.KEY_DESTROYED, "7");
     quayside.hearsay = answers -> all(answers, KeyInspector.HAS_KEY);
     quayside.call(MigrationRoutes.RETIRE, ORDERS);
 
-    quayside.eventually("the alarm", MINUTE, () -> quayside.alarms().stream().anyMatch(a -> a.kind().equals("erased-key-lives")));
+    quayside.eventually(
+        "the alarm",
+        MINUTE,
+        () -> quayside.alarms().stream().anyMatch(a -> a.kind().equals("erased-key-lives")));
     assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));
     quayside.hearsay = answers -> answers;
     quayside.await(Step.RETIRE);
@@ -79,9 +88,16 @@ class RetirementTest {
   void aReplicaThatMovesMidMigrationTakesItsRangesAndNobodyErased() {
     var quayside = new Quayside(54, 2).declare("app", Reads.OPEN);
     List<Event> events = quayside.append(0, Orders.history(0, 1500, 50));
-    quayside.readers(Orders.POLICY).writers().beginBackfill(300).awaitStatus(s -> s.eventsSealed() > 0);
+    quayside
+        .readers(Orders.POLICY)
+        .writers()
+        .beginBackfill(300)
+        .awaitStatus(s -> s.eventsSealed() > 0);
     quayside.erase(ErasureState.KEY_DESTROYED, "7");
-    NodeInfo fourth = ClusterSettings.local("sim", 4, 4, 9092, false).founders().get(3);
+    var roles = List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+    var fourth =
+        new NodeInfo(
+            new NodeId(4), "node-4", roles, "node-4", "127.0.0.1", 4001, 4002, 4003, null, false);
     quayside.cluster.add(quayside.call(NodeRoutes.ADD, fourth));
     quayside.cluster.awaitJoined();
     quayside.call(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-3", false));
@@ -97,12 +113,15 @@ class RetirementTest {
 
   @Test
   void aStreamThatWasBornSealedCanBeMigratedToAStricterPolicy() {
-    var quayside = new Quayside(55, new Streams.NewStream(STREAM, 1, Contents.SEALED, Orders.POLICY, 0, 0));
+    var quayside =
+        new Quayside(55, new Streams.NewStream(STREAM, 1, Contents.SEALED, Orders.POLICY, 0, 0));
     List<Event> events = quayside.append(0, Orders.history(0, 600, 50));
     var same = new MigrationRoutes.Readers(STREAM, Orders.POLICY, null);
     assertTrue(quayside.refusal(MigrationRoutes.READERS, same).contains("nothing to migrate"));
 
-    assertEquals(600, quayside.readers(Orders.STRICTER).writers().backfill().cutover().retire().eventsVerified());
+    assertEquals(
+        600,
+        quayside.readers(Orders.STRICTER).writers().backfill().cutover().retire().eventsVerified());
     assertEquals(events, quayside.read("app", 0, 0));
     assertEquals(List.of(), quayside.disksShowing("city-"));
   }
@@ -114,19 +133,26 @@ class RetirementTest {
     quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
 
     for (int offset : List.of(0, 249, 250, 777, 999)) {
-      var found = quayside.partitions(quayside.leader(0)).offsetAt(new PartitionId(STREAM, 0), events.get(offset).timestamp());
+      var found =
+          quayside
+              .partitions(quayside.leader(0))
+              .offsetAt(new PartitionId(STREAM, 0), events.get(offset).timestamp());
       assertEquals(offset, quayside.world.await(found).offset());
     }
   }
 
   @Test
   void retentionDeletesRangeFilesToo() {
-    var quayside = new Quayside(57, new Streams.NewStream(STREAM, 1, Contents.PLAINTEXT, null, 0, 100_000));
+    var quayside =
+        new Quayside(57, new Streams.NewStream(STREAM, 1, Contents.PLAINTEXT, null, 0, 100_000));
     quayside.append(0, Orders.history(0, 500, 50));
     quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
     quayside.append(0, Orders.history(500, 1500, 50));
 
-    quayside.eventually("the files are gone", MINUTE.multipliedBy(3), () -> LOG_NODES.stream().allMatch(id -> quayside.rangeFiles(id).isEmpty()));
+    quayside.eventually(
+        "the files are gone",
+        MINUTE.multipliedBy(3),
+        () -> LOG_NODES.stream().allMatch(id -> quayside.rangeFiles(id).isEmpty()));
     assertEquals(List.of(), quayside.alarms());
   }
 

@@ -3,20 +3,20 @@ package io.shredlog.acceptance.migration;
 import static io.shredlog.acceptance.migration.Market.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.acceptance.migration.Market.Sent;
 import io.shredlog.acceptance.migration.Subscriber.Got;
 import io.shredlog.acceptance.migration.Subscriber.Habit;
 import io.shredlog.benchmark.clients.Connection;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.Http;
+import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,21 +28,27 @@ class CutoverTest {
 
   @Test
   void threeHundredConsumersAreMovedOneByOneUnderLoadAndRolledBackHalfway() throws Exception {
-    List<Subscriber> consumers = IntStream.range(0, CONSUMERS).mapToObj(CutoverTest::consumer).toList();
+    List<Subscriber> consumers =
+        IntStream.range(0, CONSUMERS).mapToObj(CutoverTest::consumer).toList();
     try (var cluster = Clusters.start();
         var market = new Market(cluster)) {
       var shredlog = cluster.shredlog();
       market.send(3000);
       market.sent();
       shredlog.run("migrate", "readers", STREAM, "--policy", market.policy, "--yes");
-      shredlog.run("consumer", "apply", Folders.write(cluster.scratch().resolve("consumers.yaml"), listOf(consumers)));
+      shredlog.run(
+          "consumer",
+          "apply",
+          Folders.write(cluster.scratch().resolve("consumers.yaml"), listOf(consumers)));
       consumers.forEach(c -> c.start(new Connection(cluster.bootstrap(), STREAM), STREAM));
       try {
-        shredlog.run("migrate", "run", STREAM, "--policy", market.policy, "--until", "backfill", "--yes");
+        shredlog.run(
+            "migrate", "run", STREAM, "--policy", market.policy, "--until", "backfill", "--yes");
         awaitAll(consumers, consumer -> consumer.count() > 0);
 
         moveUnderLoad(cluster, market, consumers.subList(0, CONSUMERS / 2));
-        assertThat(shredlog.json("migrate", "rollback", STREAM).get("consumers_moved").asInt()).isZero();
+        assertThat(shredlog.json("migrate", "rollback", STREAM).get("consumers_moved").asInt())
+            .isZero();
         moveUnderLoad(cluster, market, consumers);
         shredlog.run("migrate", "retire", STREAM, "--yes");
         market.send(100);
@@ -60,14 +66,20 @@ class CutoverTest {
   }
 
   private static Subscriber consumer(int n) {
-    Habit habit = n == 0 ? Habit.SLEEPY : n % 20 == 1 ? Habit.SLOW : n % 20 == 2 ? Habit.RESTLESS : Habit.STEADY;
+    Habit habit =
+        n == 0
+            ? Habit.SLEEPY
+            : n % 20 == 1 ? Habit.SLOW : n % 20 == 2 ? Habit.RESTLESS : Habit.STEADY;
     List<String> types = n % 3 == 0 ? List.of("order", "refund") : List.of("refund");
     return new Subscriber("app-" + n, n % 7 != 3, types, habit);
   }
 
   private static String listOf(List<Subscriber> consumers) {
     return consumers.stream()
-        .map(c -> "  - {name: %s, reads: %s, types: %s}\n".formatted(c.name, c.open ? "open" : "sealed", c.types))
+        .map(
+            c ->
+                "  - {name: %s, reads: %s, types: %s}\n"
+                    .formatted(c.name, c.open ? "open" : "sealed", c.types))
         .collect(Collectors.joining("", "stream: " + STREAM + "\nconsumers:\n", ""));
   }
 

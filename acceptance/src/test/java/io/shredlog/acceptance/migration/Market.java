@@ -3,8 +3,8 @@ package io.shredlog.acceptance.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.benchmark.clients.Connection;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,8 @@ final class Market implements AutoCloseable {
   Market(LocalCluster cluster) {
     cluster.shredlog().run("stream", "create", STREAM, "--partitions", PARTITIONS, "--plaintext");
     policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
-    producer = new Connection(cluster.bootstrap(), STREAM).producer(Map.of("compression.type", "zstd"));
+    producer =
+        new Connection(cluster.bootstrap(), STREAM).producer(Map.of("compression.type", "zstd"));
   }
 
   static String redacted(String value) {
@@ -53,7 +54,9 @@ final class Market implements AutoCloseable {
   void send(int count) {
     for (int i = 0; i < count; i++) {
       int n = answers.size();
-      answers.add(producer.send(new ProducerRecord<>(STREAM, n % PARTITIONS, null, value(n).getBytes(UTF_8))));
+      answers.add(
+          producer.send(
+              new ProducerRecord<>(STREAM, n % PARTITIONS, null, value(n).getBytes(UTF_8))));
     }
   }
 

@@ -4,8 +4,8 @@ import static io.shredlog.acceptance.migration.Market.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
 import org.junit.jupiter.api.Test;
 
 /** Erasure in the middle of a migration, as the privacy officer sees it. */
@@ -22,7 +22,8 @@ class ScrubTest {
       market.send(4000);
       market.sent();
       shredlog.run("consumer", "set", "laggard", "--stream", STREAM, "--reads", "open");
-      shredlog.run("migrate", "run", STREAM, "--policy", market.policy, "--until", "backfill", "--yes");
+      shredlog.run(
+          "migrate", "run", STREAM, "--policy", market.policy, "--until", "backfill", "--yes");
       assertThat(shredlog.json("person", "export", 7).get("events")).hasSize(4000 / Market.PEOPLE);
       assertThat(onDisk(cluster, 7)).isTrue();
 
@@ -40,7 +41,8 @@ class ScrubTest {
       cluster.restart();
       shredlog.run("erase", 8, "--yes", "--timeout", 60);
       assertThat(onDisk(cluster, 8)).isFalse();
-      assertThat(shredlog.run("migrate", "report", STREAM).out()).containsPattern("laggard +open +no");
+      assertThat(shredlog.run("migrate", "report", STREAM).out())
+          .containsPattern("laggard +open +no");
     }
   }
 }

@@ -2,14 +2,13 @@ package io.shredlog.acceptance.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import io.shredlog.benchmark.clients.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -93,11 +92,16 @@ final class Subscriber {
   private void live(Connection connection, String stream) throws InterruptedException {
     Map<String, Object> settings =
         Map.of(
-            "group.id", name,
-            "auto.offset.reset", "earliest",
-            "enable.auto.commit", false,
-            "fetch.min.bytes", 1 << 16,
-            "max.poll.records", habit == Habit.STEADY ? 500 : 100);
+            "group.id",
+            name,
+            "auto.offset.reset",
+            "earliest",
+            "enable.auto.commit",
+            false,
+            "fetch.min.bytes",
+            1 << 16,
+            "max.poll.records",
+            habit == Habit.STEADY ? 500 : 100);
     long born = System.nanoTime();
     try (var consumer = connection.consumer(name, settings)) {
       consumer.subscribe(List.of(stream));

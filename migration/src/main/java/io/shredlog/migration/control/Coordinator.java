@@ -8,7 +8,6 @@ import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
-import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -24,6 +23,7 @@ public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final String ACTOR = "the cluster";
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration TIDY_PERIOD = Duration.ofSeconds(30);
   private static final Duration REST_PER_PARTITION = Duration.ofMillis(1);
 
   private final NodeContext node;
@@ -38,32 +38,32 @@ public final class Coordinator {
   }
 
   public void start() {
-    node.metadata().whileLeading(loop, this::begin);
-  }
-
-  private Timer begin() {
-    return loop.every(TICK, this::tick);
+    node.metadata().whileLeading(loop, () -> loop.every(TICK, this::tick));
+    node.metadata().whileLeading(loop, () -> loop.every(TIDY_PERIOD, this::forgetDeletedStreams));
   }
 
   private void tick() {
     Image image = node.metadata().image();
-    // Every stream that has a migration has an ordered policy.
-    for (OrderedPolicy ordered : image.all(OrderedPolicy.TABLE)) {
-      String id = ordered.streamId();
-      StreamInfo stream = StreamInfo.withId(image, id);
-      Migration migration = Migration.find(image, id);
-      if (busy.contains(id)) {
-        continue;
-      }
-      if (stream == null) {
-        occupy(id, forget(id), TICK);
-      } else if (migration != null
-          && migration.stage().underWay()
-          && !migration.orders().paused()) {
+    for (Migration migration : image.all(Migration.TABLE)) {
+      String id = migration.streamId();
+      boolean due =
+          migration.stage().underWay() && !migration.orders().paused() && !busy.contains(id);
+      StreamInfo stream = due ? StreamInfo.withId(image, id) : null;
+      if (stream != null) {
         occupy(
             id,
             advance(image, stream, migration),
             REST_PER_PARTITION.multipliedBy(stream.partitions()));
+      }
+    }
+  }
+
+  /** Every stream that has a migration has an ordered policy, so that table finds them all. */
+  private void forgetDeletedStreams() {
+    Image image = node.metadata().image();
+    for (OrderedPolicy ordered : image.all(OrderedPolicy.TABLE)) {
+      if (StreamInfo.withId(image, ordered.streamId()) == null) {
+        occupy(ordered.streamId(), forget(ordered.streamId()), TICK);
       }
     }
   }

@@ -113,7 +113,8 @@ public final class MigrationAdmin {
               // A survey from before the backfill's end vouches for nothing.
               int round =
                   Steps.after(survey.rows(), survey.stream(), Stage.VERIFIED).orders().round();
-              return take(by, name, stepInRound.apply(round));
+              return change(by, name, stepInRound.apply(round))
+                  .thenApply(rows -> survey.under(rows).status());
             });
   }
 
@@ -174,17 +175,18 @@ public final class MigrationAdmin {
                 : whole(name).thenApply(survey -> survey.findings().toArray(FindingGroup[]::new)));
   }
 
-  /** Makes a change, waits for the nodes to know of it, and gives the status after it. */
+  /** Makes a change, and gives the status after it. */
   private CompletableFuture<MigrationStatus> take(String by, String name, Consumer<Steps> step) {
+    return change(by, name, step).thenCompose(rows -> status(rows, StreamInfo.require(rows, name)));
+  }
+
+  /** Makes a change, waits for the nodes to know of it, and gives metadata that has it. */
+  private CompletableFuture<Rows> change(String by, String name, Consumer<Steps> step) {
     long now = node.env().clock().epochMillis();
     return node.metadata()
         .update(tx -> step.accept(new Steps(tx, name, by, now)))
         .thenCompose(_ -> node.metadata().awaitSpread())
-        .thenCompose(
-            _ -> {
-              Rows rows = node.metadata().image();
-              return status(rows, StreamInfo.require(rows, name));
-            });
+        .thenApply(_ -> node.metadata().image());
   }
 
   private CompletableFuture<MigrationStatus> status(Rows rows, StreamInfo stream) {

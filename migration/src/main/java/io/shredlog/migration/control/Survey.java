@@ -33,6 +33,13 @@ record Survey(
     List<String> silent,
     List<String> unready) {
 
+  /** The same answers, beside later metadata. */
+  Survey under(Rows later) {
+    StreamInfo now = StreamInfo.require(later, stream.name());
+    return new Survey(
+        later, now, Steps.after(later, now, Stage.ATTACHING), partitions, silent, unready);
+  }
+
   List<Mismatch> mismatches() {
     return gather(Progress::mismatches);
   }

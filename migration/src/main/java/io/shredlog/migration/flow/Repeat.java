@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Loops whose steps are asynchronous. Each step is a new task, so none holds a thread for long. */
 public final class Repeat {
@@ -47,12 +49,18 @@ public final class Repeat {
             });
   }
 
-  /** Does something to each item in turn, until one fails. */
+  /** Does something to each item, that many at once. A failure ends only its own lane. */
   public static <T> CompletableFuture<Void> forEach(
-      Workers workers, List<T> items, Function<T, CompletableFuture<?>> action) {
-    var rest = items.iterator();
-    return on(
-        workers, () -> rest.hasNext() ? action.apply(rest.next()).thenApply(_ -> true) : STOP);
+      Workers workers, int lanes, List<T> items, Function<T, CompletableFuture<?>> action) {
+    var next = new AtomicInteger();
+    Callable<CompletableFuture<Boolean>> step =
+        () -> {
+          int index = next.getAndIncrement();
+          return index < items.size() ? action.apply(items.get(index)).thenApply(_ -> true) : STOP;
+        };
+    return Futures.all(
+            Stream.generate(() -> on(workers, step)).limit(Math.min(lanes, items.size())).toList())
+        .thenAccept(_ -> {});
   }
 
   /** Waits for a condition, or fails as unavailable with the message. */

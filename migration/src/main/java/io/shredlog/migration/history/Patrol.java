@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's range files whole for as long as they exist. Each second it deletes what is not
- * needed and fetches what is missing. It also reads every file back, over and over, so that damage
- * is found while peers still have sound copies.
+ * Keeps this node's range files whole for as long as they exist. Every few seconds it deletes what
+ * is not needed and fetches what is missing. It also reads every file back, over and over, so that
+ * damage is found while peers still have sound copies.
  */
 public final class Patrol {
   /** No file goes unread for longer, and retirement accepts no older reading. */
@@ -29,6 +29,8 @@ public final class Patrol {
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final long USUAL_BYTES_PER_SECOND = 8 << 20;
   private static final int FETCHES_AT_ONCE = 4;
+  private static final int FILES_PER_TICK = 2000;
+  private static final int MOST_TICKS_PER_ROUND = 10;
 
   private record Held(History history, RangeRef file, long unreadNanos) {}
 
@@ -40,6 +42,9 @@ public final class Patrol {
 
   /** Bytes that may be read now. It goes negative after a file larger than a tick's share. */
   private long allowanceBytes;
+
+  /** A round looks at every file, so with many files the rounds are further apart. */
+  private volatile int ticksPerRound = 1;
 
   /** Files of a replica that is {@code retiring} are read at full speed if they are overdue. */
   public Patrol(
@@ -65,7 +70,7 @@ public final class Patrol {
               if (error != null) {
                 LOG.warn("A round of the patrol failed", error);
               }
-              loop.after(TICK, () -> forever(round));
+              loop.after(TICK.multipliedBy(ticksPerRound), () -> forever(round));
             });
   }
 
@@ -73,13 +78,7 @@ public final class Patrol {
     histories.all().forEach(History::sweep);
     List<Held> missing =
         held().stream().filter(held -> !held.history.shelf().has(held.file)).toList();
-    var lanes = new ArrayList<CompletableFuture<Void>>();
-    for (int lane = 0; lane < FETCHES_AT_ONCE; lane++) {
-      int from = missing.size() * lane / FETCHES_AT_ONCE;
-      int to = missing.size() * (lane + 1) / FETCHES_AT_ONCE;
-      lanes.add(Repeat.forEach(loop, missing.subList(from, to), this::fetch));
-    }
-    return Futures.all(lanes).thenAccept(_ -> {});
+    return Repeat.forEach(loop, FETCHES_AT_ONCE, missing, this::fetch);
   }
 
   private CompletableFuture<Void> fetch(Held held) {
@@ -97,7 +96,9 @@ public final class Patrol {
     long totalBytes = all.stream().mapToLong(held -> held.file.bytes()).sum();
     long perTick =
         Math.max(USUAL_BYTES_PER_SECOND, 2 * totalBytes / LONGEST_PERIOD.dividedBy(TICK));
-    allowanceBytes = Math.min(perTick, allowanceBytes + perTick);
+    ticksPerRound = Math.clamp(all.size() / FILES_PER_TICK, 1, MOST_TICKS_PER_ROUND);
+    long perRound = perTick * ticksPerRound;
+    allowanceBytes = Math.min(perRound, allowanceBytes + perRound);
     var due = new ArrayList<Held>();
     all.sort(Comparator.comparingLong(Held::unreadNanos).reversed());
     for (Held held : all) {
@@ -111,7 +112,7 @@ public final class Patrol {
         due.add(held);
       }
     }
-    return Repeat.forEach(env.threads().bulk(), due, Patrol::check);
+    return Repeat.forEach(env.threads().bulk(), 1, due, Patrol::check);
   }
 
   private static CompletableFuture<Void> check(Held held) {

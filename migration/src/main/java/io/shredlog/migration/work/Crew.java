@@ -77,7 +77,7 @@ public final class Crew {
   public void start() {
     node.metadata().watch(loop, _ -> review());
     loop.every(TICK, () -> throttle.observe(histories.partitions().recentAppendNanos(), busy > 0));
-loop.every(TICK, this::review);
+    loop.every(TICK, this::review);
     loop.every(RENEWAL_PERIOD, () -> posts.values().forEach(this::renew));
   }
 

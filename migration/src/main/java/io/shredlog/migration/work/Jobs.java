@@ -125,7 +125,10 @@ public final class Jobs {
                         policy.version(),
                         outcome.findings()));
               }
-              return shipping.spread(history, file).thenApply(holders ->
+              return shipping
+                  .spread(history, file)
+                  .thenApply(
+                      holders ->
                           new Note.Sealed(
                               task.generation(),
                               task.round(),

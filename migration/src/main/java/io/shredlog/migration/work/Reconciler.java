@@ -36,6 +36,11 @@ public final class Reconciler {
   /** About a third of a second's work, which is what a crash or a lost claim wastes. */
   private static final long RANGE_BYTES = 8 << 20;
 
+  /** A long partition has larger ranges, so that the state in its snapshots stays small. */
+  private static final int MANY_RANGES = 1024;
+
+  private static final long LARGEST_RANGE_BYTES = 64 << 20;
+
   /** A short partition is still cut up, so that it uses several cores and shows its progress. */
   private static final int FEWEST_RANGES = 8;
 
@@ -118,7 +123,10 @@ public final class Reconciler {
         history.partition().segmentsBelow(marker).stream().mapToLong(Partition.Segment::bytes).sum()
             + history.namedFiles().mapToLong(RangeRef::bytes).sum();
     long fewest = Math.clamp((marker - start) / SHORTEST_RANGE, 1, FEWEST_RANGES);
-    long count = Math.max(fewest, Math.ceilDiv(bytes, RANGE_BYTES));
+    long count =
+        Math.max(
+            fewest,
+            Math.ceilDiv(bytes, Math.clamp(bytes / MANY_RANGES, RANGE_BYTES, LARGEST_RANGE_BYTES)));
     long span = Math.max(1, Math.ceilDiv(marker - start, count));
     return new Note.Planned(generation, round, start, marker, span);
   }
