@@ -49,6 +49,12 @@ public final class Repeat {
             });
   }
 
+  /** Does something to each item in turn, until one fails. */
+  public static <T> CompletableFuture<Void> forEach(
+      Workers workers, List<T> items, Function<T, CompletableFuture<?>> action) {
+    return forEach(workers, 1, items, action);
+  }
+
   /** Does something to each item, that many at once. A failure ends only its own lane. */
   public static <T> CompletableFuture<Void> forEach(
       Workers workers, int lanes, List<T> items, Function<T, CompletableFuture<?>> action) {

@@ -112,7 +112,7 @@ public final class Patrol {
         due.add(held);
       }
     }
-    return Repeat.forEach(env.threads().bulk(), 1, due, Patrol::check);
+    return Repeat.forEach(env.threads().bulk(), due, Patrol::check);
   }
 
   private static CompletableFuture<Void> check(Held held) {
