@@ -18,3 +18,7 @@ it in case retirement follows, and rests three times its own length.
 simulation, a node that came back on an old image of its disk kept an erased person's values for
 good, since the record said that there was nothing to do. It now goes by the positions in the files
 themselves, and lowers the record to match.
+
+That was not enough. The whole-system simulation had such a node lead a partition while its scrub
+was waiting for the backfill, and send the plaintext to a new replica. So the controller also keeps
+a *floor*: the furthest position that every disk has reached. A disk below it scrubs at once.

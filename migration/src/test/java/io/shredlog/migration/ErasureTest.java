@@ -121,6 +121,21 @@ class ErasureTest {
   }
 
   @Test
+  void anOldImageDoesNotWaitForTheBackfillToBeScrubbed() {
+    var quayside = new Quayside(28, 1);
+    quayside.append(0, Orders.history(0, 1000, 50));
+    quayside.readers(Orders.POLICY).writers();
+    SimDisk image = quayside.machine(3).disk().copy();
+    quayside.erase(ERASED, "7");
+    quayside.beginBackfill(1).machine(3).kill();
+    quayside.machine(3).replaceDisk(image);
+    quayside.cluster.startAll();
+
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+  }
+
+  @Test
   void aLostDiskBlocksRetirementByNameUntilItIsWrittenOff() {
     var quayside = new Quayside(26, 1);
     List<Event> events = quayside.append(0, Orders.history(0, 600, 50));

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
@@ -104,6 +105,7 @@ public final class Coordinator {
             tx -> {
               tx.delete(Migration.TABLE, streamId);
               tx.delete(OrderedPolicy.TABLE, streamId);
+tx.delete(ScrubFloor.TABLE, streamId);
             });
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.consensus.GroupId;
@@ -150,6 +151,11 @@ public final class History implements PartitionHistory {
       }
     }
     return build.marker();
+  }
+
+  /** The least position that a plaintext file must be scrubbed to before any of it goes to a peer. */
+  public long scrubFloor() {
+    return partition.state().oldestGeneration() > 0 ? 0 : ScrubFloor.of(node.metadata().image(), streamId());
   }
 
   @Override

@@ -29,6 +29,7 @@ final class Schedule {
   private long movedAt;
   private long coveredAt;
   private long restUntil;
+private long retryAt;
 
   /** All times are from the node's clock, in nanoseconds. */
   Schedule(long now) {
@@ -36,6 +37,7 @@ final class Schedule {
     movedAt = now - WAIT_AFTER_MOVE;
     coveredAt = now;
     restUntil = now;
+retryAt = now;
   }
 
   /** Takes note of the migration's stage, and of how many consumers are left to move. */
@@ -57,11 +59,12 @@ final class Schedule {
   }
 
   void failed(long now) {
-    restUntil = now + REST_AFTER_FAILURE;
+    retryAt = now + REST_AFTER_FAILURE;
   }
 
-  boolean isResting(long now) {
-    return now - restUntil < 0;
+  /** An urgent pass waits only after a failure. */
+boolean isResting(boolean urgent, long now) {
+return now - retryAt < 0 || (!urgent && now - restUntil < 0);
   }
 
   /** Whether a pass should wait, or stop if it has begun. */

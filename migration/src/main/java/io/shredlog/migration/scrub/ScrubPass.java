@@ -1,5 +1,6 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
@@ -50,24 +51,28 @@ final class ScrubPass {
         .thenApply(_ -> clean);
   }
 
+  /** A replica that is behind does not keep the others from being scrubbed. */
   private Stream<Dirty> dirtyFiles(History replica) {
     Partition partition = replica.partition();
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
     if (state.generation() == 0 || policy == null || policy.version() < policyVersion) {
-      throw behind();
-    }
-    long marker = state.marker(1);
-    List<Partition.Segment> segments = partition.segmentsBelow(marker);
-    // A replica may know the marker from a snapshot while its plaintext is still on the way.
-    long reached = segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset();
-    if (reached < marker) {
-      throw behind();
+      return Stream.empty();
     }
     StreamRules rules = partition.rules(policy);
-    return segments.stream()
+    return partition.segmentsBelow(state.marker(1)).stream()
         .filter(segment -> segment.cleanThrough() < position)
         .map(segment -> new Dirty(partition, rules, segment));
+  }
+
+  /** A replica may know the marker from a snapshot while its plaintext is still on the way. */
+  private static boolean hasAllPlaintext(History replica) {
+    PartitionState state = replica.partition().state();
+    if (state.generation() == 0) {
+      return false;
+    }
+    List<Partition.Segment> segments = replica.partition().segmentsBelow(state.marker(1));
+    return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset()) >= state.marker(1);
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {
@@ -83,8 +88,7 @@ final class ScrubPass {
 
   private CompletableFuture<Void> report() {
     // A file may have been replaced, by a repair or a catch-up, since its turn.
-    if (!copy.coversDisk()
-        || copy.replicas().stream().flatMap(this::dirtyFiles).findAny().isPresent()) {
+    if (!copy.replicas().stream().allMatch(ScrubPass::hasAllPlaintext) || copy.cleanThrough() < position || !copy.coversDisk()) {
       throw behind();
     }
     return copy.node()
@@ -96,7 +100,7 @@ final class ScrubPass {
                 throw behind();
               }
               if (row != null && row.cleanThrough() < position) {
-                tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(position));
+                ScrubFloor.move(tx, copy.stream().id(), row, position);
               }
             });
   }

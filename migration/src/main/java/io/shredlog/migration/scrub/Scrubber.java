@@ -1,5 +1,6 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -87,7 +88,10 @@ public final class Scrubber {
     Watch watch = watches.computeIfAbsent(stream.id(), _ -> new Watch(now));
     long unmoved = ConsumerInfo.of(image, stream).stream().filter(c -> !c.moved(stream)).count();
     watch.schedule.observe(migration, (int) unmoved, now);
-    watch.yielding = watch.schedule.givesWay(isAdvancing(migration, copy), now);
+    // Below the floor, the disk may hold people who have been reported erased. That cannot wait.
+long truth = copy.cleanThrough();
+boolean urgent = truth < ScrubFloor.of(image, stream.id());
+watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy), now);
     var wanted = new Held(keys.ledgerPosition(), OrderedPolicy.versionOf(image, stream));
     if (watch.held != null && watch.held.policyVersion == wanted.policyVersion) {
       raiseHeld(stream);
@@ -96,11 +100,12 @@ public final class Scrubber {
     if (row == null || watch.busy) {
       return;
     }
-    if (row.cleanThrough() > copy.cleanThrough()) {
-      retract(watch, copy);
-    } else if (row.cleanThrough() >= wanted.position) {
-      watch.schedule.covered(now);
-    } else if (!watch.yielding && !watch.schedule.isResting(now) && !wanted.equals(watch.held)) {
+    if (row.cleanThrough() > truth) {
+retract(watch, copy);
+} else if (row.cleanThrough() >= wanted.position) {
+// Just after a restart this node's ledger may be short of the floor, and a pass would do nothing.
+watch.schedule.covered(now);
+    } else if (!watch.yielding && !watch.schedule.isResting(urgent, now) && !wanted.equals(watch.held)) {
       run(watch, copy, wanted);
     }
   }
@@ -131,7 +136,7 @@ public final class Scrubber {
             tx -> {
               PlaintextCopy row = copy.row(tx);
               if (row != null && row.cleanThrough() > truth) {
-                tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(truth));
+                ScrubFloor.move(tx, copy.stream().id(), row, truth);
               }
             })
         .whenCompleteAsync((_, _) -> watch.busy = false, loop);

@@ -38,7 +38,7 @@ public final class Throttle {
     if (!working) {
       quietNanos += SMOOTHING * ((double) appendNanos - quietNanos);
     }
-    if (working && appendNanos > Math.max(SLOW_NANOS, 2 * quietNanos)) {
+    if (working && (double) appendNanos > Math.max((double) SLOW_NANOS, 2 * quietNanos)) {
       int fewest = appendNanos > DIRE_NANOS ? 1 : Math.max(2, mostSlots / 4);
       slots = Math.max(fewest, slots * RETREAT);
     } else {

@@ -45,7 +45,8 @@ class ScheduleTest {
   @Test
   void aPassRestsInProportionToItsLength() {
     schedule.passed(at(10), at(30));
-    assertTrue(schedule.isResting(at(89)));
-    assertFalse(schedule.isResting(at(90)));
+    assertTrue(schedule.isResting(false, at(89)));
+assertFalse(schedule.isResting(true, at(31)));
+    assertFalse(schedule.isResting(false, at(90)));
   }
 }
