@@ -1,11 +1,11 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
@@ -105,7 +105,7 @@ public final class Coordinator {
             tx -> {
               tx.delete(Migration.TABLE, streamId);
               tx.delete(OrderedPolicy.TABLE, streamId);
-tx.delete(ScrubFloor.TABLE, streamId);
+              tx.delete(ScrubFloor.TABLE, streamId);
             });
   }
 }

@@ -29,7 +29,7 @@ final class Schedule {
   private long movedAt;
   private long coveredAt;
   private long restUntil;
-private long retryAt;
+  private long retryAt;
 
   /** All times are from the node's clock, in nanoseconds. */
   Schedule(long now) {
@@ -37,7 +37,7 @@ private long retryAt;
     movedAt = now - WAIT_AFTER_MOVE;
     coveredAt = now;
     restUntil = now;
-retryAt = now;
+    retryAt = now;
   }
 
   /** Takes note of the migration's stage, and of how many consumers are left to move. */
@@ -63,8 +63,8 @@ retryAt = now;
   }
 
   /** An urgent pass waits only after a failure. */
-boolean isResting(boolean urgent, long now) {
-return now - retryAt < 0 || (!urgent && now - restUntil < 0);
+  boolean isResting(boolean urgent, long now) {
+    return now - retryAt < 0 || (!urgent && now - restUntil < 0);
   }
 
   /** Whether a pass should wait, or stop if it has begun. */

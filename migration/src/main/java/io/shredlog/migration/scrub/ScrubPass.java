@@ -1,12 +1,12 @@
 package io.shredlog.migration.scrub;
 
-import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.migration.flow.Repeat;
 import io.shredlog.migration.history.History;
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
@@ -72,7 +72,8 @@ final class ScrubPass {
       return false;
     }
     List<Partition.Segment> segments = replica.partition().segmentsBelow(state.marker(1));
-    return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset()) >= state.marker(1);
+    return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset())
+        >= state.marker(1);
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {
@@ -88,7 +89,9 @@ final class ScrubPass {
 
   private CompletableFuture<Void> report() {
     // A file may have been replaced, by a repair or a catch-up, since its turn.
-    if (!copy.replicas().stream().allMatch(ScrubPass::hasAllPlaintext) || copy.cleanThrough() < position || !copy.coversDisk()) {
+    if (!copy.replicas().stream().allMatch(ScrubPass::hasAllPlaintext)
+        || copy.cleanThrough() < position
+        || !copy.coversDisk()) {
       throw behind();
     }
     return copy.node()

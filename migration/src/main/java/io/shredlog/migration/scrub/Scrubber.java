@@ -1,6 +1,5 @@
 package io.shredlog.migration.scrub;
 
-import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -12,6 +11,7 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
@@ -89,9 +89,9 @@ public final class Scrubber {
     long unmoved = ConsumerInfo.of(image, stream).stream().filter(c -> !c.moved(stream)).count();
     watch.schedule.observe(migration, (int) unmoved, now);
     // Below the floor, the disk may hold people who have been reported erased. That cannot wait.
-long truth = copy.cleanThrough();
-boolean urgent = truth < ScrubFloor.of(image, stream.id());
-watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy), now);
+    long truth = copy.cleanThrough();
+    boolean urgent = truth < ScrubFloor.of(image, stream.id());
+    watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy), now);
     var wanted = new Held(keys.ledgerPosition(), OrderedPolicy.versionOf(image, stream));
     if (watch.held != null && watch.held.policyVersion == wanted.policyVersion) {
       raiseHeld(stream);
@@ -101,11 +101,14 @@ watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy)
       return;
     }
     if (row.cleanThrough() > truth) {
-retract(watch, copy);
-} else if (row.cleanThrough() >= wanted.position) {
-// Just after a restart this node's ledger may be short of the floor, and a pass would do nothing.
-watch.schedule.covered(now);
-    } else if (!watch.yielding && !watch.schedule.isResting(urgent, now) && !wanted.equals(watch.held)) {
+      retract(watch, copy);
+    } else if (row.cleanThrough() >= wanted.position) {
+      // Just after a restart this node's ledger may be short of the floor, and a pass would do
+      // nothing.
+      watch.schedule.covered(now);
+    } else if (!watch.yielding
+        && !watch.schedule.isResting(urgent, now)
+        && !wanted.equals(watch.held)) {
       run(watch, copy, wanted);
     }
   }

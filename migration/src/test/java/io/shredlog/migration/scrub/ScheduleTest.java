@@ -46,7 +46,7 @@ class ScheduleTest {
   void aPassRestsInProportionToItsLength() {
     schedule.passed(at(10), at(30));
     assertTrue(schedule.isResting(false, at(89)));
-assertFalse(schedule.isResting(true, at(31)));
+    assertFalse(schedule.isResting(true, at(31)));
     assertFalse(schedule.isResting(false, at(90)));
   }
 }
