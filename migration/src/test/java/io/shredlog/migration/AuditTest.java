@@ -109,6 +109,20 @@ class AuditTest {
   }
 
   @Test
+  void aLiveEventThatDoesNotOpenIsReportedThoughNobodyReadsIt() {
+    var quayside = new Quayside(18, 1).declare("lake", Reads.SEALED);
+    quayside.load(0, 0, 20, Orders.history(0, 20, 30));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover();
+    Event sealed = quayside.read("lake", 0, 0).getFirst();
+    sealed.value()[sealed.value().length - 1] ^= 1;
+    quayside.load(0, 20, 21, Orders.at(20, List.of(sealed)), true);
+    quayside.load(0, 21, 30, Orders.history(21, 9, 30));
+
+    quayside.eventually("the alarm", MINUTE, () -> alarmed(quayside, "unreadable", ""));
+    assertEquals(0, quayside.awaitStatus(status -> status.liveEventsVerified() == 9).mismatches());
+  }
+
+  @Test
   void aMissingRangeIsNeverSkippedAsAGap() {
     var quayside = new Quayside(15, 1);
     List<Event> events = quayside.append(0, Orders.history(0, 1000, 30));

@@ -265,8 +265,13 @@ final class Quayside {
 
   /** Loads events that keep their own offsets, as an import does. */
   void load(int partition, long from, long end, List<Event> events) {
+    load(partition, from, end, events, false);
+  }
+
+  /** The same, for events that may claim to be in their stored form already. */
+  void load(int partition, long from, long end, List<Event> events, boolean stored) {
     List<ByteBuffer> batches = events.stream().map(event -> batchOf(List.of(event))).toList();
-    var load = new Appender.Load(new PartitionId(STREAM, partition), from, batches, end, false);
+    var load = new Appender.Load(new PartitionId(STREAM, partition), from, batches, end, stored);
     assertEquals(
         Outcome.OK, world.await(partitions(leader(partition)).appender().load(load)).outcome());
   }

@@ -22,8 +22,11 @@ public final class Auditor {
   private static final List<Duration> WAITS =
       List.of(Duration.ofMillis(200), Duration.ofSeconds(6));
 
-  /** The tallies of every type, and the types that differ. */
-  public record Verdict(List<TypeTally> tallies, List<Mismatch> mismatches) {}
+  /**
+   * The tallies of every type, the types that differ, and the first offset that opens in neither
+   * stream, or -1.
+   */
+  public record Verdict(List<TypeTally> tallies, List<Mismatch> mismatches, long firstUnopenable) {}
 
   private final Env env;
   private final Loop loop;
@@ -58,7 +61,8 @@ public final class Auditor {
               if (lasting.isEmpty() && !again.mismatches.isEmpty()) {
                 throw Refusal.unavailable("Erasures keep overtaking the audit.");
               }
-              return settle(extent, new Verdict(again.tallies, lasting), waits + 1);
+              return settle(
+                  extent, new Verdict(again.tallies, lasting, again.firstUnopenable), waits + 1);
             });
   }
 

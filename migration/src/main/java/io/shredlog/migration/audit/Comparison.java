@@ -63,6 +63,12 @@ final class Comparison {
     if (fresh.offset() != offset) {
       return Cause.MISSING;
     }
+    if (old.isUnopenable() && fresh.isUnopenable()) {
+      // The streams share their live events, so this is no difference, and retirement loses
+      // nothing.
+      tallies.opensInNeither(offset);
+      return null;
+    }
     if (old.isUnopenable() || fresh.isUnopenable()) {
       return Cause.UNOPENABLE;
     }

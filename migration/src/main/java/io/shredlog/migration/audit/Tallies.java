@@ -22,6 +22,7 @@ final class Tallies {
 
   private final Map<String, OfType> byType = new HashMap<>();
   private final CRC32C crc = new CRC32C();
+  private long firstUnopenable = -1;
 
   /** One type's running figures. */
   final class OfType {
@@ -48,6 +49,10 @@ final class Tallies {
         cause = how;
       }
     }
+  }
+
+  void opensInNeither(long offset) {
+    firstUnopenable = firstUnopenable < 0 ? offset : firstUnopenable;
   }
 
   OfType of(String type) {
@@ -78,7 +83,7 @@ final class Tallies {
                         partition, type, t.firstDifference, t.oldCount, t.newCount, t.cause));
               }
             });
-    return new Auditor.Verdict(tallies, mismatches);
+    return new Auditor.Verdict(tallies, mismatches, firstUnopenable);
   }
 
   private long extend(long chain, EventBatch events, int event) {

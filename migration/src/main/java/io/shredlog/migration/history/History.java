@@ -7,7 +7,6 @@ import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredPage;
-import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat;
@@ -151,15 +150,6 @@ public final class History implements PartitionHistory {
       }
     }
     return build.marker();
-  }
-
-  /**
-   * The least position that a plaintext file must be scrubbed to before any of it goes to a peer.
-   */
-  public long scrubFloor() {
-    return partition.state().oldestGeneration() > 0
-        ? 0
-        : ScrubFloor.of(node.metadata().image(), streamId());
   }
 
   @Override

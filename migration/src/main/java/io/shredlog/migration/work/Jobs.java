@@ -3,6 +3,7 @@ package io.shredlog.migration.work;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.PartitionId;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.audit.Auditor;
@@ -31,6 +32,8 @@ public final class Jobs {
 
   /** A range with more offsets than this is probably mostly gaps. */
   private static final long MOST_EVENTS_GUESSED = 100_000;
+
+  private static final Duration UNOPENABLE_ALARM_LASTS = Duration.ofHours(24);
 
   private final NodeContext node;
   private final Loop loop;
@@ -158,14 +161,29 @@ public final class Jobs {
     return auditor
         .audit(history.partition(), task.generation(), task.from(), task.to())
         .thenApply(
-            verdict ->
-                new Note.TailAudited(
-                    task.generation(),
-                    task.round(),
-                    task.from(),
-                    task.to(),
-                    verdict.tallies(),
-                    verdict.mismatches()));
+            verdict -> {
+              if (verdict.firstUnopenable() >= 0) {
+                raiseUnopenable(history, verdict.firstUnopenable());
+              }
+              return new Note.TailAudited(
+                  task.generation(),
+                  task.round(),
+                  task.from(),
+                  task.to(),
+                  verdict.tallies(),
+                  verdict.mismatches());
+            });
+  }
+
+  private void raiseUnopenable(History history, long offset) {
+    PartitionId id = history.partition().id();
+    String message =
+        "The live event at offset %d of %s does not open, in either stream. Open readers cannot pass it."
+            .formatted(offset, id);
+    node.alarms()
+        .raise(
+            Alarm.of("unreadable", message).onStream(id.stream()).about(id.toString()),
+            UNOPENABLE_ALARM_LASTS);
   }
 
   private CompletableFuture<Optional<Note>> confirmKeys(History history, Task task) {
