@@ -93,10 +93,19 @@ final class Restores {
   CompletableFuture<List<Unaccounted>> complete() {
     return node.metadata()
         .latest()
-        .thenAccept(Restores::requireLoaded)
-        .thenCompose(_ -> tables.identity())
-        .thenCompose(
-            identity -> unaccounted(identity).thenCompose(lost -> destroy(identity, lost)));
+        .thenCompose(image -> tables.identity().thenCompose(identity -> complete(image, identity)));
+  }
+
+  private CompletableFuture<List<Unaccounted>> complete(Rows rows, Identity identity) {
+    if (Restoring.find(rows) == null && tookOver(identity)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    requireLoaded(rows);
+    return unaccounted(identity).thenCompose(lost -> destroy(identity, lost));
+  }
+
+  private static boolean tookOver(Identity identity) {
+    return identity.owner() && identity.epoch() > 0;
   }
 
   private CompletableFuture<List<Unaccounted>> destroy(Identity identity, List<Unaccounted> lost) {
@@ -141,6 +150,9 @@ final class Restores {
     Restoring already = Restoring.find(tx);
     if (already != null && already.backup().equals(backup)) {
       return already.loading();
+    }
+    if (already == null && tookOver(identity)) {
+      throw Refusal.conflict("This cluster has finished its takeover. A restore needs a new cluster.");
     }
     if (already != null
         || identity.owner()

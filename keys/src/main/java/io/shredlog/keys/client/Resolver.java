@@ -68,7 +68,7 @@ public final class Resolver implements Keys {
     // The position is read first, so whatever is erased during the look-up makes the ticket stale.
     KeyTicket ticket = new Ticket(view, ids, view.position());
     int[] misses =
-        need == Need.ERASED_OR_NOT ? markErased(batch) : fillLocally(batch, cache, admission);
+        need == Need.ERASED_OR_NOT ? markErased(batch) : fillLocally(batch, ids, cache.keys(), admission);
     if (misses.length == 0) {
       return CompletableFuture.completedFuture(ticket);
     }
@@ -170,31 +170,39 @@ public final class Resolver implements Keys {
   }
 
   /** Answers what this node can, and gives the entries that are left. */
-  private int[] fillLocally(KeyBatch batch, LeasedCache cache, KeyCache.Admission admission) {
-    byte[] keys = batch.secretKeys();
+  private int[] fillLocally(KeyBatch batch, long[] ids, KeyCache cache, KeyCache.Admission admission) {
+    int[] misses = fillFromCache(batch, cache);
+    if (misses.length == 0) {
+      return misses;
+    }
+    cacheMisses.add(misses.length);
+    return hosted.unwrap(
+        ids,
+        misses,
+        batch.secretKeys(),
+        entry -> {
+          batch.setLive(entry);
+          remember(batch, entry, cache, admission);
+        });
+  }
+
+  private int[] fillFromCache(KeyBatch batch, KeyCache cache) {
     int[] misses = NO_MISSES;
     int count = 0;
     for (int entry = 0; entry < batch.size(); entry++) {
-      long hi = batch.hi(entry);
-      long lo = batch.lo(entry);
-      if (cache.keys().get(hi, lo, keys, entry * KEY_SIZE)) {
+      if (cache.get(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE)) {
         batch.setLive(entry);
-        continue;
-      }
-      if (markIfErased(batch, entry)) {
-        continue;
-      }
-      cacheMisses.increment();
-      if (hosted.unwrap(shards.shardOf(hi, lo), hi, lo, keys, entry * KEY_SIZE)) {
-        batch.setLive(entry);
-        cache.keys().put(hi, lo, keys, entry * KEY_SIZE, admission);
-      } else {
+      } else if (!markIfErased(batch, entry)) {
         batch.setPending(entry);
         misses = count == 0 ? new int[batch.size() - entry] : misses;
         misses[count++] = entry;
       }
     }
     return count == misses.length ? misses : Arrays.copyOf(misses, count);
+  }
+
+  private static void remember(KeyBatch batch, int entry, KeyCache cache, KeyCache.Admission admission) {
+    cache.put(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE, admission);
   }
 
   private void fill(KeyBatch batch, List<Part> parts, LeasedCache cache) {
@@ -205,14 +213,7 @@ public final class Resolver implements Keys {
           int entry = part.indexes()[i];
           // An erasure may have overtaken the reply.
           if (!markIfErased(batch, entry) && take(part.answers(), i, batch, entry)) {
-            cache
-                .keys()
-                .put(
-                    batch.hi(entry),
-                    batch.lo(entry),
-                    batch.secretKeys(),
-                    entry * KEY_SIZE,
-                    admission);
+            remember(batch, entry, cache.keys(), admission);
           }
         }
       }
@@ -236,18 +237,10 @@ public final class Resolver implements Keys {
   private CompletableFuture<byte[]> inspect(long[] ids, Urgency urgency) {
     byte[] findings = new byte[ids.length / 2];
     Arrays.fill(findings, KeyInspector.HAS_KEY);
-    boolean leased = view.leased();
-    int[] unsure =
-        IntStream.range(0, findings.length)
-            .filter(i -> !leased || !hostsLivingKey(ids[2 * i], ids[2 * i + 1]))
-            .toArray();
+    int[] unsure = hosted.unconfirmed(ids, IntStream.range(0, findings.length).toArray());
     return shards
         .ask(ids, unsure, Question.Kind.INSPECT, urgency)
         .thenApplyAsync(parts -> record(parts, findings), threads.live());
-  }
-
-  private boolean hostsLivingKey(long hi, long lo) {
-    return hosted.hasKey(shards.shardOf(hi, lo), hi, lo) && !view.erased().contains(hi, lo);
   }
 
   private static byte[] record(List<Part> parts, byte[] findings) {

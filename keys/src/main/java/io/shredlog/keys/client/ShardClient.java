@@ -32,7 +32,7 @@ final class ShardClient {
     }
   }
 
-  int shardOf(long hi, long lo) {
+  private int shardOf(long hi, long lo) {
     return Identity.shardOf(hi, lo, shards);
   }
 

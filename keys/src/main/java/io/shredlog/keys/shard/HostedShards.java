@@ -1,5 +1,12 @@
 package io.shredlog.keys.shard;
 
+import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
+
+import io.shredlog.keeper.Identity;
+import io.shredlog.keys.table.ReadAhead;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -20,6 +27,10 @@ import java.util.function.Consumer;
 /** The key shard replicas on this node. Thread-safe. */
 public final class HostedShards implements LeaseHolder.Sink {
   private static final Duration TEND_EVERY = Duration.ofMillis(100);
+
+  private interface Attempt {
+    boolean settles(ShardMachine shard, int entry);
+  }
 
   private final NodeContext node;
   private final LedgerView view;
@@ -42,18 +53,35 @@ public final class HostedShards implements LeaseHolder.Sink {
   }
 
   /**
-   * Writes out a person's key if a replica here has it. False says nothing about them. The caller
-   * checks the lease and the tombstones.
+   * Unwraps the keys that replicas here have for some entries of a batch, and gives the entries that
+   * are left, of which this says nothing. The caller checks the lease and the tombstones.
+   *
+   * @param ids the batch's ids, packed as {@code hi, lo, hi, lo...}
+   * @param unwrapped told of each entry whose key is now in {@code keys}
    */
-  public boolean unwrap(int number, long hi, long lo, byte[] into, int offset) {
-    ShardMachine shard = shards.get(number);
-    return shard != null && shard.unwrap(hi, lo, into, offset);
+  public int[] unwrap(long[] ids, int[] entries, byte[] keys, IntConsumer unwrapped) {
+    return remaining(
+        ids,
+        entries,
+        (shard, entry) -> {
+          boolean found = shard.unwrap(ids[2 * entry], ids[2 * entry + 1], keys, entry * KEY_SIZE);
+          if (found) {
+            unwrapped.accept(entry);
+          }
+          return found;
+        });
   }
 
-  /** Whether {@link #unwrap} would succeed. */
-  public boolean hasKey(int number, long hi, long lo) {
-    ShardMachine shard = shards.get(number);
-    return shard != null && shard.hasKey(hi, lo);
+  /** The entries that are not known here to be living people whose keys would unwrap. */
+  public int[] unconfirmed(long[] ids, int[] entries) {
+    return !view.leased()
+        ? entries
+        : remaining(
+            ids,
+            entries,
+            (shard, entry) ->
+                shard.hasKey(ids[2 * entry], ids[2 * entry + 1])
+                    && !view.erased().contains(ids[2 * entry], ids[2 * entry + 1]));
   }
 
   @Override
@@ -72,6 +100,36 @@ public final class HostedShards implements LeaseHolder.Sink {
       throw Refusal.notLeader(null);
     }
     return shard;
+  }
+
+  private int[] remaining(long[] ids, int[] entries, Attempt attempt) {
+    int[] left = new int[entries.length];
+    int count = 0;
+    ReadAhead ahead = entries.length < ReadAhead.GROUP ? null : new ReadAhead();
+    for (int i = 0; i < entries.length; i++) {
+      if (ahead != null && i % ReadAhead.GROUP == 0) {
+        readAhead(ids, entries, i, ahead);
+      }
+      ShardMachine shard = hostOf(ids, entries[i]);
+      if (shard == null || !attempt.settles(shard, entries[i])) {
+        left[count++] = entries[i];
+      }
+    }
+    return Arrays.copyOf(left, count);
+  }
+
+  private void readAhead(long[] ids, int[] entries, int first, ReadAhead ahead) {
+    for (int i = first; i < Math.min(entries.length, first + ReadAhead.GROUP); i++) {
+      ShardMachine shard = hostOf(ids, entries[i]);
+      if (shard != null) {
+        shard.table().readAhead(ids[2 * entries[i]], ids[2 * entries[i] + 1], ahead);
+      }
+    }
+    ahead.run();
+  }
+
+  private @Nullable ShardMachine hostOf(long[] ids, int entry) {
+    return shards.get(Identity.shardOf(ids[2 * entry], ids[2 * entry + 1], shards.length()));
   }
 
   // Bulk questions are small too, and would time out behind a backfill on the bulk workers.

@@ -4,7 +4,9 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.shard.Answers.Verdict;
+import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.keys.table.RowTable;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import java.util.Arrays;
@@ -19,12 +21,14 @@ final class Inquiry {
   private final LedgerView view;
   private final ShardMachine shard;
   private final Question question;
+  private final @Nullable ReadAhead ahead;
 
   Inquiry(Env env, LedgerView view, ShardMachine shard, Question question) {
     this.env = env;
     this.view = view;
     this.shard = shard;
     this.question = question;
+    this.ahead = question.size() < ReadAhead.GROUP ? null : new ReadAhead();
   }
 
   CompletableFuture<Answers> answer() {
@@ -51,6 +55,7 @@ final class Inquiry {
     long[] ids = new long[question.ids().length];
     int length = 0;
     for (int i = 0; i < question.size(); i++) {
+      readAhead(i, table);
       long hi = question.hi(i);
       long lo = question.lo(i);
       if (table.find(hi, lo) == RowTable.ABSENT && !view.erased().contains(hi, lo)) {
@@ -83,6 +88,7 @@ final class Inquiry {
     var answers = Answers.blank(question);
     boolean whole = true;
     for (int i = 0; i < question.size() && whole; i++) {
+      readAhead(i, table);
       if (question.kind() == Question.Kind.INSPECT) {
         inspect(i, table, keyring, answers);
       } else {
@@ -117,7 +123,16 @@ final class Inquiry {
     int row = table.find(question.hi(i), question.lo(i));
     long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : table.slot(row);
     if (slot != Ledger.NO_SLOT) {
-      answers.set(i, table.opens(row, keyring) ? Verdict.KEY : Verdict.PUNCTURED);
+      answers.set(i, keyring.reaches(slot) ? Verdict.KEY : Verdict.PUNCTURED);
+    }
+  }
+
+  private void readAhead(int next, ShardTable table) {
+    if (ahead != null && next % ReadAhead.GROUP == 0) {
+      for (int i = next; i < Math.min(question.size(), next + ReadAhead.GROUP); i++) {
+        table.readAhead(question.hi(i), question.lo(i), ahead);
+      }
+      ahead.run();
     }
   }
 

@@ -32,7 +32,7 @@ public final class ShardFormat {
   static byte[] create(Identity identity, long[] ids, Entropy entropy) {
     int count = ids.length / 2;
     byte[] wrapped = entropy.bytes(count * KEY_SIZE);
-    var out = command(CREATE, identity, identity.firstSlot(), count * (KeyId.SIZE + KEY_SIZE));
+    var out = command(CREATE, identity, identity.firstSlot(), count * ShardTable.OFFER_BYTES);
     for (int i = 0; i < count; i++) {
       out.putLong(ids[2 * i]).putLong(ids[2 * i + 1]).put(wrapped, i * KEY_SIZE, KEY_SIZE);
     }

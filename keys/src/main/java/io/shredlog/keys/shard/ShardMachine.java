@@ -65,7 +65,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     ShardTable rows = table;
     int row = rowOfKey(rows, hi, lo);
     ShardKeyring held = keyring.get();
-    return row != RowTable.ABSENT && held != null && rows.opens(row, held);
+    return row != RowTable.ABSENT && held != null && held.reaches(rows.slot(row));
   }
 
   /** Starts whatever had to wait for the keepers. Called often, from any thread. */

@@ -6,12 +6,12 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.keys.table.RowTable;
 import io.shredlog.sealing.KeyId;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * A key shard's replicated state: one row for each key made, and one for each tombstone. One thread
@@ -27,12 +27,15 @@ public final class ShardTable {
   /** The size of a row. */
   public static final int ROW_BYTES = KeyId.SIZE + Long.BYTES + KEY_SIZE;
 
+  static final int OFFER_BYTES = KeyId.SIZE + KEY_SIZE;
+
   private static final int SLOT_AT = KeyId.SIZE;
   private static final int WRAPPED_AT = SLOT_AT + Long.BYTES;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
   private final RowTable rows = new RowTable(ROW_BYTES);
+  private final ReadAhead writerAhead = new ReadAhead();
   private final ByteBuffer newRow = ByteBuffer.allocate(ROW_BYTES);
   // Invariant: above every slot in a row, so no slot is given out twice.
   private volatile long nextSlot;
@@ -42,6 +45,11 @@ public final class ShardTable {
   /** The person's newest row, or {@link RowTable#ABSENT}. */
   public int find(long hi, long lo) {
     return rows.find(hi, lo);
+  }
+
+  /** Adds an id that is about to be looked up to a group. */
+  void readAhead(long hi, long lo, ReadAhead ahead) {
+    ahead.add(rows, hi, lo);
   }
 
   /** The ledger position in a tombstone's row; 0 for a key's. */
@@ -64,14 +72,6 @@ public final class ShardTable {
           into, offset + i, (long) LONGS.get(into, offset + i) ^ rows.longAt(row, WRAPPED_AT + i));
     }
     return true;
-  }
-
-  /** Whether the keyring still has the leaf of a row's slot. The row must have a slot. */
-  boolean opens(int row, ShardKeyring keyring) {
-    byte[] leaf = new byte[KEY_SIZE];
-    boolean reached = keyring.leaf(slot(row), leaf, 0);
-    Arrays.fill(leaf, (byte) 0);
-    return reached;
   }
 
   /** How many rows there are. */
@@ -114,7 +114,10 @@ public final class ShardTable {
 
   /** Gives a key to each person offered who has no row. An offer is an id and a wrapped key. */
   void create(long lowestSlot, ByteBuffer offers) {
-    for (; offers.hasRemaining(); offers.position(offers.position() + KEY_SIZE)) {
+    for (int n = 0; offers.hasRemaining(); n++, offers.position(offers.position() + KEY_SIZE)) {
+      if (n % ReadAhead.GROUP == 0) {
+        readAhead(offers);
+      }
       long hi = offers.getLong();
       long lo = offers.getLong();
       if (find(hi, lo) == RowTable.ABSENT) {
@@ -152,6 +155,14 @@ public final class ShardTable {
       }
       copied.position(copied.position() + ROW_BYTES);
     }
+  }
+
+  private void readAhead(ByteBuffer offers) {
+    int end = Math.min(offers.limit(), offers.position() + ReadAhead.GROUP * OFFER_BYTES);
+    for (int at = offers.position(); at < end; at += OFFER_BYTES) {
+      readAhead(offers.getLong(at), offers.getLong(at + Long.BYTES), writerAhead);
+    }
+    writerAhead.run();
   }
 
   private void add(byte[] row, int offset) {

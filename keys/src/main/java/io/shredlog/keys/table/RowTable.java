@@ -103,6 +103,29 @@ public final class RowTable {
     return total;
   }
 
+  /** Asks for the cell that {@link #find} will read first. */
+  void wantCell(long hash, ReadAhead ahead) {
+    MemorySegment part = parts.get(partOf(hash));
+    ahead.want(part, home(tagOf(hash), part.byteSize() - Long.BYTES));
+  }
+
+  /** Asks for both ends of the row that {@link #find} will most likely give. */
+  void wantRow(long hash, ReadAhead ahead) {
+    MemorySegment part = parts.get(partOf(hash));
+    long mask = part.byteSize() - Long.BYTES;
+    long at = home(tagOf(hash), mask);
+    long cell;
+    do {
+      cell = (long) CELL.getAcquire(part, at);
+      at = (at + Long.BYTES) & mask;
+    } while (cell != 0 && (int) (cell >>> 32) != tagOf(hash));
+    if (cell != 0) {
+      int row = (int) cell - 1;
+      ahead.want(chunkOf(row), startOf(row));
+      ahead.want(chunkOf(row), startOf(row) + rowBytes - Long.BYTES);
+    }
+  }
+
   private void index(int row, long hi, long lo) {
     long hash = IdHash.of(hi, lo);
     int number = partOf(hash);
