@@ -152,7 +152,8 @@ final class Restores {
       return already.loading();
     }
     if (already == null && tookOver(identity)) {
-      throw Refusal.conflict("This cluster has finished its takeover. A restore needs a new cluster.");
+      throw Refusal.conflict(
+          "This cluster has finished its takeover. A restore needs a new cluster.");
     }
     if (already != null
         || identity.owner()

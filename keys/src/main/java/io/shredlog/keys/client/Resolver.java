@@ -68,7 +68,9 @@ public final class Resolver implements Keys {
     // The position is read first, so whatever is erased during the look-up makes the ticket stale.
     KeyTicket ticket = new Ticket(view, ids, view.position());
     int[] misses =
-        need == Need.ERASED_OR_NOT ? markErased(batch) : fillLocally(batch, ids, cache.keys(), admission);
+        need == Need.ERASED_OR_NOT
+            ? markErased(batch)
+            : fillLocally(batch, ids, cache.keys(), admission);
     if (misses.length == 0) {
       return CompletableFuture.completedFuture(ticket);
     }
@@ -170,7 +172,8 @@ public final class Resolver implements Keys {
   }
 
   /** Answers what this node can, and gives the entries that are left. */
-  private int[] fillLocally(KeyBatch batch, long[] ids, KeyCache cache, KeyCache.Admission admission) {
+  private int[] fillLocally(
+      KeyBatch batch, long[] ids, KeyCache cache, KeyCache.Admission admission) {
     int[] misses = fillFromCache(batch, cache);
     if (misses.length == 0) {
       return misses;
@@ -201,7 +204,8 @@ public final class Resolver implements Keys {
     return count == misses.length ? misses : Arrays.copyOf(misses, count);
   }
 
-  private static void remember(KeyBatch batch, int entry, KeyCache cache, KeyCache.Admission admission) {
+  private static void remember(
+      KeyBatch batch, int entry, KeyCache cache, KeyCache.Admission admission) {
     cache.put(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE, admission);
   }
 

@@ -2,11 +2,6 @@ package io.shredlog.keys.shard;
 
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
-import io.shredlog.keeper.Identity;
-import io.shredlog.keys.table.ReadAhead;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -14,15 +9,20 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.Replica;
+import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
+import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The key shard replicas on this node. Thread-safe. */
 public final class HostedShards implements LeaseHolder.Sink {
@@ -53,8 +53,8 @@ public final class HostedShards implements LeaseHolder.Sink {
   }
 
   /**
-   * Unwraps the keys that replicas here have for some entries of a batch, and gives the entries that
-   * are left, of which this says nothing. The caller checks the lease and the tombstones.
+   * Unwraps the keys that replicas here have for some entries of a batch, and gives the entries
+   * that are left, of which this says nothing. The caller checks the lease and the tombstones.
    *
    * @param ids the batch's ids, packed as {@code hi, lo, hi, lo...}
    * @param unwrapped told of each entry whose key is now in {@code keys}

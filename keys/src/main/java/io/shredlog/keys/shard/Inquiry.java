@@ -6,11 +6,11 @@ import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.shard.Answers.Verdict;
 import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.keys.table.RowTable;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answering of one question by one replica. Keys never change, so any replica with a lease may

@@ -8,7 +8,6 @@ import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.runtime.Entropy;
 import io.shredlog.runtime.StoredFormat.NewerFormatException;
-import io.shredlog.sealing.KeyId;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
