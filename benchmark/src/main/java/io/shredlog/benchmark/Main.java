@@ -15,7 +15,12 @@ public final class Main {
   @Command(
       name = "bench",
       description = "Measures and checks a cluster.",
-      subcommands = {MainJobCommand.class, PromisesCommand.class, PeerCommand.class})
+      subcommands = {
+        MainJobCommand.class,
+        PromisesCommand.class,
+        PeerCommand.class,
+        ScanCommand.class
+      })
   static final class Bench {}
 
   private Main() {}

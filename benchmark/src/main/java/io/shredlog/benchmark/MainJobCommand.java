@@ -4,12 +4,9 @@ import io.shredlog.benchmark.job.MainJob;
 import io.shredlog.benchmark.job.Report;
 import io.shredlog.benchmark.job.Workload;
 import io.shredlog.benchmark.operator.Cores;
-import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.RunFailed;
-import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.promises.Fault;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +36,7 @@ final class MainJobCommand implements Callable<Integer> {
   }
 
   @Mixin private final RunOptions options = new RunOptions();
+  @Mixin private final GivenCluster given = new GivenCluster();
 
   @Option(
       names = "--size",
@@ -59,23 +57,13 @@ final class MainJobCommand implements Callable<Integer> {
   @Option(names = "--server-cores", description = "Another number of cores for the servers.")
   private @Nullable Integer serverCores;
 
-  @Option(
-      names = "--profile",
-      description =
-          "Uses this cluster instead of starting one. The run ERASES PEOPLE with ids such as 17 and"
-              + " courier:17 from all its streams, so use only a cluster made for the purpose.")
-  private @Nullable Path profile;
-
-  @Option(names = "--yes", description = "Confirms that the cluster of --profile is disposable.")
-  private boolean yes;
-
   @Override
   public Integer call() {
     if (events != null && events < FEWEST_EVENTS) {
       throw new RunFailed("--events must be " + FEWEST_EVENTS + " or more.");
     }
     Workload workload = events == null ? size.workload() : size.workload().withHistory(events);
-    return (profile == null ? onOwnCluster(workload) : onGiven(profile, workload))
+    return (given.isGiven() ? onGivenCluster(workload) : onOwnCluster(workload))
         .print(options.json);
   }
 
@@ -84,7 +72,7 @@ final class MainJobCommand implements Callable<Integer> {
     Cores servers = all.first(serverCores == null ? size.serverCores() : Math.max(1, serverCores));
     (size == Size.SMALL ? servers : all.without(servers)).pinThisProcess();
     if (faults) {
-      return options.checkPromises(
+      return options.campaign(
           workload.withBackfillOf(COMPANION_BACKFILL_SECONDS),
           servers.wrapper(),
           Fault.companion(),
@@ -97,21 +85,11 @@ final class MainJobCommand implements Callable<Integer> {
     }
   }
 
-  private Report onGiven(Path profile, Workload workload) {
+  private Report onGivenCluster(Workload workload) {
     if (faults) {
       throw new RunFailed("--faults needs a cluster of its own. Leave out --profile.");
     }
-    if (!yes) {
-      throw new RunFailed(
-          "This erases people with numeric ids from every stream of that cluster, for good. If it holds nothing of value, add --yes.");
-    }
-    Path scratch = Folders.temporary("shredlog-");
-    try {
-      Site site = Site.of(Shredlog.ownLauncher(), profile, scratch);
-      int cores = serverCores == null ? Cores.available().count() : serverCores;
-      return new MainJob(site, workload, cores, options::say).run(options.seed);
-    } finally {
-      Folders.delete(scratch);
-    }
+    int cores = serverCores == null ? Cores.available().count() : serverCores;
+    return given.use(site -> new MainJob(site, workload, cores, options::say).run(options.seed));
   }
 }

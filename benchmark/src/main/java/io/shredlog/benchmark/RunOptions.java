@@ -9,12 +9,14 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.benchmark.promises.Campaign;
 import io.shredlog.benchmark.promises.Fault;
 import io.shredlog.benchmark.promises.PromiseCheck;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,17 +36,30 @@ final class RunOptions {
       description = "In a run with faults, writes what clients sent and got back to this file.")
   @Nullable Path record;
 
+  @Option(names = "--secure", description = "Starts the cluster with TLS, logins and grants.")
+  boolean secure;
+
   /** Runs a migration with faults on a cluster of its own. */
-  Report checkPromises(
+  Report campaign(
       Workload workload,
       List<String> wrapper,
       List<Fault> faults,
       int roundsDuring,
       int roundsAfter) {
+    try (var cluster = startCluster(4 * workload.diskBytesNeeded(), wrapper)) {
+      return checkPromises(
+          Site.of(cluster),
+          workload,
+          quayside ->
+              new Campaign(cluster, quayside, faults, roundsDuring, roundsAfter, this::say));
+    }
+  }
+
+  Report checkPromises(
+      Site site, Workload workload, Function<Quayside, PromiseCheck.Ordeal> ordeal) {
     try (var transcript = record == null ? Transcript.NONE : Transcript.to(record);
-        var cluster = startCluster(2 * workload.diskBytesNeeded(), wrapper);
-        var quayside = new Quayside(Site.of(cluster), workload, seed, this::say, transcript)) {
-      return new PromiseCheck(cluster, quayside, faults, this::say).run(roundsDuring, roundsAfter);
+        var quayside = new Quayside(site, workload, seed, this::say, transcript)) {
+      return PromiseCheck.run(quayside, ordeal.apply(quayside));
     }
   }
 
@@ -57,7 +72,12 @@ final class RunOptions {
   LocalCluster startCluster(long diskBytesNeeded, List<String> wrapper) {
     Folders.requireFreeSpace(diskBytesNeeded);
     say("Starting three log nodes and four keepers (seed " + seed + ")");
-    System.setProperty("shredlog.keep", Boolean.toString(keep));
-    return LocalCluster.start(Shredlog.ownLauncher(), wrapper);
+    var cluster =
+        LocalCluster.start(
+            Shredlog.ownLauncher(), wrapper, secure ? new String[] {"--secure"} : new String[0]);
+    if (keep) {
+      cluster.keepFiles();
+    }
+    return cluster;
   }
 }

@@ -5,17 +5,45 @@ import java.util.Locale;
 
 /** What a run holds the product to, with the promise that each rule comes from. */
 public enum Rule {
-  ONCE_AND_IN_ORDER("P1", "Every acknowledged event reaches each reader once, at its offset"),
-  THREE_REPLICAS("P1", "History is on three disks"),
-  EXACT_BYTES("P2", "Living people's bytes, and everything in the clear, are exact"),
-  ERASED_UNREADABLE("P3", "No read that began after key-destroyed shows the person"),
-  ERASED_HAVE_NO_KEY("P3", "Nobody erased has a key"),
-  ERASURE_NOT_EARLY("P5", "An erasure is never reported before it is true"),
-  SEALED_READERS_SEE_NOTHING("P3", "After its cutover, a sealed reader gets no personal value"),
-  STREAMS_MATCH("P4", "The audit reports a mismatch when there is one, and only then"),
-  NO_PLAINTEXT("P5", "No disk holds a personal value that it shouldn't"),
-  REFUSED_WITHOUT_REGISTRY("P5", "With the registry out of reach, nothing is acknowledged"),
-  RECOVERS("P1", "Once faults end, everything finishes with no operator");
+
+  /** Every acknowledged event reaches each reader once, at its offset. */
+  ONCE_AND_IN_ORDER("P1"),
+
+  /** A group's acknowledged commit is never lost. */
+  COMMITS_KEPT("P1"),
+
+  /** History is on three disks. */
+  THREE_REPLICAS("P1"),
+
+  /** Living people's bytes, and everything in the clear, are exact. */
+  EXACT_BYTES("P2"),
+
+  /** No read that began after key-destroyed shows the person. */
+  ERASED_UNREADABLE("P3"),
+
+  /** Nobody erased has a key. */
+  ERASED_HAVE_NO_KEY("P3"),
+
+  /** The erasure topic names everyone erased, once. */
+  ERASURES_ANNOUNCED("P3"),
+
+  /** An erasure is never reported before it is true. */
+  ERASURE_NOT_EARLY("P5"),
+
+  /** After its cutover, a sealed reader gets no personal value. */
+  SEALED_READERS_SEE_NOTHING("P3"),
+
+  /** The audit reports a mismatch when there is one, and only then. */
+  STREAMS_MATCH("P4"),
+
+  /** No disk holds a personal value that it shouldn't. */
+  NO_PLAINTEXT("P5"),
+
+  /** With the registry out of reach, nothing is acknowledged. */
+  REFUSED_WITHOUT_REGISTRY("P5"),
+
+  /** Once faults end, everything finishes with no operator. */
+  RECOVERS("P1");
 
   /** The rules that a run with no faults puts to the test. */
   public static List<Rule> withoutFaults() {
@@ -31,19 +59,13 @@ public enum Rule {
   }
 
   private final String promise;
-  private final String statement;
 
-  Rule(String promise, String statement) {
+  Rule(String promise) {
     this.promise = promise;
-    this.statement = statement;
   }
 
   public String promise() {
     return promise;
-  }
-
-  public String statement() {
-    return statement;
   }
 
   /** The rule's name among a run's gates. */

@@ -1,5 +1,6 @@
 package io.shredlog.benchmark.clients;
 
+import io.shredlog.benchmark.operator.Logins;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Time;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -16,12 +18,21 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Makes stock Kafka clients for one stream. */
-public record Connection(String bootstrap, String stream) {
+public record Connection(Function<String, Map<String, Object>> settingsByUser, String stream) {
   private static final Duration LEADER_PATIENCE = Duration.ofSeconds(60);
+
+  public Connection(Logins logins, String stream) {
+    this(logins::settings, stream);
+  }
+
+  /** To a cluster that asks for no login. */
+  public Connection(String bootstrap, String stream) {
+    this(_ -> Map.of("bootstrap.servers", bootstrap), stream);
+  }
 
   /** An idempotent producer that never gives up on a record, so that none is left out. */
   public KafkaProducer<byte[], byte[]> producer(Map<String, Object> overrides) {
-    var config = common();
+    var config = common(Logins.PRODUCER);
     config.put("acks", "all");
     config.put("enable.idempotence", true);
     config.put("compression.type", "zstd");
@@ -35,7 +46,7 @@ public record Connection(String bootstrap, String stream) {
 
   /** A consumer whose every poll takes all that was fetched, and which never resets its offset. */
   public KafkaConsumer<byte[], byte[]> consumer(String name, Map<String, Object> overrides) {
-    var config = common();
+    var config = common(name);
     config.put("client.id", name);
     config.put("auto.offset.reset", "none");
     config.put("max.poll.records", Integer.MAX_VALUE);
@@ -48,7 +59,7 @@ public record Connection(String bootstrap, String stream) {
   /** The port of the node that leads a partition, once one does. */
   public int leaderPort(int partition) {
     var port = new AtomicInteger();
-    try (var admin = Admin.create(common())) {
+    try (var admin = Admin.create(common(Logins.PRODUCER))) {
       if (!Time.within(
           LEADER_PATIENCE,
           () -> {
@@ -74,7 +85,9 @@ public record Connection(String bootstrap, String stream) {
     return leader == null ? 0 : leader.port();
   }
 
-  private Map<String, Object> common() {
-    return new HashMap<>(Map.of("bootstrap.servers", bootstrap, "enable.metrics.push", false));
+  private Map<String, Object> common(String user) {
+    var config = new HashMap<>(settingsByUser.apply(user));
+    config.put("enable.metrics.push", false);
+    return config;
   }
 }

@@ -24,7 +24,7 @@ public final class Disks {
     this.marker = truth.traffic().marker();
   }
 
-  int count() {
+  public int count() {
     return folders.size();
   }
 

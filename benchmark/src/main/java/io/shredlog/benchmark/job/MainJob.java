@@ -132,7 +132,7 @@ public final class MainJob {
         .with("peak_process_memory_mb", timed.usage().peakProcessBytes() / 1_000_000)
         .with("peak_memory_mb", timed.usage().peakMemoryBytes() / 1_000_000)
         .with("peak_disk_mb", timed.usage().peakDiskBytes() / 1_000_000)
-        .with("tls", false);
+        .with("tls", site.profile().secure());
   }
 
   private static double meanEventBytes(Traffic traffic) {

@@ -37,6 +37,7 @@ public final class Quayside implements AutoCloseable {
   private static final int COMMITTING_ONE_IN = 10;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
+  private final Site site;
   private final Disks disks;
   private final Workload workload;
   private final Consumer<String> narrator;
@@ -54,14 +55,14 @@ public final class Quayside implements AutoCloseable {
   public Quayside(
       Site site, Workload workload, long seed, Consumer<String> narrator, Transcript transcript) {
 
+    this.site = site;
     this.workload = workload;
     this.narrator = narrator;
     var traffic =
         new Traffic(seed, workload.historyEvents(), workload.people(), workload.partitions());
     this.truth = Truth.of(traffic, workload.liveRate(), new Violations(narrator), transcript);
     this.disks = new Disks(site.servers(), truth);
-    this.connection =
-        new Connection(site.profile().bootstrap(), "quayside-" + Long.toUnsignedString(seed));
+    this.connection = new Connection(site.logins(), "quayside-" + Long.toUnsignedString(seed));
     this.admin = new Admin(site, connection.stream());
     this.probe = new Probe(connection, truth, Audience.ofEverything("probe"));
     this.eraser = new Eraser(admin, truth, probe);
@@ -258,6 +259,11 @@ public final class Quayside implements AutoCloseable {
     narrator.accept(format.formatted(arguments));
   }
 
+  /** The longest that a live append has taken since this was last asked. */
+  public double longestAppendSeconds() {
+    return live == null ? 0 : live.longestDelaySinceLastAsked() / 1e9;
+  }
+
   public long recordsDelivered() {
     return readers.stream().mapToLong(Reader::received).sum();
   }
@@ -273,6 +279,10 @@ public final class Quayside implements AutoCloseable {
 
   public String stream() {
     return connection.stream();
+  }
+
+  public Site site() {
+    return site;
   }
 
   public Admin admin() {

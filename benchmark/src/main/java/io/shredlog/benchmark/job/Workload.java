@@ -53,6 +53,18 @@ public record Workload(
         Math.max(1, historyEvents / seconds));
   }
 
+  public Workload withLiveRate(int eventsPerSecond) {
+    return new Workload(
+        historyEvents,
+        people,
+        partitions,
+        eventsPerSecond,
+        producers,
+        consumers,
+        storm,
+        backfillRate);
+  }
+
   public long diskBytesNeeded() {
     return historyEvents * DISK_BYTES_PER_EVENT;
   }

@@ -31,14 +31,18 @@ public final class Admin {
 
   public void createPlaintextStream(int partitions) {
     shredlog.run("stream", "create", stream, "--partitions", partitions, "--plaintext");
+    site.logins().allow(Logins.PRODUCER, "write", stream);
   }
 
   public void createSealedStream(int partitions, String policy) {
     shredlog.run("stream", "create", stream, "--partitions", partitions, "--policy", file(policy));
+    site.logins().allow(Logins.PRODUCER, "write", stream);
   }
 
   /** Declares a consumer. No types means all of them. */
   public void declare(String consumer, boolean sealed, List<String> types) {
+    // Until its cutover, a sealed consumer is served the old stream in the clear.
+    site.logins().allow(consumer, "read,open", stream);
     http.post(
         "consumer/set",
         Map.of(

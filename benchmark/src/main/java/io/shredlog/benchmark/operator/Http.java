@@ -1,31 +1,61 @@
 package io.shredlog.benchmark.operator;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The cluster's HTTP API. A call that gets no answer, or a server error, goes to the next node. */
 public final class Http {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration CONNECT = Duration.ofSeconds(3);
   private static final Duration ONE_ATTEMPT = Duration.ofSeconds(25);
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
 
+  private final HttpClient client;
   private final Profile profile;
   private final AtomicInteger preferred = new AtomicInteger();
 
   public Http(Profile profile) {
     this.profile = profile;
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(CONNECT);
+    this.client =
+        (profile.secure() ? builder.sslContext(trusting(profile.authority())) : builder).build();
+  }
+
+  private static SSLContext trusting(String certificate) {
+    try {
+      var authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      authorities.setCertificateEntry(
+          "cluster",
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(
+                  new ByteArrayInputStream(certificate.getBytes(StandardCharsets.US_ASCII))));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(authorities);
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new RunFailed("The profile's authority isn't a certificate: " + e.getMessage());
+    }
   }
 
   /** Calls a route, such as {@code migrate/status}, that is safe to call twice. */
@@ -63,7 +93,7 @@ public final class Http {
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(json));
     try {
-      return CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RunFailed("The run was interrupted.");

@@ -7,7 +7,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** What a profile file tells a client about a cluster. */
-public record Profile(Path file, String bootstrap, List<String> adminUrls, String token) {
+public record Profile(
+    Path file, String bootstrap, List<String> adminUrls, String token, String authority) {
+  /** Whether the cluster wants TLS and a login. */
+  public boolean secure() {
+    return !authority.isEmpty();
+  }
+
   public static Profile read(Path file) {
     if (!Files.isReadable(file)) {
       throw new RunFailed("Can't read the profile " + file + ". `local start` writes one.");
@@ -17,7 +23,8 @@ public record Profile(Path file, String bootstrap, List<String> adminUrls, Strin
         file,
         String.join(",", strings(yaml.path("bootstrap"))),
         strings(yaml.path("admin")),
-        yaml.path("token").asString());
+        yaml.path("token").asString(),
+        yaml.path("authority").asString(""));
   }
 
   private static List<String> strings(JsonNode oneOrMany) {

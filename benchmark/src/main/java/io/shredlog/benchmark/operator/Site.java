@@ -10,7 +10,12 @@ import java.util.Objects;
  * @param servers those whose processes and disks are in reach; none, for a cluster elsewhere
  * @param scratch a folder for the run's own files
  */
-public record Site(Shredlog shredlog, Profile profile, List<Server> servers, Path scratch) {
+public record Site(
+    Shredlog shredlog, Profile profile, List<Server> servers, Path scratch, Logins logins) {
+  private Site(Shredlog shredlog, Profile profile, List<Server> servers, Path scratch) {
+    this(shredlog, profile, servers, scratch, new Logins(profile, shredlog));
+  }
+
   public static Site of(LocalCluster cluster) {
     return new Site(cluster.shredlog(), cluster.profile(), cluster.servers(), cluster.scratch());
   }

@@ -15,6 +15,9 @@ public enum Fault {
   CUT_OFF_REGISTRY,
   EMPTY_NODE_DISK,
   OLD_NODE_DISK,
+  EMPTY_KEEPER_DISK,
+  DAMAGE_NODE_FILES,
+  DAMAGE_KEEPER_FILES,
   RESTORE_OLD_BACKUP;
 
   /** The faults of the main job's companion run. */

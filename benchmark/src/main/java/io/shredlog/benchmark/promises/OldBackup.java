@@ -35,7 +35,7 @@ final class OldBackup {
     try (var drill = cluster.restore(folder);
         var reader =
             Reader.replaying(
-                new Connection(drill.bootstrap(), quayside.stream()),
+                new Connection(quayside.site().logins().on(drill.profile()), quayside.stream()),
                 quayside.truth(),
                 Audience.ofEverything(quayside.probe().audience().name()),
                 IntStream.range(0, backedUpEnds.length))) {

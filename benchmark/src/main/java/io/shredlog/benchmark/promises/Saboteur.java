@@ -12,6 +12,9 @@ import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.traffic.Event;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -28,6 +31,7 @@ public final class Saboteur {
   // A lease lasts 5 s. The other second is for an append that was let in just before it ended.
   private static final Duration LAST_APPEND_WITHOUT_REGISTRY = Duration.ofSeconds(6);
   private static final double CAUGHT_UP_SECONDS = 2;
+  private static final int DAMAGED_FILES = 6;
 
   private final LocalCluster cluster;
   private final Quayside quayside;
@@ -51,7 +55,7 @@ public final class Saboteur {
   /** Returns, once the load has caught up again, the longest that an append took, in seconds. */
   public double inflict(Fault fault) {
     quayside.truth().transcript().add("fault", fault.label());
-    quayside.live().longestDelaySinceLastAsked();
+    quayside.longestAppendSeconds();
     switch (fault) {
       case KILL_LEADER -> crash(List.of(leaderOf(random.nextInt(partitions()))));
       case KILL_TWO_NODES -> crash(allBut(any(cluster.nodes()), cluster.nodes()));
@@ -64,12 +68,15 @@ public final class Saboteur {
       case CUT_OFF_REGISTRY -> cutOffRegistry();
       case EMPTY_NODE_DISK -> emptyDisk(any(cluster.nodes()));
       case OLD_NODE_DISK -> rollDiskBack(any(cluster.nodes()));
+      case EMPTY_KEEPER_DISK -> emptyDisk(any(cluster.keepers()));
+      case DAMAGE_NODE_FILES -> damageFiles(any(cluster.nodes()));
+      case DAMAGE_KEEPER_FILES -> damageFiles(any(cluster.keepers()));
       case RESTORE_OLD_BACKUP -> backup.restoreAndRead();
     }
     quayside.truth().transcript().add("mended", fault.label());
     cluster.servers().forEach(Server::running);
     awaitRecovery(fault);
-    return quayside.live().longestDelaySinceLastAsked() / 1e9;
+    return quayside.longestAppendSeconds();
   }
 
   private void awaitRecovery(Fault fault) {
@@ -163,13 +170,36 @@ public final class Saboteur {
     awaitWholeCluster();
   }
 
+  /** Flips a bit in the largest file and in a few others, while the server is down. */
+  private void damageFiles(Server server) {
+    server.kill();
+    // A node whose disk id is damaged is documented to refuse to start.
+    var files =
+        new ArrayList<>(
+            Folders.files(server.folder()).stream()
+                .filter(file -> file.toFile().length() > 0)
+                .filter(file -> !List.of("pid", "disk-id").contains(file.getFileName().toString()))
+                .sorted(
+                    Comparator.comparingLong((Path file) -> -file.toFile().length())
+                        .thenComparing(Comparator.naturalOrder()))
+                .toList());
+    Collections.shuffle(files.subList(1, files.size()), random);
+    for (Path file : files.subList(0, Math.min(DAMAGED_FILES, files.size()))) {
+      long position = (long) (random.nextDouble() * file.toFile().length());
+      quayside.truth().transcript().add("damage", file, position);
+      Folders.flipBit(file, position);
+    }
+    cluster.restart();
+    awaitWholeCluster();
+  }
+
   // Losing a second disk before the first has caught up is more than the cluster promises to
   // survive.
   private void awaitWholeCluster() {
     violations.require(
         Time.within(Quayside.PATIENCE.multipliedBy(2), quayside.admin()::allReplicasInSync),
         Rule.RECOVERS,
-        "a replaced disk didn't catch up");
+        "a disk didn't catch up");
   }
 
   private static void whileFrozen(List<Server> servers, Runnable action) {

@@ -34,8 +34,12 @@ public final class Traffic {
     this.population = new Population(people);
     this.layout = new Layout(partitions);
     this.prose = new Prose(seed);
-    this.marker = "Zq" + Long.toString((1L << 36) | (Dice.hash(seed, -1) >>> 28), 36) + "-";
+    this.marker = markerOf(seed);
     this.liveMarker = "Lv" + marker.substring(2);
+  }
+
+  public static String markerOf(long seed) {
+    return "Zq" + Long.toString((1L << 36) | (Dice.hash(seed, -1) >>> 28), 36) + "-";
   }
 
   /** The policy that says whose each field is. */

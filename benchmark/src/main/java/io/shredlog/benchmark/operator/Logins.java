@@ -1,0 +1,57 @@
+package io.shredlog.benchmark.operator;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The users that a run's clients log in as. An open cluster has none, and needs no settings. */
+public final class Logins {
+  /** The user that all of a run's producers share. */
+  public static final String PRODUCER = "producer";
+
+  private final Profile profile;
+  private final Shredlog shredlog;
+  private final Map<String, String> passwords;
+
+  public Logins(Profile profile, Shredlog shredlog) {
+    this(profile, shredlog, new ConcurrentHashMap<>());
+  }
+
+  private Logins(Profile profile, Shredlog shredlog, Map<String, String> passwords) {
+    this.profile = profile;
+    this.shredlog = shredlog;
+    this.passwords = passwords;
+  }
+
+  /** The same users, on a cluster that was restored from this one's backup. */
+  public Logins on(Profile restored) {
+    return new Logins(restored, shredlog, passwords);
+  }
+
+  /** Makes the user if need be, and gives it these grants, such as "read,open", on a stream. */
+  public void allow(String user, String grants, String stream) {
+    if (profile.secure()) {
+      if (!passwords.containsKey(user)) {
+        passwords.put(user, shredlog.json("user", "add", user).required("password").asString());
+      }
+      shredlog.run("grant", user, grants, "--stream", stream);
+    }
+  }
+
+  /** What a Kafka client needs to reach the cluster as this user. */
+  public Map<String, Object> settings(String user) {
+    var settings = new HashMap<String, Object>();
+    settings.put("bootstrap.servers", profile.bootstrap());
+    if (profile.secure()) {
+      settings.put("security.protocol", "SASL_SSL");
+      settings.put("ssl.truststore.type", "PEM");
+      settings.put("ssl.truststore.certificates", profile.authority());
+      settings.put("sasl.mechanism", "SCRAM-SHA-256");
+      settings.put(
+          "sasl.jaas.config",
+          "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
+              .formatted(user, passwords.get(user)));
+    }
+    return settings;
+  }
+}
