@@ -11,21 +11,11 @@ public final class Logins {
 
   private final Profile profile;
   private final Shredlog shredlog;
-  private final Map<String, String> passwords;
+  private final Map<String, String> passwords = new ConcurrentHashMap<>();
 
   public Logins(Profile profile, Shredlog shredlog) {
-    this(profile, shredlog, new ConcurrentHashMap<>());
-  }
-
-  private Logins(Profile profile, Shredlog shredlog, Map<String, String> passwords) {
     this.profile = profile;
     this.shredlog = shredlog;
-    this.passwords = passwords;
-  }
-
-  /** The same users, on a cluster that was restored from this one's backup. */
-  public Logins on(Profile restored) {
-    return new Logins(restored, shredlog, passwords);
   }
 
   /** Makes the user if need be, and gives it these grants, such as "read,open", on a stream. */

@@ -7,6 +7,8 @@ import io.shredlog.benchmark.clients.Reader;
 import io.shredlog.benchmark.job.Quayside;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Logins;
+import io.shredlog.benchmark.operator.Site;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,19 +34,24 @@ final class OldBackup {
 
   void restoreAndRead() {
     quayside.eraser().eraseAnyone(100);
-    try (var drill = cluster.restore(folder);
-        var reader =
-            Reader.replaying(
-                new Connection(quayside.site().logins().on(drill.profile()), quayside.stream()),
-                quayside.truth(),
-                Audience.ofEverything(quayside.probe().audience().name()),
-                IntStream.range(0, backedUpEnds.length))) {
-      boolean complete = Reader.awaitAll(List.of(reader), backedUpEnds, Quayside.PATIENCE);
-      quayside
-          .violations()
-          .require(complete, Rule.ONCE_AND_IN_ORDER, "a restored backup lacks events");
-      reader.stop();
+    try (var drill = cluster.restore(folder)) {
+      // A backup holds the consumers' declarations, but no users.
+      Logins logins = Site.of(drill).logins();
+      var audience = Audience.ofEverything(quayside.probe().audience().name());
+      logins.allow(audience.name(), "read,open", quayside.stream());
+      readAll(new Connection(logins, quayside.stream()), audience);
       quayside.disks().requireNoPlaintextIn(drill.folder());
     }
+  }
+
+  private void readAll(Connection drill, Audience audience) {
+    var reader =
+        Reader.replaying(
+            drill, quayside.truth(), audience, IntStream.range(0, backedUpEnds.length));
+    boolean complete = Reader.awaitAll(List.of(reader), backedUpEnds, Quayside.PATIENCE);
+    reader.stop();
+    quayside
+        .violations()
+        .require(complete, Rule.ONCE_AND_IN_ORDER, "a restored backup lacks events");
   }
 }
