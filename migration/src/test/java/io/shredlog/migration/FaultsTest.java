@@ -12,6 +12,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Migration;
 import io.shredlog.records.Event;
 import io.shredlog.runtime.NodeId;
 import java.time.Duration;
@@ -137,6 +138,28 @@ class FaultsTest {
     disk.setCapacity(1L << 40);
     quayside.cutover().retire();
     assertEquals(quayside.rangeFiles(1), quayside.rangeFiles(3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void deletingAStreamInMidBackfillLeavesNothingOfIt(long seed) {
+    var quayside = new Quayside(seed, 2);
+    quayside.append(0, Orders.history(0, 2000, 50));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    quayside.world.runFor(Duration.ofMillis(quayside.world.random().nextInt(30)));
+    quayside.world.await(quayside.anyNode().streams().delete(Quayside.STREAM));
+    quayside.world.runFor(A_WHILE.multipliedBy(2));
+
+    assertEquals(List.of(), quayside.copies());
+    assertEquals(List.of(), quayside.alarms());
+    assertEquals(List.of(), quayside.anyNode().metadata().image().all(Migration.TABLE));
+    for (int id : LOG_NODES) {
+      assertEquals(
+          List.of(),
+          quayside.machine(id).disk().contents().keySet().stream()
+              .filter(path -> path.contains("/ranges/"))
+              .toList());
+    }
   }
 
   @Test

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -103,6 +105,27 @@ class FindingsTest {
             .refusal(
                 MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, Orders.STRICTER, null))
             .contains("another policy"));
+  }
+
+  @Test
+  void repeatingAMigrationWithItsFirstPolicyKeepsTheAmendments() {
+    var quayside = new Quayside(35, 1).readers(Orders.POLICY);
+    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
+
+    var again = new MigrationRoutes.Readers(STREAM, Orders.POLICY, null);
+    assertTrue(quayside.refusal(MigrationRoutes.READERS, again).contains("since been amended"));
+    assertEquals(2, quayside.call(MigrationRoutes.REPORT, ORDERS).policyVersion());
+  }
+
+  @Test
+  void aPolicyThatWouldStarveAFilteredConsumerIsRefused() {
+    var quayside = new Quayside(36, 1);
+    quayside.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("app", STREAM, Reads.OPEN, List.of("review"), null));
+    var readers = new MigrationRoutes.Readers(STREAM, Orders.POLICY, null);
+    assertTrue(quayside.refusal(MigrationRoutes.READERS, readers).contains("wants type 'review'"));
   }
 
   @Test

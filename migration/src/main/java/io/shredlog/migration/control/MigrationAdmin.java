@@ -55,7 +55,7 @@ public final class MigrationAdmin {
   }
 
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
-    String policy = Policy.parse(request.policy()).text();
+    Policy policy = Policy.parse(request.policy());
     boolean strict = node.settings().secure();
     return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict));
   }

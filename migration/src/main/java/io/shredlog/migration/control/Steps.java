@@ -6,6 +6,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Placements;
+import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Hosts;
@@ -39,12 +40,13 @@ final class Steps {
   }
 
   /** {@code undeclared} says what undeclared consumers read; {@code strict} forbids any. */
-  void readers(String policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict) {
-    if (stream.migrating() && !policy.equals(stream.policy())) {
+  void readers(Policy policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict) {
+    boolean attached = isAttached(policy);
+    if (stream.migrating() && !attached) {
       throw conflict(
           "is already being migrated under another policy. Give the same one, or amend it with `shredlog policy apply`.");
     }
-    boolean attached = policy.equals(stream.policy());
+
     if (attached && Migration.find(tx, stream.id()) == null) {
       throw conflict("is already sealed under this policy, so there is nothing to migrate.");
     }
@@ -56,8 +58,9 @@ final class Steps {
     if (last != null && last.stage() != Stage.RETIRED) {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
-    StreamInfo migrating = stream.migratingTo(policy);
-    order(migrating, policy);
+    consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
+    StreamInfo migrating = stream.migratingTo(policy.text());
+    order(migrating, policy.text(), policy.text());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
     save(Migration.begin(stream.id(), migrating.newestGeneration()), "began the readers step");
   }
@@ -166,7 +169,8 @@ final class Steps {
       return;
     }
     amended.checkAmends(Policy.parse(present));
-    order(stream.amended(amended.text()), amended.text());
+    OrderedPolicy last = OrderedPolicy.find(tx, stream.id());
+    order(stream.amended(amended.text()), amended.text(), last == null ? null : last.beganWith());
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
       save(migration, "amended the policy to version " + OrderedPolicy.versionOf(tx, stream));
@@ -242,6 +246,23 @@ final class Steps {
     return after(tx, stream, needed);
   }
 
+  /**
+   * Whether giving that policy asks for nothing new. The one that the migration began with goes on
+   * meaning that migration, so that a script which is run again does not undo the amendments.
+   */
+  private boolean isAttached(Policy policy) {
+    OrderedPolicy ordered = OrderedPolicy.find(tx, stream.id());
+    boolean first = ordered != null && policy.text().equals(ordered.beganWith());
+    if (policy.text().equals(stream.policy()) || (first && stream.migrating())) {
+      return true;
+    }
+    if (first) {
+      throw conflict(
+          "was migrated with this policy, which has since been amended. Give the amended one or, to migrate back to this one, change a comment in it.");
+    }
+    return false;
+  }
+
   private Migration verifiedIn(int round) {
     Migration migration = after(Stage.VERIFIED);
     if (migration.orders().round() != round) {
@@ -293,10 +314,10 @@ final class Steps {
     return consumer;
   }
 
-  private void order(StreamInfo changed, String policy) {
+  private void order(StreamInfo changed, String policy, @Nullable String beganWith) {
     int version = OrderedPolicy.versionOf(tx, stream) + 1;
     var attached = new AttachedPolicy(changed.newestGeneration(), version, policy);
-    tx.put(OrderedPolicy.TABLE, stream.id(), new OrderedPolicy(stream.id(), attached));
+    tx.put(OrderedPolicy.TABLE, stream.id(), new OrderedPolicy(stream.id(), attached, beganWith));
     tx.put(StreamInfo.TABLE, stream.name(), changed);
   }
 

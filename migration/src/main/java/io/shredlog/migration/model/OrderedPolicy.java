@@ -6,8 +6,12 @@ import io.shredlog.cluster.Table;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import org.jspecify.annotations.Nullable;
 
-/** The policy that each of a stream's partitions is to attach, unless it has the founding one. */
-public record OrderedPolicy(String streamId, AttachedPolicy policy) {
+/**
+ * The policy that each of a stream's partitions is to attach, unless it has the founding one.
+ *
+ * @param beganWith the text that the latest migration began with, before any amendment
+ */
+public record OrderedPolicy(String streamId, AttachedPolicy policy, @Nullable String beganWith) {
   /** By stream id. */
   public static final Table<OrderedPolicy> TABLE = new Table<>("policies", OrderedPolicy.class);
 
