@@ -7,6 +7,7 @@ import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs all of a node's Raft replicas, and knows whether its disk can be trusted. Thread-safe. */
 public interface GroupHost {
@@ -14,10 +15,16 @@ public interface GroupHost {
    * Reads or draws the disk's id, and starts serving. Blocks on the disk.
    *
    * @param witnesses the nodes that remember how new this disk is: the controllers, or for a keeper
-   *     the keepers. The list may include this node. Every host can be a witness.
+   *     the keepers. The list may include this node. Every host can be a witness. It is asked for
+   *     every second, on the control loop.
    */
-  static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
+  static GroupHost start(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
     return new Host(env, logs, witnesses);
+  }
+
+  /** The same, with witnesses that never change. */
+  static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
+    return start(env, logs, () -> witnesses);
   }
 
   DiskId diskId();

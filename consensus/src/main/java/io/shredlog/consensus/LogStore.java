@@ -68,6 +68,14 @@ public interface LogStore extends AutoCloseable {
   List<Entry> read(long from, long to, int maxBytes);
 
   /**
+   * Like {@link #read}, for entries that will leave the node. A store may rewrite them on the way
+   * out, or give none for now.
+   */
+  default List<Entry> readToSend(long from, long to, int maxBytes) {
+    return read(from, to, maxBytes);
+  }
+
+  /**
    * Durably drops entries before this index. It may keep some, as {@link #firstIndex} then shows.
    */
   void compact(long firstNeeded);

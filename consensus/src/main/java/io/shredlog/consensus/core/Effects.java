@@ -20,7 +20,7 @@ public interface Effects {
   /** Syncs the log store. There is one sync at a time. */
   void sync(Runnable synced);
 
-  /** Reads from the log store. Gives nothing if that fails. */
+  /** Reads entries for a peer from the log store. Gives nothing if that fails. */
   void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded);
 
   /** Fetches the node's snapshot and offers it to {@link RaftCore#install}, unless already busy. */

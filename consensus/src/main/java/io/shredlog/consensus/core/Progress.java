@@ -33,6 +33,7 @@ final class Progress {
   private long nextIndex;
   private long matchIndex;
   private long progressNanos;
+  private long allSentNanos;
 
   // While probing, no entries are sent: only the question whether the peer has nextIndex - 1.
   private boolean probing = true;
@@ -54,6 +55,7 @@ final class Progress {
     this.sender = sender;
     firstSeenNanos = context.now();
     heardNanos = firstSeenNanos;
+    allSentNanos = firstSeenNanos;
     nextIndex = log.lastIndex() + 1;
     probe();
   }
@@ -86,9 +88,10 @@ final class Progress {
     return answeredBeatNanos;
   }
 
-  /** The last entry that this peer will not need from memory. */
+  /** The last entry that memory need not keep for this peer. One that lags is served from disk. */
   long sentIndex() {
-    return probing ? Long.MAX_VALUE : nextIndex - 1;
+    boolean lags = probing || context.now() - allSentNanos > Timing.LOYALTY_NANOS;
+    return lags ? Long.MAX_VALUE : nextIndex - 1;
   }
 
   ReplicaStatus.Peer status(long recentCommitIndex) {
@@ -153,6 +156,9 @@ final class Progress {
 
   /** Asks a peer that has gone quiet what it has, since a message may have been lost. */
   void tick() {
+    if (nextIndex > log.lastIndex()) {
+      allSentNanos = context.now();
+    }
     if (context.now() - progressNanos < Timing.RESEND_NANOS) {
       return;
     }
@@ -161,6 +167,7 @@ final class Progress {
     } else if (matchIndex < log.lastIndex()) {
       progressNanos = context.now();
       context.effects().send(node, append(List.of()));
+      replicate();
     }
   }
 
@@ -234,6 +241,9 @@ final class Progress {
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, bytes));
     inFlightBytes += bytes;
+    if (nextIndex > log.lastIndex()) {
+      allSentNanos = context.now();
+    }
   }
 
   private Append append(List<Entry> entries) {

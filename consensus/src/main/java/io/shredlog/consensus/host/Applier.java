@@ -2,13 +2,13 @@ package io.shredlog.consensus.host;
 
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.StateMachine;
-import io.shredlog.consensus.core.Effects;
 import io.shredlog.consensus.core.Leader;
 import io.shredlog.consensus.core.RaftCore;
 import io.shredlog.consensus.core.RaftLog;
 import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the state machine, in order, what was committed and who leads. */
@@ -16,10 +16,15 @@ final class Applier<R> {
   /** Applied in one step, so that other groups on the loop get their turn. */
   private static final int STEP_BYTES = 512 << 10;
 
+  /** Reads entries that have left memory. Gives none if that fails. */
+  interface Loader {
+    void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded);
+  }
+
   private final StateMachine<R> machine;
   private final RaftCore core;
   private final RaftLog log;
-  private final Effects effects;
+  private final Loader loader;
   private final Chores chores;
   private final Runnable publish;
   private @Nullable Leadership<R> leadership;
@@ -31,12 +36,11 @@ final class Applier<R> {
   private boolean restoring;
 
   /** The last task makes a change of role visible to other threads. */
-  Applier(
-      StateMachine<R> machine, RaftCore core, Effects effects, Chores chores, Runnable publish) {
+  Applier(StateMachine<R> machine, RaftCore core, Loader loader, Chores chores, Runnable publish) {
     this.machine = machine;
     this.core = core;
     this.log = core.log();
-    this.effects = effects;
+    this.loader = loader;
     this.chores = chores;
     this.publish = publish;
   }
@@ -114,7 +118,7 @@ final class Applier<R> {
       return;
     }
     loading = true;
-    effects.load(
+    loader.load(
         appliedIndex + 1,
         log.commitIndex(),
         STEP_BYTES,

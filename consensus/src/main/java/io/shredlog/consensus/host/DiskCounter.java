@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,20 +42,21 @@ final class DiskCounter {
 
   private final Env env;
   private final Loop loop;
-  private final List<NodeId> witnesses;
+  private final Supplier<List<NodeId>> appointed;
   private final DiskId id;
   private final long eraAtBoot;
   private final Map<NodeId, Long> answers = new TreeMap<>();
   private final CompletableFuture<Long> era = new CompletableFuture<>();
   private Count stored;
   private CompletableFuture<Void> writes = Futures.done();
+  private boolean decided;
   private boolean stopped;
 
   /** Blocks on the disk. */
-  DiskCounter(Env env, List<NodeId> witnesses) {
+  DiskCounter(Env env, Supplier<List<NodeId>> witnesses) {
     this.env = env;
     this.loop = env.threads().controlLoop();
-    this.witnesses = witnesses.stream().filter(node -> !node.equals(env.self())).toList();
+    this.appointed = witnesses;
     env.disk().syncFolder("");
     var known = ID.read(env.disk(), ID_PATH);
     if (known.isPresent()) {
@@ -67,7 +69,7 @@ final class DiskCounter {
       ID.write(env.disk(), ID_PATH, id);
     }
     eraAtBoot = stored.era();
-    if (known.isEmpty() || this.witnesses.isEmpty()) {
+    if (known.isEmpty() || witnesses().isEmpty()) {
       era.complete(eraAtBoot);
     }
   }
@@ -108,15 +110,15 @@ final class DiskCounter {
       return COUNT.read(env.disk(), COUNT_PATH).orElseThrow(() -> new DamagedException(COUNT_PATH));
     } catch (DamagedException damage) {
       LOG.warn("{} The disk is treated as an old copy.", damage.getMessage());
-      return new Count(-1, witnesses.isEmpty() ? 0 : newEra());
+      return new Count(-1, witnesses().isEmpty() ? 0 : newEra());
     }
   }
 
   private void ask() {
-    if (decided() || stopped) {
+    if (decided || stopped) {
       return;
     }
-    for (NodeId witness : witnesses) {
+    for (NodeId witness : witnesses()) {
       if (!answers.containsKey(witness)) {
         var reply = env.rpc().call(witness, Witness.REPORT, new Witness.Report(id, 0), PERIOD);
         loop.when(reply, report -> answered(witness, report.count()), _ -> {});
@@ -125,16 +127,17 @@ final class DiskCounter {
     loop.after(ASK_AGAIN, this::ask);
   }
 
-  private boolean decided() {
-    return answers.size() >= (witnesses.size() + 1) / 2;
+  private List<NodeId> witnesses() {
+    return appointed.get().stream().filter(node -> !node.equals(env.self())).toList();
   }
 
   private void answered(NodeId witness, long count) {
-    if (decided()) {
+    if (decided) {
       return;
     }
     answers.put(witness, count);
-    if (decided()) {
+    if (answers.size() >= (witnesses().size() + 1) / 2) {
+      decided = true;
       decide(answers.values().stream().mapToLong(Long::longValue).max().orElseThrow());
     }
   }
@@ -169,7 +172,7 @@ final class DiskCounter {
             _ -> {
               var report = new Witness.Report(id, stored.count());
               return Futures.all(
-                  witnesses.stream()
+                  witnesses().stream()
                       .map(node -> env.rpc().call(node, Witness.REPORT, report, PERIOD))
                       .toList());
             })

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 
 /** The one implementation of {@link GroupHost}: it routes messages and ticks to replicas. */
 public final class Host implements GroupHost {
@@ -31,7 +32,7 @@ public final class Host implements GroupHost {
   private final Timer ticks;
 
   /** See {@link GroupHost#start}. */
-  public Host(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
+  public Host(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
     this.env = env;
     this.logs = logs;
     transport = new Transport(env);

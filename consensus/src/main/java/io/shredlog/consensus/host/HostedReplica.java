@@ -68,7 +68,7 @@ final class HostedReplica<R> implements Replica<R> {
     GroupFiles.Found found = files.load(spec, store, diskEra);
     log = new RaftLog(store, effects, found.snapshot(), found.changes());
     core = new RaftCore(env.self(), env.clock(), env.entropy(), log, found.vote(), effects);
-    applier = new Applier<>(machine, core, effects, chores, this::publish);
+    applier = new Applier<>(machine, core, this::loadToApply, chores, this::publish);
     snapshots = new Snapshots(env, files, store, core, machine, applier, chores);
     reads = new LogReads(env, spec.id(), store, core, snapshots, chores);
     publish();
@@ -229,6 +229,10 @@ final class HostedReplica<R> implements Replica<R> {
         .thenRunAsync(() -> {}, loop);
   }
 
+  private void loadToApply(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
+    reads.toApply(from, to, maxBytes, loaded);
+  }
+
   /** Proposals wait for the end of the loop's queue, so that those made together share a write. */
   private void hold(long term, Proposal<R> proposal) {
     Leadership<R> leadership = applier.leadership();
@@ -377,7 +381,7 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
-      reads.load(from, to, maxBytes, loaded);
+      reads.toSend(from, to, maxBytes, loaded);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,10 +41,18 @@ final class LogReads {
     this.chores = chores;
   }
 
-  void load(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
+  void toApply(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
+    load(from, to, () -> store.read(from, to, maxBytes), loaded);
+  }
+
+  void toSend(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
+    load(from, to, () -> store.readToSend(from, to, maxBytes), loaded);
+  }
+
+  private void load(long from, long to, Callable<List<Entry>> read, Consumer<List<Entry>> loaded) {
     chores.call(
         env.threads().disk(),
-        () -> store.read(from, to, maxBytes),
+        read,
         loaded,
         error -> {
           LOG.warn(
@@ -65,7 +74,7 @@ final class LogReads {
     var read = new CompletableFuture<Entries>();
     chores.call(
         env.threads().disk(),
-        () -> new Entries(store.read(request.from(), to, PeerCalls.PIECE_BYTES)),
+        () -> new Entries(store.readToSend(request.from(), to, PeerCalls.PIECE_BYTES)),
         read::complete,
         _ -> read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
     return read;
