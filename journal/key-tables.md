@@ -32,3 +32,21 @@ keys incremental, and lets a takeover merge copies by taking the longest. The ta
 
 The cache had 128 stripes whatever its size. In a test with a 64 KB cache each stripe was one bucket, and 2 of 300 keys were evicted from a cache
 that was a quarter full. Stripes now follow the size, and a stripe grows before it evicts.
+
+A wrap with no tag had a hole. A test swapped the keepers' disks for another registry's while the nodes kept running: the shards reloaded their
+master keys, and gave out wrong data keys. The registry's name had been checked only at start-up. It is now checked after every load of a master key.
+
+## Reading ahead
+
+Look-ups wait for memory, so we tried reading a group of 64 ahead. These were measured here, on a loaded machine.
+
+| look-up among 3 million | plain | read ahead |
+|---|---|---|
+| Cache, cold key | 126-319 ns | 98-244 ns |
+| Cache, warm key | 27 ns | 69 ns |
+| Table | 156-272 ns | 113-131 ns |
+| A whole confirmation, which takes a lock between look-ups | 571-814 ns | 253-531 ns |
+
+The table reads ahead. The cache doesn't, since it would lose on a warm key about what it gains on a cold one; that code is in commit b3b524d. A first version that computed each place
+and read it in one loop gained almost nothing, because the loop was too long for the processor to overlap its reads. Huge pages for off-heap
+memory (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) took a cold hit from 225-319 ns to 126-156 ns with no code.

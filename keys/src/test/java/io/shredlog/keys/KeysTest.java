@@ -17,11 +17,15 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.simulator.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeysTest {
   private static final String ADA = "ada";
@@ -207,6 +211,62 @@ class KeysTest {
             IntStream.range(0, 20_000)
                 .filter(i -> !Registry.answer(before, i).equals(Registry.answer(after, i))))
         .containsExactly(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15})
+  void keepersStartedOnEmptyFoldersByMistakeGiveNoKeyAndHarmNone(int secondsDown) {
+    String key = registry.create(1, ADA);
+    var machines = registry.keepers().stream().map(registry.world::machine).toList();
+    var realDisks = machines.stream().map(machine -> machine.disk().copy()).toList();
+    machines.forEach(machine -> machine.replaceDisk(new SimDisk()));
+    registry.advance(secondsDown);
+    registry.cluster.startAll();
+    registry.cluster.machine(3).kill();
+    registry.cluster.startAll();
+
+    var answers = new ArrayList<CompletableFuture<String>>();
+    for (int step = 0; step < 300; step++) {
+      registry.world.runFor(Duration.ofMillis(100));
+      answers.add(registry.ask(step % 3 + 1, CREATE, "newcomer" + step));
+    }
+    assertThat(registry.ask(1, FIND, ADA)).isCompletedExceptionally();
+    for (int keeper = 0; keeper < machines.size(); keeper++) {
+      machines.get(keeper).replaceDisk(realDisks.get(keeper));
+    }
+    registry.cluster.machine(3).kill();
+    registry.cluster.startAll();
+    registry.advance(20);
+
+    assertThat(LOG_NODES).allSatisfy(node -> assertThat(registry.find(node, ADA)).isEqualTo(key));
+    for (int step = 0; step < answers.size(); step++) {
+      if (answers.get(step).state() == Future.State.SUCCESS) {
+        assertThat(registry.find(3, "newcomer" + step)).isEqualTo(answers.get(step).resultNow());
+      }
+    }
+  }
+
+  @Test
+  void anotherRegistrysKeepersNeverUnwrapOurKeys() {
+    var strangers = new Registry(2);
+    LOG_NODES.forEach(node -> registry.cluster.machine(node).expectHalts(true));
+    registry.create(1, ADA);
+    registry.advance(1);
+    registry.keepers().forEach(keeper -> registry.world.machine(keeper).kill());
+    registry.advance(15);
+    for (NodeId keeper : registry.keepers()) {
+      registry.world.machine(keeper).replaceDisk(strangers.world.machine(keeper).disk().copy());
+    }
+
+    for (int step = 0; step < 300; step++) {
+      registry.cluster.startAll();
+      var answer = registry.ask(1, CREATE, ADA);
+      registry.world.runFor(Duration.ofMillis(100));
+      assertThat(answer.state()).isNotEqualTo(Future.State.SUCCESS);
+    }
+
+    assertThat(registry.world.await(registry.cluster.context(1).alarms().list()))
+        .anyMatch(alarm -> alarm.kind().equals("foreign-keepers"));
   }
 
   @Test

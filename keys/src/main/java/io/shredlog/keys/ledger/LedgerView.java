@@ -9,8 +9,10 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.Restoring;
+import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
@@ -35,6 +37,7 @@ public final class LedgerView {
   private final Ledger ledger;
   private final Metadata metadata;
   private final Alarms alarms;
+  private final Env.Halt halt;
   private final Loop loop;
   private final ErasedPeople erased = new ErasedPeople();
   private final List<LeaseHolder.Sink> keyHolders = new CopyOnWriteArrayList<>();
@@ -50,6 +53,7 @@ public final class LedgerView {
   public LedgerView(NodeContext node) {
     this.ledger = Ledger.connect(node);
     this.metadata = node.metadata();
+    this.halt = node.env().halt();
     this.alarms = node.alarms();
     this.loop = node.env().threads().controlLoop();
   }
@@ -82,6 +86,25 @@ public final class LedgerView {
         .identity()
         .whenComplete((_, failure) -> noteFence(failure))
         .thenApplyAsync(this::adopt, loop);
+  }
+
+  /**
+   * Loads a shard's keyring. A wrapped key has no tag, so another registry's keyring would unwrap
+   * it to a wrong key in silence: the keepers are asked afterwards who they are.
+   */
+  public CompletableFuture<ShardKeyring> keyring(int shard) {
+    return ledger
+        .keyring(shard)
+        .thenCompose(
+            keyring ->
+                refreshIdentity()
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure != null) {
+                            keyring.close();
+                          }
+                        })
+                    .thenApply(_ -> keyring));
   }
 
   /** Completes once the keepers have first answered. */
@@ -161,6 +184,10 @@ public final class LedgerView {
 
   private Identity adopt(Identity heard) {
     Identity known = identity;
+    if (known != null && !known.registryId().equals(heard.registryId())) {
+      String reason = "The keepers now hold another registry. Start them from their own folders.";
+      throw halt.now(reason, new IllegalStateException(reason));
+    }
     Identity newest = known == null || heard.epoch() > known.epoch() ? heard : known;
     identity = newest;
     registryTag = tagOf(newest);

@@ -39,7 +39,7 @@ final class HeldKeyring {
   synchronized void loadIfMissing() {
     if (keyring == null && !loading && !closed && view.leased()) {
       loading = true;
-      view.ledger().keyring(shard).whenComplete((loaded, _) -> install(loaded));
+      view.keyring(shard).whenComplete((loaded, _) -> install(loaded));
     }
   }
 
