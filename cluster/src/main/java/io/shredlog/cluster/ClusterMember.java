@@ -27,9 +27,11 @@ import io.shredlog.consensus.LogStore;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +68,7 @@ public final class ClusterMember {
     this.loop = env.threads().sharedLoop();
     ClusterSettings settings = setup.settings();
     var cache = new ImageCache(env);
-    Role witnesses = setup.self().has(Role.KEEPER) ? Role.KEEPER : Role.CONTROLLER;
-    this.groups = GroupHost.start(env, setup.logs(), settings.foundersWith(witnesses));
+    this.groups = GroupHost.start(env, setup.logs(), () -> witnesses(setup, cache.image()));
     this.leaders = new LeaderFinder(env, groups, settings, cache::image);
     this.metadata = new MetadataClient(env, cache, leaders);
     this.health = new HealthReporter(env, groups, metadata, leaders);
@@ -78,6 +79,13 @@ public final class ClusterMember {
     if (setup.self().has(Role.CONTROLLER)) {
       Balancer.start(loop, metadata, new HealthBoard(env, loop, metadata));
     }
+  }
+
+  /** The present keepers for a keeper, and the present controllers for any other node. */
+  private static List<NodeId> witnesses(Setup setup, Image image) {
+    GroupKind kind = setup.self().has(Role.KEEPER) ? GroupKind.LEDGER : GroupKind.CONTROLLER;
+    Placement placed = Placement.find(image, kind.group(0));
+    return placed != null ? placed.replicas() : setup.settings().foundersWith(kind.role());
   }
 
   /** This node's copy of the metadata, which is empty until it first hears from the controller. */

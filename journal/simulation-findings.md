@@ -1,0 +1,30 @@
+# What simulation found
+
+Each was found by `simulation/run`. Seeds belong to the commit that found them, so they are not given.
+
+| fault | how it showed | fix |
+|---|---|---|
+| A power cut lost the unsynced note of how far the log was synced. A flipped bit in acknowledged entries then passed for a torn write; the replica dropped them and voted. **Acknowledged data was lost.** | 13 of about 3,700 `raft` seeds | Frame headers have their own checksum, so only a file that stops short is surely torn. Any other bad ending makes the replica unproven. Treating it as behind would have stopped a group for good after it lost all power. |
+| A snapshot was verified when the replica opened, and read again unchecked a moment later. | 1 of 6,000 | The checksum is also taken while restoring. |
+| A replica that was behind had the longest log, and could neither campaign nor vote for the others. | 1 of about 3,700, as no progress | See `forgetful-disks.md`. |
+| A damaged file that says where a log starts kept the node from starting. | 2 of 300 | The log opens empty, and is copied afresh. |
+| A follower that gave up on its leader for a moment forgot what they had agreed. In an idle group it never learnt of the last commit, and was never readmitted. | 16 of 1,500 `system` seeds | The agreement lasts for the term. `raft` had missed this because it never stopped proposing; it now has idle spells. |
+| A deposed leader answered an empty fetch with its old high watermark. | 5 of 1,200 | A leader without its lease does not answer. |
+| A node back on an old image led before its scrub had run, and sent an erased person's plaintext to a new replica. | 1 of 150, once drains were added | Entries are scrubbed as they leave a node. |
+
+## Faults in the checks themselves
+
+- The first run of the planted bugs reported all 23 caught, and four of those were seeds failing for
+  unrelated reasons. A catch now needs the bug's own symptom, on a seed that passes without it.
+- The disk check excused a rolled-back disk only until the next storm, though a scrub may rightly
+  wait longer. It now accepts such plaintext for as long as the cluster lists the copy.
+- `raft` has nothing that repairs a damaged segment, so damage from one storm could meet a lost disk
+  in the next. The group then stops, as it should. Such a run, about 1 in 3,000 or fewer, ends there
+  and is counted apart.
+- A node that finds damage while running may stop. That is allowed only on the machine that was
+  damaged, and only for that exception.
+
+## Why bugs are planted by editing source
+
+A switch in the product for each bug would be quicker to run, but would ship ways to break it.
+Editing a copy costs a second of compilation a bug, and the list can go stale, which the runner reports.
