@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.Admin;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.benchmark.operator.Time;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -138,6 +141,51 @@ class OperatorTest {
     assertThat(served.headers())
         .map(header -> header.key())
         .containsExactly("copied-shredlog-erased");
+  }
+
+  @Test
+  void anUndeclaredFieldIsSealedAsItsOnePersonsAndRefusedWithSeveral() throws Exception {
+    var shop = Shop.sealed(cluster, "drift");
+    String drifted = "{\"type\":\"order\",\"buyer\":{\"id\":\"d1\"},\"DriftName\":\"DriftValue\"}";
+    shop.append(drifted);
+    assertThatThrownBy(
+            () -> shop.append(drifted.replace("{\"type\"", "{\"seller\":{\"id\":\"d2\"},\"type\"")))
+        .hasCauseInstanceOf(InvalidRecordException.class);
+
+    assertThat(shop.values("reader", 1)).containsExactly(drifted);
+    assertOnNoDisk("DriftName");
+    assertOnNoDisk("DriftValue");
+    shredlog.run("erase", "d1", "--yes", "--until", "key-destroyed");
+    assertThat(shop.values("reader", 1))
+        .containsExactly("{\"type\":\"order\",\"buyer\":{\"id\":\"d1\"},\"shredlog_2\":null}");
+  }
+
+  @Test
+  void oneErasureCoversEverySpellingOfAnIdAndNoOtherId() throws Exception {
+    var shop = Shop.sealed(cluster, "spellings");
+    String bids =
+        "{\"type\":\"auction\",\"bids\":[{\"by\":1700,\"phone\":%1$s},{\"by\":1700.0,\"phone\":%1$s},{\"by\":1.7e3,\"phone\":%1$s},{\"by\":\"\\u0031700\",\"phone\":%1$s},{\"by\":\"01700\",\"phone\":\"kept\"}]}";
+    shop.append(bids.formatted("[[\"x\"],[]]"));
+    shredlog.run("erase", "1700", "--yes", "--until", "key-destroyed");
+
+    assertThat(shop.values("reader", 1)).containsExactly(bids.formatted("null"));
+  }
+
+  @Test
+  void aHeldPersonStaysReadableUntilTheReleaseAndIsThenErased() throws Exception {
+    var shop = Shop.sealed(cluster, "held");
+    shop.append(order("k1", "Buyer", "k2", "Seller"));
+    shredlog.run("hold", "add", "k1", "--ref", "CASE-1");
+    assertRefused("hold", "erase", "k1", "--yes", "--until", "key-destroyed");
+    assertThat(shop.values("reader", 1)).containsExactly(order("k1", "Buyer", "k2", "Seller"));
+
+    shredlog.run("hold", "release", "k1", "--ref", "CASE-1", "--yes");
+    assertThat(
+            Time.within(
+                Duration.ofSeconds(60),
+                () -> Admin.reached(shredlog.json("erasure", "show", "k1"), "key-destroyed")))
+        .isTrue();
+    assertThat(shop.values("reader", 1)).containsExactly(order("k1", null, "k2", "Seller"));
   }
 
   @Test

@@ -66,6 +66,7 @@ public final class Saboteur {
           whileFrozen(List.of(any(cluster.keepers())), () -> Time.sleep(LONGER_THAN_A_LEASE));
       case FREEZE_LEADER_ACROSS_ERASURE -> freezeLeaderAcrossErasure();
       case CUT_OFF_REGISTRY -> cutOffRegistry();
+      case OVERLAPPING_FAULTS -> new Turmoil(cluster, quayside, random).run();
       case EMPTY_NODE_DISK -> emptyDisk(any(cluster.nodes()));
       case OLD_NODE_DISK -> rollDiskBack(any(cluster.nodes()));
       case EMPTY_KEEPER_DISK -> emptyDisk(any(cluster.keepers()));
