@@ -38,6 +38,15 @@ public interface PartitionHistory {
    */
   long offsetNear(int generation, long timestamp);
 
+  /**
+   * The generation whose marker every partition is known to have committed. A replica that lacks
+   * it, as one may after {@code partition recover}, takes no events until it has it again. Any
+   * thread may ask, for every batch.
+   */
+  default int sealedEverywhere() {
+    return 0;
+  }
+
   /** Whether this disk has every file that the notes name. A learner is promoted only then. */
   boolean isComplete();
 

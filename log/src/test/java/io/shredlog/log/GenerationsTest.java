@@ -81,6 +81,15 @@ class GenerationsTest {
   }
 
   @Test
+  void aLogThatLostItsMarkerTakesNoPlaintextForASealedStream() {
+    var log = LogWorld.plaintext(6);
+    log.changeStream(stream -> stream.migratingTo(POLICY).retired());
+
+    assertThat(log.offer(batch(order("ada"))).outcome()).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.onAnyDisk("Secret")).isFalse();
+  }
+
+  @Test
   void stepsOutOfOrderAreRefusedAndRepeatedOnesChangeNothing() {
     var log = LogWorld.plaintext(3);
     assertThatThrownBy(() -> log.startSealing(1)).hasMessageContaining("step before");

@@ -14,6 +14,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.simulator.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -98,6 +99,29 @@ class UpkeepTest {
     log.world.runUntil("it is mended", () -> log.onDisk(scrubbed, "\"p3.\""));
     assertThat(log.onDisk(scrubbed, "Secret")).isFalse();
     assertThat(log.alarms()).extracting(Alarm::kind).doesNotContain("damaged-log");
+  }
+
+  @Test
+  void anUnscrubbedLeaderSendsNothingOfAnErasedPersonToAnEmptyDisk() {
+    var log = LogWorld.plaintext(3);
+    log.append(MANY);
+    log.attach(1, POLICY);
+    log.startSealing(1);
+    log.erase("p3.");
+    log.world.runFor(Duration.ofSeconds(30));
+    int fresh = log.follower();
+    log.cluster.machine(fresh).replaceDisk(new SimDisk());
+    log.cluster.startAll();
+    log.world.runUntil("it has caught up", () -> log.onDisk(fresh, "Secret p59."));
+
+    assertThat(log.onDisk(log.leader(), "Secret p3.")).isTrue();
+    assertThat(log.onDisk(fresh, "Secret p3.")).isFalse();
+    Partition copy = log.replica(fresh);
+    log.world.runUntil(
+        "it can serve", () -> copy.state().generation() == 1 && log.keys(fresh).leased());
+    ViewPage page = log.world.await(copy.read(new View(0, true, true), 3, 4, 1000));
+    assertThat(new EventBatch().read(page.batch()).event(0).valueText())
+        .isEqualTo(nameless(MANY[3]));
   }
 
   @Test

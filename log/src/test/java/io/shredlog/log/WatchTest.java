@@ -100,6 +100,21 @@ class WatchTest {
   }
 
   @Test
+  void theListOfAllConsumersCountsWaitingEventsToo() {
+    var log = migrating(5);
+    log.append(order("a"), order("b"));
+    log.fetch("all", 0);
+
+    assertThat(
+            ask(log, LogRoutes.LAG, new LogRoutes.OfConsumers("orders", null))
+                .consumers()
+                .getFirst()
+                .types())
+        .extracting(TypeLag::entityType, TypeLag::waiting)
+        .containsExactly(tuple("order", 2L));
+  }
+
+  @Test
   void lateWritesAndDriftAreCountedDurably() {
     var log = LogWorld.sealed(4);
     log.erase("ada");

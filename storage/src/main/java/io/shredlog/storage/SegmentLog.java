@@ -7,7 +7,6 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.runtime.Workers;
 import io.shredlog.storage.LogFolder.Start;
-import io.shredlog.storage.SegmentIndex.Point;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,37 +24,6 @@ import org.jspecify.annotations.Nullable;
  * only the last and a read takes none, so neither ever waits for a sync.
  */
 public final class SegmentLog implements LogStore {
-  /**
-   * One file of the log.
-   *
-   * @param endOffset its highest offset label, or {@link Layout#NONE}
-   * @param maxTime its highest time label, or {@link Layout#NONE}
-   * @param stamp the number given to its last rewrite, or 0
-   */
-  public record Span(
-      long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp) {}
-
-  /** The log at one moment. No segment is empty. It is replaced whenever a read could be misled. */
-  private record Shape(long firstIndex, long termBefore, List<Segment> segments) {
-    Shape with(List<Segment> others) {
-      return new Shape(firstIndex, termBefore, List.copyOf(others));
-    }
-
-    long lastIndex() {
-      return (segments.isEmpty() ? firstIndex : segments.getLast().nextIndex()) - 1;
-    }
-
-    /** The last segment that starts at or before the index. */
-    @Nullable Segment at(long index) {
-      for (int i = segments.size() - 1; i >= 0; i--) {
-        if (segments.get(i).firstIndex() <= index) {
-          return segments.get(i);
-        }
-      }
-      return null;
-    }
-  }
-
   private final Env env;
   private final Layout layout;
   private final LogFolder folder;
@@ -62,12 +31,15 @@ public final class SegmentLog implements LogStore {
   private final Object reshaping = new Object();
   private final Object syncing = new Object();
 
+  /** Replaced whenever a read that is under way could be misled. */
   private volatile Shape shape;
+
   private volatile long deletedBefore;
   private volatile boolean endsInDamage;
   private volatile boolean endsInDoubt;
   private volatile boolean closed;
   private volatile LongConsumer onDamage = _ -> {};
+  private volatile UnaryOperator<List<Entry>> outbound = UnaryOperator.identity();
 
   /** The segments written since the last sync began, oldest first. */
   private final List<Segment> unsynced = new ArrayList<>();
@@ -89,7 +61,7 @@ public final class SegmentLog implements LogStore {
     this.layout = layout;
     folder = new LogFolder(env.disk(), path);
     Start start = folder.start();
-    shape = new Shape(start.firstIndex(), start.termBefore(), List.copyOf(folder.load(layout)));
+    shape = new Shape(start.firstIndex(), start.termBefore(), folder.load(layout));
   }
 
   /** Opens a log that snapshots keep short. */
@@ -131,6 +103,16 @@ public final class SegmentLog implements LogStore {
     onDamage = listener;
   }
 
+  /** Passes all that {@link #readToSend} gives through a filter, on the reader's thread. */
+  public void beforeSending(UnaryOperator<List<Entry>> filter) {
+    outbound = filter;
+  }
+
+  @Override
+  public List<Entry> readToSend(long from, long to, int maxBytes) {
+    return outbound.apply(read(from, to, maxBytes));
+  }
+
   /** No file holds an entry before this index, even after a crash. */
   public long deletedBefore() {
     return deletedBefore;
@@ -148,9 +130,7 @@ public final class SegmentLog implements LogStore {
 
   @Override
   public long term(long index) {
-    Shape now = shape;
-    Segment segment = now.at(index);
-    return segment == null ? now.termBefore() : segment.index().term(index);
+    return shape.term(index);
   }
 
   @Override
@@ -340,22 +320,19 @@ public final class SegmentLog implements LogStore {
   @Override
   public void compact(long firstNeeded) {
     synchronized (reshaping) {
-      Segment first = shape.at(firstNeeded);
+      Segment first = shape.floor(firstNeeded);
       if (closed || first == null || first.firstIndex() == firstIndex()) {
         return;
       }
       sync();
       long firstIndex = first.firstIndex();
-      long termBefore = term(firstIndex - 1);
-      folder.startAt(new Start(folder.start().epoch(), firstIndex, termBefore));
+      folder.startAt(new Start(folder.start().epoch(), firstIndex, term(firstIndex - 1)));
       List<Segment> dropped;
       synchronized (syncing) {
         synchronized (this) {
           List<Segment> all = shape.segments();
           dropped = all.subList(0, all.indexOf(first));
-          shape =
-              new Shape(
-                  firstIndex, termBefore, List.copyOf(all.subList(dropped.size(), all.size())));
+          shape = shape.from(first);
           unsynced.removeAll(dropped);
         }
       }
@@ -379,8 +356,8 @@ public final class SegmentLog implements LogStore {
   public List<Entry> read(long from, long to, int maxBytes) {
     while (true) {
       Shape before = shape;
-      Segment segment = before.at(from);
-      if (closed || segment == null || from >= segment.nextIndex() || from > to) {
+      Segment segment = before.holding(from);
+      if (closed || segment == null || from > to) {
         return List.of();
       }
       try {
@@ -403,44 +380,23 @@ public final class SegmentLog implements LogStore {
 
   /** An index at, or up to 64 KiB before, the first command that ends after the offset. */
   public long seekOffset(long offset) {
-    return seek(point -> point.endOffset() <= offset);
+    return shape.seek(point -> point.endOffset() <= offset);
   }
 
   /** An index at, or up to 64 KiB before, the first command with this time or a later one. */
   public long seekTime(long time) {
-    return seek(point -> point.maxTime() < time);
-  }
-
-  private long seek(Predicate<Point> early) {
-    Shape now = shape;
-    for (Segment segment : now.segments()) {
-      if (!early.test(segment.index().end())) {
-        return segment.index().lastWhere(early).nextIndex();
-      }
-    }
-    return now.lastIndex() + 1;
+    return shape.seek(point -> point.maxTime() < time);
   }
 
   /** The log's files, oldest first. */
   public List<Span> spans() {
-    return shape.segments().stream().map(SegmentLog::spanOf).toList();
+    return shape.segments().stream().map(Span::of).toList();
   }
 
   /** The file that holds an entry, if any does. */
   public @Nullable Span spanAt(long index) {
-    Segment segment = shape.at(index);
-    return segment == null || index >= segment.nextIndex() ? null : spanOf(segment);
-  }
-
-  private static Span spanOf(Segment segment) {
-    Point end = segment.index().end();
-    return new Span(
-        segment.firstIndex(),
-        end.nextIndex() - 1,
-        end.endOffset(),
-        end.maxTime(),
-        end.position(),
-        segment.stamp());
+    Segment segment = shape.holding(index);
+    return segment == null ? null : Span.of(segment);
   }
 
   /**
@@ -452,8 +408,8 @@ public final class SegmentLog implements LogStore {
     synchronized (reshaping) {
       Segment old;
       synchronized (this) {
-        old = shape.at(index);
-        if (closed || old == null || index >= old.nextIndex()) {
+        old = shape.holding(index);
+        if (closed || old == null) {
           return null;
         }
         if (old.equals(growing)) {

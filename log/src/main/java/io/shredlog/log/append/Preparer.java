@@ -132,7 +132,9 @@ final class Preparer {
       if (fault != null) {
         batch.reject(fault);
       } else if (partition != null && partition.leads()) {
-        if (batch.stored || !batch.bytes.hasRemaining()) {
+        if (partition.lacksMarker()) {
+          batch.postpone("The partition is catching up with its stream's migration. Try again.");
+        } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());
         } else {
           decode(batch, partition);

@@ -77,6 +77,10 @@ final class Cursor {
     return starved;
   }
 
+  boolean inHistory() {
+    return feed.isHistory(next);
+  }
+
   /** About how large the page that the cursor lacks will be. */
   long expectedBytes() {
     return feed.expectedBytes(horizon - next);

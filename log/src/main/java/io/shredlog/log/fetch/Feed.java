@@ -8,7 +8,9 @@ import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.UnopenableException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,8 +29,10 @@ final class Feed {
 
   private static final long USUAL_PAGE_BYTES = 3L * PAGE_STORED_BYTES;
 
-  /** A reader further than this many offsets from the end is replaying history. */
-  private static final long TAIL_OFFSETS = 100_000;
+  /** The tail is what was appended since this many sweeps ago, and a little before. */
+  private static final int TAIL_SWEEPS = 20;
+
+  private static final long TAIL_SLACK_OFFSETS = 1000;
 
   /** Pages with the same form hold the same bytes, whichever view they were made for. */
   private record Key(long form, long offset) {}
@@ -46,6 +50,9 @@ final class Feed {
   private volatile long offsetBytes = 600;
   private volatile long pageBytes = USUAL_PAGE_BYTES;
 
+  private final Deque<Long> recentEnds = new ArrayDeque<>();
+  private volatile long tailStart;
+
   private long horizonBeat = -1;
   private long horizon;
 
@@ -53,6 +60,19 @@ final class Feed {
     this.path = path;
     this.partition = partition;
     audience = new Audience();
+    noteEnd();
+  }
+
+  /** Called with each sweep. */
+  synchronized void noteEnd() {
+    recentEnds.addLast(partition.state().endOffset());
+    long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
+    tailStart = old - TAIL_SLACK_OFFSETS;
+  }
+
+  /** Whether a reader here is replaying history, which must not slow those who keep up. */
+  boolean isHistory(long offset) {
+    return offset < tailStart;
   }
 
   /** How far fetches read during a beat. They all stop at the same offset, so they share pages. */
@@ -105,21 +125,16 @@ final class Feed {
     }
     Page justMade = cached(state, view, offset);
     Futures.forward(
-        justMade != null
-            ? CompletableFuture.completedFuture(justMade)
-            : make(state, view, key, limit),
+        justMade != null ? CompletableFuture.completedFuture(justMade) : make(view, key, limit),
         made);
     made.whenComplete((_, _) -> loading.remove(key, made));
     return made;
   }
 
-  private CompletableFuture<Page> make(PartitionState state, View view, Key key, long limit) {
+  private CompletableFuture<Page> make(View view, Key key, long limit) {
     Key next = pages.higherKey(key);
     long end = next != null && next.form() == key.form() ? Math.min(next.offset(), limit) : limit;
-    boolean tail =
-        key.offset() >= state.marker(view.generation())
-            && state.endOffset() - key.offset() < TAIL_OFFSETS;
-    PageBudget budget = tail ? path.tailPages : path.historyPages;
+    PageBudget budget = isHistory(key.offset()) ? path.historyPages : path.tailPages;
     return budget
         .make(
             expectedBytes(end - key.offset()),

@@ -92,6 +92,7 @@ public final class FetchPath {
     tailPages.sweep();
     historyPages.sweep();
     feeds.values().removeIf(feed -> !feed.partition.equals(replicas.find(feed.partition.id())));
+    feeds.values().forEach(Feed::noteEnd);
     // A lease that comes back is announced by nothing else.
     beats.request();
   }

@@ -29,6 +29,9 @@ final class PendingFetch implements Fetch.Answer {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int MAX_ROUNDS_WITH_EVENTS = 4;
 
+  /** Pages of the tail are shared. Those of history take memory for each fetch, so count more. */
+  private static final int HISTORY_WEIGHT = 4;
+
   final CompletableFuture<Fetch.Answer> answer = new CompletableFuture<>();
 
   private final FetchPath path;
@@ -158,17 +161,20 @@ final class PendingFetch implements Fetch.Answer {
   private boolean startLoads(long gatheredBytes) {
     List<CompletableFuture<Page>> loads = new ArrayList<>();
     long expected = gatheredBytes;
+    int heaviest = 1;
     for (Cursor cursor : cursors) {
       if (cursor != null && cursor.starved() && (expected == 0 || expected < maxBytes)) {
         loads.add(cursor.load());
-        expected += cursor.expectedBytes();
+        int weight = cursor.inHistory() ? HISTORY_WEIGHT : 1;
+        expected += weight * cursor.expectedBytes();
+        heaviest = Math.max(heaviest, weight);
       }
     }
     if (loads.isEmpty()) {
       return false;
     }
     loading = true;
-    loadRounds++;
+    loadRounds += heaviest;
     CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> path.run(this::loaded));
     return true;

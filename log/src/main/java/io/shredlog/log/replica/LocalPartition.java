@@ -25,6 +25,7 @@ import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.storage.Layout;
 import io.shredlog.storage.SegmentLog;
+import io.shredlog.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +73,7 @@ public final class LocalPartition implements Partition {
 
   void open(PartitionHistory.Factory histories, boolean foundedOnThisDisk) {
     history = histories.create(this);
+    log.beforeSending(entries -> Outbound.scrub(this, host.keys, entries));
     var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine);
     replica = host.node.groups().open(spec.withLog(log));
   }
@@ -117,7 +119,7 @@ public final class LocalPartition implements Partition {
 
   /** The size of the log's files. */
   public long logBytes() {
-    return log.spans().stream().mapToLong(SegmentLog.Span::bytes).sum();
+    return log.spans().stream().mapToLong(Span::bytes).sum();
   }
 
   /** Whether this replica believes that it leads. */
@@ -128,6 +130,13 @@ public final class LocalPartition implements Partition {
   /** Whether this replica surely leads, and so knows of every committed event and policy. */
   public boolean serves() {
     return leads() && replica().hasLeaderLease();
+  }
+
+  /** Whether the stream is known to seal in a generation that this log has not reached. */
+  public boolean lacksMarker() {
+    StreamInfo stream = host.stream(id.stream());
+    int oldest = stream == null ? 0 : stream.oldestGeneration();
+    return state().generation() < Math.max(oldest, history().sealedEverywhere());
   }
 
   /** On the leader, the policy that the next batch must be sealed by, if any. */
@@ -290,7 +299,7 @@ public final class LocalPartition implements Partition {
     long beforeIndex = marker < 0 ? applied.index() + 1 : applied.markerIndex(marker + 1);
     List<Segment> segments = new ArrayList<>();
     long base = 0;
-    for (SegmentLog.Span file : log.spans()) {
+    for (Span file : log.spans()) {
       if (file.firstIndex() < beforeIndex && base < offset && file.endOffset() != Layout.NONE) {
         segments.add(
             new Segment(file.firstIndex(), base, file.endOffset(), file.bytes(), file.stamp()));
@@ -344,7 +353,7 @@ public final class LocalPartition implements Partition {
   }
 
   private void compactIfDue() {
-    SegmentLog.Span first = log.spanAt(log.firstIndex());
+    Span first = log.spanAt(log.firstIndex());
     if (first != null
         && first.lastIndex() < Math.min(machine.keepFrom(), log.lastIndex())
         && compaction.isDone()) {

@@ -5,6 +5,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.storage.SegmentLog;
+import io.shredlog.storage.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,7 +43,7 @@ final class Patrol {
       nextIndex = entries.isEmpty() ? from : entries.getLast().index() + 1;
     } catch (StoredFormat.DamagedException _) {
       // The read has started a repair, which checks the rest of the file.
-      SegmentLog.Span file = log.spanAt(from);
+      Span file = log.spanAt(from);
       nextIndex = (file == null ? from : file.lastIndex()) + 1;
     }
     if (nextIndex == from || nextIndex > log.lastIndex()) {

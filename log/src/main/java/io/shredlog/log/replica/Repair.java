@@ -10,6 +10,7 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.storage.SegmentLog;
 import io.shredlog.storage.SegmentRewrite;
+import io.shredlog.storage.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ final class Repair {
 
   /** Answers a peer. It blocks on the disk. */
   Found serve(Wanted wanted, long committedIndex) {
-    SegmentLog.Span span = log.spanAt(wanted.from());
+    Span span = log.spanAt(wanted.from());
     if (span == null || span.stamp() < wanted.cleanThrough()) {
       throw LogReader.lacking();
     }
@@ -76,7 +77,7 @@ final class Repair {
     if (index == 0 || running) {
       return;
     }
-    SegmentLog.Span span = log.spanAt(index);
+    Span span = log.spanAt(index);
     if (span == null) {
       damaged.set(0);
       return;

@@ -37,6 +37,7 @@ public final class Replicas {
 
   final NodeContext node;
   final PartitionLayout layout;
+  final Keys keys;
   final Journal journal;
   final Rulebook rulebook;
   final Pool<PageMaker> pageMakers;
@@ -46,6 +47,8 @@ public final class Replicas {
 
   public Replicas(NodeContext node, Keys keys, long segmentBytes) {
     this.node = node;
+    this.keys = keys;
+
     layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
     List<String> logs = node.groups().stored().stream().map(GroupId::logFolder).toList();
     journal = Journal.open(node.env(), "journal", logs);

@@ -4,7 +4,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionState;
 import io.shredlog.storage.Layout;
-import io.shredlog.storage.SegmentLog.Span;
+import io.shredlog.storage.Span;
 import java.util.List;
 import java.util.Optional;
 

@@ -85,11 +85,11 @@ final class Rewriting {
     return changed;
   }
 
-  private static boolean hasBatch(Entry entry) {
+  static boolean hasBatch(Entry entry) {
     return EventsEntry.is(entry) && EventsEntry.in(entry).hasBatch();
   }
 
-  private static Entry withBatch(Entry entry, StoredBatch batch) {
+  static Entry withBatch(Entry entry, StoredBatch batch) {
     EventsEntry events = EventsEntry.in(entry);
     if (batch.baseOffset() < events.baseOffset() || batch.endOffset() > events.endOffset()) {
       throw new IllegalArgumentException("a rewritten batch must cover the same offsets");

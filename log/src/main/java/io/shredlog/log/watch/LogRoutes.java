@@ -26,7 +26,7 @@ public final class LogRoutes {
 
   public record OfStream(String stream) {}
 
-  /** With a consumer named, the events that wait for it are counted by entity type. */
+  /** With a consumer named, more of the events that wait for it are counted. */
   public record OfConsumers(String stream, @Nullable String consumer) {}
 
   /** The partitions whose leaders answered, and the numbers of the others. */

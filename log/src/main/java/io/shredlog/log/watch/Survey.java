@@ -21,6 +21,7 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,8 +35,17 @@ import org.jspecify.annotations.Nullable;
 public final class Survey {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** The pages that one node reads to count a consumer's waiting events. */
-  private static final int PAGES = 512;
+  // The pages that one node reads to count waiting events.
+  private static final int PAGES_FOR_ONE = 512;
+  private static final int PAGES_FOR_ALL = 64;
+
+  /** One consumer on one partition. On a follower it has only what was delivered while that led. */
+  private record Reading(
+      LocalPartition partition,
+      ConsumerInfo consumer,
+      Map<String, Long> delivered,
+      long position,
+      long behind) {}
 
   private record Question(String streamId, boolean lags, @Nullable String consumer) {}
 
@@ -139,37 +149,41 @@ public final class Survey {
     List<LocalPartition> here =
         replicas.all().stream().filter(one -> one.streamId().equals(question.streamId())).toList();
     List<LocalPartition> led = here.stream().filter(LocalPartition::serves).toList();
-    int pages = question.consumer() == null ? 0 : Math.max(1, PAGES / Math.max(1, led.size()));
-    List<CompletableFuture<Lag>> lags = new ArrayList<>();
+    List<Reading> readings = new ArrayList<>();
     for (LocalPartition partition : question.lags() ? here : List.<LocalPartition>of()) {
       for (Progress progress : fetches.audience(partition).all()) {
         ConsumerInfo consumer = consumer(question.streamId(), progress.consumer());
         if (consumer != null
             && (question.consumer() == null || consumer.name().equals(question.consumer()))) {
-          lags.add(lag(partition, led.contains(partition), progress, consumer, pages));
+          long position = led.contains(partition) ? progress.position() : -1;
+          long behind = position < 0 ? 0 : Math.max(0, partition.state().endOffset() - position);
+          readings.add(new Reading(partition, consumer, progress.delivered(), position, behind));
         }
       }
+    }
+    // Those furthest behind are counted first, in case there are not pages enough for all.
+    readings.sort(Comparator.comparingLong(Reading::behind).reversed());
+    int lagging = (int) readings.stream().filter(reading -> reading.behind() > 0).count();
+    int budget = question.consumer() == null ? PAGES_FOR_ALL : PAGES_FOR_ONE;
+    List<CompletableFuture<Lag>> lags = new ArrayList<>();
+    for (Reading reading : readings) {
+      lags.add(lag(reading, lags.size() < budget ? Math.ceilDiv(budget, Math.max(1, lagging)) : 0));
     }
     List<PartitionStats> stats = led.stream().map(this::statsOf).toList();
     return Futures.all(lags).thenApply(all -> merge(List.of(new Answer(stats, all))));
   }
 
-  /** A follower adds only what it delivered while it led. */
-  private CompletableFuture<Lag> lag(
-      LocalPartition partition,
-      boolean leads,
-      Progress progress,
-      ConsumerInfo consumer,
-      int pages) {
+  private CompletableFuture<Lag> lag(Reading reading, int pages) {
+    ConsumerInfo consumer = reading.consumer();
     List<TypeLag> delivered = new ArrayList<>();
-    progress.delivered().forEach((type, count) -> delivered.add(new TypeLag(type, count, 0, 0)));
+    reading.delivered().forEach((type, count) -> delivered.add(new TypeLag(type, count, 0, 0)));
     var sent = new Lag(consumer.name(), 0, true, delivered);
-    long position = progress.position();
-    long end = partition.state().endOffset();
-    if (!leads || position < 0 || position >= end) {
+    long position = reading.position();
+    long end = position + reading.behind();
+    if (reading.behind() == 0) {
       return CompletableFuture.completedFuture(sent);
     }
-    var backlog = new Backlog(partition, position, consumer.types());
+    var backlog = new Backlog(reading.partition(), position, consumer.types());
     return backlog
         .count(end, pages)
         .thenApply(

@@ -1,0 +1,60 @@
+# One journal for all partitions' syncs
+
+## The problem
+
+Each partition first synced its own file. On a real cluster taking 100,000 sealed events a second
+over 48 partitions, the three servers used 8.1 cores, and per-thread counters showed that sealing was
+the smallest part:
+
+| threads | cores |
+|---|---|
+| disk (syncs) | 3.3 |
+| Raft loops | 2.0 |
+| network between nodes | 1.3 |
+| checking, sealing and compressing | 1.2 |
+
+A producer with `linger.ms=5` makes batches of a few events, and nearly every batch cost three syncs.
+We had guessed that the cipher would be the largest cost of an append.
+
+## Options
+
+| option | evidence |
+|---|---|
+| One file a partition | Above. Earlier measurements: a sync takes 0.55 ms alone, and 2.5-3.6 ms with 48 files at once. |
+| Files written beforehand | Earlier measurements: 0.17 ms a sync. Not built: it is still one sync a partition, and a file that always has its full length can't tell an unfinished write from damage. |
+| One log a node as the only store | Not built: reads, scrubs and retirement all want a partition's events together. |
+| One journal a node, beside the partitions' files | Built. |
+
+## The choice
+
+A partition writes its own file as before, and gives a copy of the bytes to the journal, which syncs
+once for all. A checkpoint syncs the partitions' files every 5 s or 32 MiB, and deletes the copies.
+
+A partition still syncs its own file for more than 256 KiB at once, for a new file, and for plaintext.
+Keeping plaintext out means that a scrub has no second place to reach.
+
+Commit 73a709f added the journal; its parent is the other design. Opening a partition's log with no
+journal gives that design on today's code.
+
+## Measured here
+
+One run each, on the same build, with the load above. Raft's messages were by then coalesced in both.
+The machine had 32 cores and a load average of 85-115 from other work, so latencies say nothing, and
+CPU figures are rough: a busy machine makes batches larger and syncs fewer.
+
+| | disk threads, cores | their sleeps a second | Raft loops, cores |
+|---|---|---|---|
+| one file a partition | 1.77 | 78,000 | 1.05 |
+| journal | 0.84 | 13,000 | 1.42 |
+
+The servers' totals, 4.0-5.2 cores, did not differ beyond the noise. Quicker syncs give Raft more and
+smaller rounds, which takes back part of the gain.
+
+## What had to be right
+
+- A copy must not be replayed over a file that was since truncated or rewritten. Each names the file's
+  random id and the log's count of truncations.
+- Bad bytes in the journal could belong to any partition, so they put all of them in doubt.
+
+Three planted faults each fail `JournalTest`: no check of truncations, no sync of the journal, and no
+sync of the files at a checkpoint.

@@ -1,0 +1,24 @@
+package io.shredlog.storage;
+
+import io.shredlog.storage.SegmentIndex.Point;
+
+/**
+ * One file of a log.
+ *
+ * @param endOffset its highest offset label, or {@link Layout#NONE}
+ * @param maxTime its highest time label, or {@link Layout#NONE}
+ * @param stamp the number given to its last rewrite, or 0
+ */
+public record Span(
+    long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp) {
+  static Span of(Segment segment) {
+    Point end = segment.index().end();
+    return new Span(
+        segment.firstIndex(),
+        end.nextIndex() - 1,
+        end.endOffset(),
+        end.maxTime(),
+        end.position(),
+        segment.stamp());
+  }
+}
