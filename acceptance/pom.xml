@@ -7,5 +7,7 @@
 
   <dependencies>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-distribution</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-chrome-driver</artifactId><version>4.35.0</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -208,10 +208,15 @@ public final class LocalCluster {
     if (process.isAlive() || !Files.exists(files.configFile(name))) {
       return;
     }
-    if (process.exitValue() != Server.NOT_A_MEMBER) {
-      throw Refusal.unavailable(name + " stopped as it started. See " + logFile(name) + ".");
-    }
     try {
+      if (process.exitValue() != Server.NOT_A_MEMBER) {
+        String last =
+            Files.readAllLines(logFile(name)).stream()
+                .filter(line -> !line.startsWith("\t"))
+                .reduce("", (_, later) -> later);
+        throw Refusal.unavailable(
+            "%s stopped as it started, saying: %s See %s.".formatted(name, last, logFile(name)));
+      }
       files.markRemoved(name);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

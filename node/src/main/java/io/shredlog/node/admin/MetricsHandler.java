@@ -134,6 +134,7 @@ public final class MetricsHandler implements HttpHandler {
     }
 
     private void alarms(List<Alarm> alarms) {
+      gauge("alarms", "Alarms", 0, "kind", "none");
       alarms.stream()
           .collect(Collectors.groupingBy(Alarm::kind, Collectors.counting()))
           .forEach((kind, count) -> gauge("alarms", "Alarms", count, "kind", kind));
