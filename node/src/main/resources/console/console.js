@@ -119,7 +119,7 @@ function lagCell(consumer, type, lag) {
   const alarm = alarmAt(consumer.name, type);
   const behind = lag?.waiting > 0 ? `${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : lag ? "0" : "-";
   const style = alarm ? "bad" : !lag ? "quiet" : lag.waiting > 0 && lag.lag_seconds > 5 ? "warn" : "good";
-  const cell = element("td", style, alarm ? `${alarm.kind} ${behind}` : behind);
+  const cell = element("td", style, alarm ? `${alarm.kind}: ${behind}` : behind);
   cell.title = alarm?.message ?? `${count(lag?.delivered ?? 0)} delivered`;
   return cell;
 }

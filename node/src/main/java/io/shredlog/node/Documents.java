@@ -23,7 +23,6 @@ import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
@@ -35,8 +34,7 @@ public final class Documents {
 
   /** Held apart, so that a command that reads no YAML loads none of it. */
   private static final class Yaml {
-    static final ObjectMapper MAPPER =
-        configured(YAMLMapper.builder(new YAMLAnchorReplayingFactory()));
+    static final ObjectMapper MAPPER = configured(YAMLMapper.builder());
   }
 
   private Documents() {}
@@ -64,7 +62,7 @@ public final class Documents {
     }
   }
 
-  /** A file that a person may have edited. */
+  /** A file that we wrote, and a person may have changed. */
   public static <T> T fromYaml(Path file, Class<T> type) {
     try {
       return complete(file.toString(), Yaml.MAPPER.readValue(text(file), type));

@@ -19,8 +19,11 @@ class LayoutTest {
     for (char zone : (logZones + keeperZones).toCharArray()) {
       int id = nodes.size();
       List<Role> roles =
-          id < logZones.length() ? List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER) : List.of(Role.KEEPER);
-      nodes.add(new NodeInfo(new NodeId(id), "n" + id, roles, "" + zone, "h" + id, 1, 2, 3, null, false));
+          id < logZones.length()
+              ? List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)
+              : List.of(Role.KEEPER);
+      nodes.add(
+          new NodeInfo(new NodeId(id), "n" + id, roles, "" + zone, "h" + id, 1, 2, 3, null, false));
     }
     return new ClusterSettings("c", 6, 6, secure, nodes);
   }
@@ -40,6 +43,7 @@ class LayoutTest {
     "abc, abcd, false, no TLS"
   })
   void oneThatBreaksAPromiseIsRefused(String logs, String keepers, boolean secure, String cause) {
-    assertThatThrownBy(() -> Layout.check(cluster(logs, keepers, secure))).hasMessageContaining(cause);
+    assertThatThrownBy(() -> Layout.check(cluster(logs, keepers, secure)))
+        .hasMessageContaining(cause);
   }
 }

@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -32,23 +33,30 @@ class ArchitectureTest {
               + "|java\\.nio\\.file\\.Files\\..*");
 
   private static String[] packages(String names) {
-    return Arrays.stream(names.split(" ")).map(name -> "io.shredlog." + name + "..").toArray(String[]::new);
+    return Arrays.stream(names.split(" "))
+        .map(name -> "io.shredlog." + name + "..")
+        .toArray(String[]::new);
   }
 
   private static ArchRule useOnlyTheirEnv(String modules) {
     return noClasses()
         .that()
         .resideInAnyPackage(packages(modules))
+        // A library may insist on a SecureRandom, which is then made over the given entropy.
+        .and()
+        .areNotAssignableTo(SecureRandom.class)
         .should()
         .accessTargetWhere(
             describe(
                 "it reaches a real clock, thread, file, socket or random source",
-                (JavaAccess<?> access) -> OUTSIDE_WORLD.matcher(access.getTarget().getFullName()).matches()));
+                (JavaAccess<?> access) ->
+                    OUTSIDE_WORLD.matcher(access.getTarget().getFullName()).matches()));
   }
 
   @Test
   void logicTouchesOnlyWhatItIsGiven() {
-    useOnlyTheirEnv("runtime consensus storage cluster keeper keys log migration notices").check(PRODUCT);
+    useOnlyTheirEnv("runtime consensus storage cluster keeper keys log migration notices")
+        .check(PRODUCT);
     assertThat(useOnlyTheirEnv("platform").evaluate(PRODUCT).hasViolation())
         .as("the rule notices the module that does touch the world")
         .isTrue();
@@ -63,7 +71,9 @@ class ArchitectureTest {
         .dependOnClassesThat(
             describe(
                 "are the server's",
-                type -> type.getName().startsWith("io.shredlog.") && !type.getName().startsWith("io.shredlog.benchmark.")))
+                type ->
+                    type.getName().startsWith("io.shredlog.")
+                        && !type.getName().startsWith("io.shredlog.benchmark.")))
         .check(PRODUCT);
   }
 

@@ -90,25 +90,39 @@ class ConsoleTest {
     try (var out = Files.newBufferedWriter(events, UTF_8)) {
       out.write("{\"canary\": broken\n");
       for (int i = 0; i < 400_000; i++) {
-        out.write("{\"type\":\"%s\",\"user\":\"canary-%d\",\"name\":\"canary\"}\n".formatted(TYPES.get(i % 4), i % 999));
+        out.write(
+            "{\"type\":\"%s\",\"user\":\"canary-%d\",\"name\":\"canary\"}\n"
+                .formatted(TYPES.get(i % 4), i % 999));
       }
     }
     kcat(cluster, "-P", "-p", "0", "-l", events.toString());
     Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
     String consumers =
         IntStream.range(0, 300)
-            .mapToObj(i -> "- {name: service-%d, reads: %s, types: [order, %s], max_stall: 1h}\n"
-                .formatted(i, i % 3 == 0 ? "sealed" : "open", TYPES.get(i % 4)))
+            .mapToObj(
+                i ->
+                    "- {name: service-%d, reads: %s, types: [order, %s], max_stall: 1h}\n"
+                        .formatted(i, i % 3 == 0 ? "sealed" : "open", TYPES.get(i % 4)))
             .collect(Collectors.joining("", "stream: events\nconsumers:\n", ""));
-    shredlog.run("consumer", "apply", Folders.write(cluster.scratch().resolve("consumers.yaml"), consumers));
-    shredlog.run("consumer", "set", HOSTILE, "--stream", "events", "--reads", "open", "--max-stall", "2s");
+    shredlog.run(
+        "consumer", "apply", Folders.write(cluster.scratch().resolve("consumers.yaml"), consumers));
+    shredlog.run(
+        "consumer", "set", HOSTILE, "--stream", "events", "--reads", "open", "--max-stall", "2s");
     shredlog.run("migrate", "run", "events", "--policy", policy, "--yes", "--until", "writers");
     shredlog.run("migrate", "backfill", "events", "--max-rate", 3000, "--no-wait");
     shredlog.run("erase", "canary-7", "--ref", "TICKET-2", "--yes", "--until", "key-destroyed");
     for (int i = 0; i < 8; i++) {
       kcat(cluster, "-C", "-e", "-q", "-X", "client.id=service-" + i);
     }
-    kcat(cluster, "-C", "-c", "1", "-X", "queued.max.messages.kbytes=10", "-X", "client.id=" + HOSTILE);
+    kcat(
+        cluster,
+        "-C",
+        "-c",
+        "1",
+        "-X",
+        "queued.max.messages.kbytes=10",
+        "-X",
+        "client.id=" + HOSTILE);
   }
 
   private static void kcat(LocalCluster cluster, String... options) {
@@ -124,7 +138,17 @@ class ConsoleTest {
             i ->
                 http.post(
                     "node/add",
-                    Map.of("id", 1000 + i, "name", "spare-" + i, "roles", List.of("log"), "zone", "z", "host", "127.0.0.1")));
+                    Map.of(
+                        "id",
+                        1000 + i,
+                        "name",
+                        "spare-" + i,
+                        "roles",
+                        List.of("log"),
+                        "zone",
+                        "z",
+                        "host",
+                        "127.0.0.1")));
   }
 
   private static ChromeDriver openBrowser() {
@@ -132,13 +156,20 @@ class ConsoleTest {
         new ChromeOptions()
             .setBinary(onPath("chromium"))
             .addArguments(
-                "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-                "--disable-background-networking", "--disable-component-update", "--window-size=1400,1250");
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-sync",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--window-size=1400,1250");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
     return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(), options);
+        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+        options);
   }
 
   private static File onPath(String program) {

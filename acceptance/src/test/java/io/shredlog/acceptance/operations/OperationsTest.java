@@ -39,13 +39,23 @@ class OperationsTest {
 
   private static String kcat(String options) {
     String settings = cluster.folder().resolve("librdkafka.properties").toString();
-    return Shredlog.execute("sh", "-c", "seq 1000 | kcat -F \"$0\" -q " + options, settings).orThrow().out();
+    return Shredlog.execute("sh", "-c", "seq 1000 | kcat -F \"$0\" -q " + options, settings)
+        .orThrow()
+        .out();
   }
 
   private static Shredlog.Result curl(String path, String token) {
     return Shredlog.execute(
-        "curl", "-sS", "--fail", "--noproxy", "*", "--cacert", cluster.folder().resolve("config/authority.pem").toString(),
-        "-H", "Authorization: Bearer " + token, cluster.profile().adminUrls().getFirst() + path);
+        "curl",
+        "-sS",
+        "--fail",
+        "--noproxy",
+        "*",
+        "--cacert",
+        cluster.folder().resolve("config/authority.pem").toString(),
+        "-H",
+        "Authorization: Bearer " + token,
+        cluster.profile().adminUrls().getFirst() + path);
   }
 
   @Test
@@ -54,15 +64,21 @@ class OperationsTest {
     kcat("-P -t numbers");
     assertThat(shredlog.attempt("node", "drain", "node-3").text()).contains("shredlog node add");
 
-    Shredlog.execute(Clusters.LAUNCHER.toString(), "node", "add", cluster.folder().toString(), "node-4").orThrow();
+    Shredlog.execute(
+            Clusters.LAUNCHER.toString(), "node", "add", cluster.folder().toString(), "node-4")
+        .orThrow();
     cluster.restart();
     shredlog.run("node", "remove", "node-3", "--yes");
     new Server(cluster.folder().resolve("node-3")).kill();
     cluster.restart();
 
     JsonNode status = shredlog.json("cluster", "status");
-    assertThat(status.get("nodes").findValuesAsString("name")).contains("node-4").doesNotContain("node-3");
-    assertThat(shredlog.json("copy", "list").toString()).contains("node-4").doesNotContain("node-3");
+    assertThat(status.get("nodes").findValuesAsString("name"))
+        .contains("node-4")
+        .doesNotContain("node-3");
+    assertThat(shredlog.json("copy", "list").toString())
+        .contains("node-4")
+        .doesNotContain("node-3");
     assertThat(kcat("-C -e -t numbers").lines().map(Integer::valueOf).sorted())
         .containsExactlyElementsOf(IntStream.rangeClosed(1, 1000).boxed().toList());
     shredlog.run("stream", "delete", "numbers", "--yes");
@@ -75,8 +91,10 @@ class OperationsTest {
     Time.within(Duration.ofSeconds(60), () -> alarms().contains("certificate-expiring"));
     assertThat(alarms()).contains("certificate-expiring");
     var admin = URI.create(cluster.profile().adminUrls().getFirst());
-    for (int port : List.of(admin.getPort(), Integer.parseInt(cluster.bootstrap().split("[:,]", -1)[1]))) {
-      String check = "openssl s_client -connect 127.0.0.1:$0 </dev/null | openssl x509 -noout -checkend 300000";
+    for (int port :
+        List.of(admin.getPort(), Integer.parseInt(cluster.bootstrap().split("[:,]", -1)[1]))) {
+      String check =
+          "openssl s_client -connect 127.0.0.1:$0 </dev/null | openssl x509 -noout -checkend 300000";
       assertThat(Shredlog.execute("sh", "-c", check, "" + port).out()).contains("will expire");
     }
 
@@ -87,7 +105,13 @@ class OperationsTest {
   }
 
   private static void renew(String life) {
-    Shredlog.execute(Clusters.LAUNCHER.toString(), "cluster", "renew", cluster.folder().toString(), "--valid-for", life)
+    Shredlog.execute(
+            Clusters.LAUNCHER.toString(),
+            "cluster",
+            "renew",
+            cluster.folder().toString(),
+            "--valid-for",
+            life)
         .orThrow();
   }
 
@@ -116,7 +140,8 @@ class OperationsTest {
     assertThat(curl("/metrics", "wrong").err()).contains("401");
     assertThat(curl("/ready", "").exitCode()).isZero();
     String token = cluster.profile().token();
-    String metrics = curl("/metrics", token).orThrow().out() + curl("/metrics/cluster", token).orThrow().out();
+    String metrics =
+        curl("/metrics", token).orThrow().out() + curl("/metrics/cluster", token).orThrow().out();
 
     Path rules = Clusters.LAUNCHER.resolveSibling("distribution/src/share/alerts.yaml");
     Shredlog.execute("promtool", "check", "rules", rules.toString()).orThrow();
@@ -137,7 +162,8 @@ class OperationsTest {
           - {<<: *usual, name: search}\r
         """;
     assertThat(apply(list + "  - {name: mail, raeds: open}\n").text()).contains("line 6", "raeds");
-    assertThat(apply(list + "  - {name: mail, reads: open, reads: sealed}\n").text()).contains("line 6", "reads");
+    assertThat(apply(list + "  - {name: mail, reads: open, reads: sealed}\n").text())
+        .contains("line 6", "reads");
     assertThat(shredlog.json("consumer", "list", "--stream", "listed")).isEmpty();
 
     apply(list).orThrow();
@@ -148,7 +174,8 @@ class OperationsTest {
   }
 
   private static Shredlog.Result apply(String yaml) {
-    return shredlog.attempt("consumer", "apply", Folders.write(cluster.scratch().resolve("list.yaml"), yaml));
+    return shredlog.attempt(
+        "consumer", "apply", Folders.write(cluster.scratch().resolve("list.yaml"), yaml));
   }
 
   @Test
@@ -162,7 +189,9 @@ class OperationsTest {
     assertThat(second).doesNotExist();
 
     String profile = "{cluster_id: x, admin: ['http://127.0.0.1:%d'], bootstrap: x, token: x}";
-    Path nowhere = Folders.write(cluster.scratch().resolve("nowhere.yaml"), profile.formatted(LocalCluster.freePorts()));
+    Path nowhere =
+        Folders.write(
+            cluster.scratch().resolve("nowhere.yaml"), profile.formatted(LocalCluster.freePorts()));
     var unreachable = new Shredlog(Clusters.LAUNCHER, nowhere).attempt("alarms");
     assertThat(unreachable.exitCode()).isOne();
     assertThat(unreachable.err()).startsWith("No node answers at").hasLineCount(1);

@@ -1,9 +1,12 @@
 package io.shredlog.cli.cluster;
 
+import io.shredlog.cli.Settings;
 import io.shredlog.cli.cluster.ClusterFolder.Machine;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.sealing.policy.Yaml;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -51,6 +54,31 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
               false);
       return new Machine(node, data != null ? data : usualData + "/" + name, memoryMb, cores);
     }
+  }
+
+  static Inventory read(Path path) {
+    Settings file = Settings.read(path, "people", "data", "nodes");
+    return new Inventory(
+        file.count("people"),
+        file.optional("data").map(Yaml::text).orElse(null),
+        file.required("nodes").items().stream().map(Inventory::entry).toList());
+  }
+
+  private static Entry entry(Yaml item) {
+    Settings node =
+        Settings.of(item, "name", "host", "zone", "roles", "port", "memory_mb", "cores", "data");
+    return new Entry(
+        node.required("name").text(),
+        node.required("host").text(),
+        node.required("zone").text(),
+        node.required("roles").items().stream()
+            .map(role -> role.oneOf("log", "key-shard", "controller", "keeper"))
+            .map(new NodeCommands.RoleName()::convert)
+            .toList(),
+        node.count("port"),
+        node.count("memory_mb"),
+        node.count("cores"),
+        node.optional("data").map(Yaml::text).orElse(null));
   }
 
   List<Machine> machines(int firstId) {

@@ -5,7 +5,6 @@ import io.shredlog.cli.cluster.ClusterFolder.Founding;
 import io.shredlog.cli.cluster.ClusterFolder.Machine;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.node.Documents;
 import io.shredlog.platform.SystemEntropy;
 import io.shredlog.runtime.Refusal;
 import java.io.IOException;
@@ -48,7 +47,7 @@ final class SetupCommands {
 
     @Override
     protected void run() throws IOException {
-      Inventory inventory = Documents.fromYaml(inventoryFile, Inventory.class);
+      Inventory inventory = Inventory.read(inventoryFile);
       ClusterFolder lender = keepersOf == null ? null : ClusterFolder.of(keepersOf);
       if (lender != null && !lender.founding().settings().secure()) {
         throw Refusal.invalid(

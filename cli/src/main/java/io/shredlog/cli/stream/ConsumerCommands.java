@@ -86,7 +86,7 @@ final class ConsumerCommands {
 
   @Command(name = "apply", description = "Declare the consumers of a YAML file: all, or none.")
   static final class Apply extends ClusterCommand {
-    @Parameters(paramLabel = "FILE", description = "See docs/consumers.md.")
+    @Parameters(paramLabel = "FILE", description = "See docs/operations.md.")
     Path file = Path.of("");
 
     @Override

@@ -1,36 +1,38 @@
 package io.shredlog.cli.stream;
 
 import io.shredlog.cli.Durations;
+import io.shredlog.cli.Settings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;
-import io.shredlog.node.Documents;
-import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.policy.Yaml;
 import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Locale;
 
 /** A hand-edited list of consumers. Its {@code stream} is for those that name none. */
-record ConsumerFile(@Nullable String stream, List<Entry> consumers) {
-  record Entry(
-      String name,
-      @Nullable String stream,
-      Reads reads,
-      @Nullable List<String> types,
-      @Nullable String maxStall) {}
+final class ConsumerFile {
+  private ConsumerFile() {}
 
-  static Declarations read(Path file) {
-    ConsumerFile all = Documents.fromYaml(file, ConsumerFile.class);
-    return new Declarations(all.consumers().stream().map(all::declaration).toList());
+  static Declarations read(Path path) {
+    Settings file = Settings.read(path, "stream", "consumers");
+    return new Declarations(
+        file.required("consumers").items().stream().map(item -> declaration(file, item)).toList());
   }
 
-  private Declaration declaration(Entry entry) {
-    String of = entry.stream() != null ? entry.stream() : stream;
-    if (of == null) {
-      throw Refusal.invalid(
-          "Consumer '" + entry.name() + "' has no `stream`. Add one to it, or at the top.");
-    }
-    Long stall = entry.maxStall() == null ? null : Durations.parse(entry.maxStall()).toMillis();
-    return new Declaration(entry.name(), of, entry.reads(), entry.types(), stall);
+  private static Declaration declaration(Settings file, Yaml item) {
+    Settings entry = Settings.of(item, "name", "stream", "reads", "types", "max_stall");
+    return new Declaration(
+        entry.required("name").text(),
+        entry
+            .optional("stream")
+            .or(() -> file.optional("stream"))
+            .orElseGet(() -> entry.required("stream"))
+            .text(),
+        Reads.valueOf(entry.required("reads").oneOf("open", "sealed").toUpperCase(Locale.ROOT)),
+        entry
+            .optional("types")
+            .map(types -> types.items().stream().map(Yaml::text).toList())
+            .orElse(null),
+        entry.parsed("max_stall", text -> Durations.parse(text).toMillis()).orElse(null));
   }
 }

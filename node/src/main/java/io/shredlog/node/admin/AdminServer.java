@@ -14,7 +14,6 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +47,7 @@ public final class AdminServer {
 
   private static HttpServer secure(InetSocketAddress address, NodeTls tls) throws IOException {
     HttpsServer server = HttpsServer.create(address, BACKLOG);
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(tls.forAdmin()) {
-          @Override
-          public SSLContext getSSLContext() {
-            return tls.forAdmin();
-          }
-        });
+    server.setHttpsConfigurator(new HttpsConfigurator(new RenewedContext(tls)));
     return server;
   }
 
