@@ -134,6 +134,18 @@ class MetadataTest {
   }
 
   @Test
+  void aNodeCutOffFromEveryControllerHearsOfAChangeWithinALease() {
+    var world = new SimWorld(5);
+    var cluster = new SimCluster<>(world, Tallies::new);
+    world.network().partition(List.of(new NodeId(101)), List.of(new NodeId(1), new NodeId(2), new NodeId(3)));
+
+    world.await(enlist(cluster.context(1), "a"));
+    world.runFor(ofSeconds(5));
+
+    assertThat(cluster.context(101).metadata().image().get(LISTS, "all")).isNotNull();
+  }
+
+  @Test
   void anAlarmShowsOnEveryNodeUntilItLapses() {
     var world = new SimWorld(4);
     var cluster = new SimCluster<>(world, Tallies::new);

@@ -126,12 +126,14 @@ public final class Documents {
   private static void requireMembers(String source, String path, @Nullable Object value) {
     if (value == null) {
       throw Refusal.invalid(source + " lacks `" + path + "`. Add it.");
+    } else if (value instanceof String text) {
+      if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+        throw Refusal.invalid(source + " has half a character in `" + path + "`. Send valid text.");
+      }
     } else if (value instanceof Collection<?> items) {
       int index = 0;
       for (Object item : items) {
-        if (item == null || item instanceof Record) {
-          requireMembers(source, path + "[" + index + "]", item);
-        }
+        requireMembers(source, path + "[" + index + "]", item);
         index++;
       }
     } else if (value instanceof Record) {

@@ -1,5 +1,7 @@
 package io.shredlog.runtime;
 
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -11,6 +13,8 @@ final class Cbor {
   static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          // Half a surrogate pair in a name must not fail whatever task is encoding it.
+          .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))

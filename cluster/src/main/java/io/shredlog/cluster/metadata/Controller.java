@@ -28,7 +28,7 @@ public final class Controller {
   static final Duration WATCH_HOLD = Duration.ofMillis(700);
 
   private static final long IN_TOUCH_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final Duration SPREAD_POLL = Duration.ofMillis(5);
+  private static final Duration SPREAD_POLL = Duration.ofMillis(1);
 
   private record Contact(long version, long atNanos) {}
 

@@ -7,7 +7,7 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Method.Lane;
 import io.shredlog.runtime.Nothing;
 
-/** What nodes ask of the controller's leader. */
+/** What nodes ask about the metadata, mostly of the controller's leader. */
 public final class ControllerCalls {
   public static final GroupId GROUP = GroupKind.CONTROLLER.group(0);
 
@@ -33,6 +33,10 @@ public final class ControllerCalls {
   /** Answers once every node that is in touch has that version. */
   static final Method<Since, Nothing> SPREAD =
       Method.of("metadata.spread", Lane.CONTROL, Since.class, Nothing.class);
+
+  /** Asks any node for its own image, if that is newer. */
+  static final Method<Since, Update> HEARSAY =
+      Method.of("metadata.hearsay", Lane.BULK, Since.class, Update.class);
 
   private ControllerCalls() {}
 }

@@ -1,5 +1,11 @@
 package io.shredlog.cluster.metadata;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import io.shredlog.cluster.Placement;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.cluster.metadata.MetadataMachine.Update;
+
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Image;
@@ -26,6 +32,7 @@ public final class MetadataClient implements Metadata {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration WATCH_TRY = Controller.WATCH_HOLD.multipliedBy(2);
   private static final Duration SPREAD_TRY = Duration.ofSeconds(5);
+  private static final int PEERS_ASKED = 4;
 
   private final Env env;
   private final Loop loop;
@@ -33,19 +40,50 @@ public final class MetadataClient implements Metadata {
   private final Leaders leaders;
   private final List<Shift> shifts = new ArrayList<>();
   private boolean leading;
+  private long heardAtNanos;
 
   public MetadataClient(Env env, ImageCache cache, Leaders leaders) {
     this.env = env;
     this.loop = env.threads().sharedLoop();
     this.cache = cache;
     this.leaders = leaders;
+    this.heardAtNanos = env.clock().nanos();
+    env.rpc().serve(ControllerCalls.HEARSAY, (_, since) -> loop.submit(() -> newerThan(since)));
     loop.execute(this::follow);
+    loop.every(Controller.WATCH_HOLD, this::askAroundIfCutOff);
+  }
+
+  private Update newerThan(Since since) {
+    StoredImage own = cache.stored();
+    return new Update(List.of(), own.version() > since.version() ? own.whole() : null);
+  }
+
+  /**
+   * Every image is a committed one, so it is safe to take from anyone. A node that can serve has
+   * peers, and by this hears of a cutover or a revoked grant even with no way to the controller.
+   */
+  private void askAroundIfCutOff() {
+    if (env.clock().nanos() - heardAtNanos < WATCH_TRY.toNanos()) {
+      return;
+    }
+    var peers =
+        cache.image().all(Placement.TABLE).stream()
+            .filter(placement -> placement.hosts().contains(env.self()))
+            .flatMap(placement -> placement.hosts().stream())
+            .filter(node -> !node.equals(env.self()))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(peers, env.entropy());
+    for (NodeId peer : peers.subList(0, Math.min(peers.size(), PEERS_ASKED))) {
+      env.rpc().call(peer, ControllerCalls.HEARSAY, since(), WATCH_TRY).thenAcceptAsync(cache::apply, loop);
+    }
   }
 
   private void follow() {
     loop.when(
         leaders.call(GROUP, ControllerCalls.WATCH, since(), WATCH_TRY, PATIENCE),
         update -> {
+          heardAtNanos = env.clock().nanos();
           cache.apply(update);
           follow();
         },
