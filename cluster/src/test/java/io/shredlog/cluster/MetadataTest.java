@@ -137,7 +137,9 @@ class MetadataTest {
   void aNodeCutOffFromEveryControllerHearsOfAChangeWithinALease() {
     var world = new SimWorld(5);
     var cluster = new SimCluster<>(world, Tallies::new);
-    world.network().partition(List.of(new NodeId(101)), List.of(new NodeId(1), new NodeId(2), new NodeId(3)));
+    world
+        .network()
+        .partition(List.of(new NodeId(101)), List.of(new NodeId(1), new NodeId(2), new NodeId(3)));
 
     world.await(enlist(cluster.context(1), "a"));
     world.runFor(ofSeconds(5));

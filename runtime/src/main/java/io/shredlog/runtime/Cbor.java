@@ -1,12 +1,11 @@
 package io.shredlog.runtime;
 
-import tools.jackson.dataformat.cbor.CBORWriteFeature;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.dataformat.cbor.CBORMapper;
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /** Holds the mapper, so that it is built only when first used. */
 final class Cbor {

@@ -188,10 +188,10 @@ class OperationsTest {
     assertThat(taken.err()).startsWith("Port " + port + " is in use.").hasLineCount(1);
     assertThat(second).doesNotExist();
 
-    String profile = "{cluster_id: x, admin: ['http://127.0.0.1:%d'], bootstrap: x, token: x}".formatted(LocalCluster.freePorts());
-    Path nowhere =
-        Folders.write(
-            cluster.scratch().resolve("nowhere.yaml"), profile);
+    String profile =
+        "{cluster_id: x, admin: ['http://127.0.0.1:%d'], bootstrap: x, token: x}"
+            .formatted(LocalCluster.freePorts());
+    Path nowhere = Folders.write(cluster.scratch().resolve("nowhere.yaml"), profile);
     var unreachable = new Shredlog(Clusters.LAUNCHER, nowhere).attempt("alarms");
     assertThat(unreachable.exitCode()).isOne();
     assertThat(unreachable.err()).startsWith("No node answers at").hasLineCount(1);

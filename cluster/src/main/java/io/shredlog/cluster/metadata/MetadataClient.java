@@ -1,30 +1,29 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.shredlog.cluster.Placement;
-import io.shredlog.runtime.NodeId;
-import io.shredlog.cluster.metadata.MetadataMachine.Update;
-
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
+import io.shredlog.cluster.metadata.MetadataMachine.Update;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a node's image current, and runs its transactions. */
@@ -75,7 +74,9 @@ public final class MetadataClient implements Metadata {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(peers, env.entropy());
     for (NodeId peer : peers.subList(0, Math.min(peers.size(), PEERS_ASKED))) {
-      env.rpc().call(peer, ControllerCalls.HEARSAY, since(), WATCH_TRY).thenAcceptAsync(cache::apply, loop);
+      env.rpc()
+          .call(peer, ControllerCalls.HEARSAY, since(), WATCH_TRY)
+          .thenAcceptAsync(cache::apply, loop);
     }
   }
 
