@@ -2,20 +2,13 @@ package io.shredlog.migration.scrub;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.BatchScrubber;
 import io.shredlog.log.Partition;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.quarantine.Quarantines;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
-import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
-import io.shredlog.sealing.Form;
-import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,16 +19,11 @@ final class SegmentScrub {
   /** A file cannot be called clean while nobody knows whose one of its events is. */
   private static final class UnattributedException extends RuntimeException {}
 
-  private final Keys keys;
   private final Quarantines quarantines;
   private final Partition partition;
   private final StreamRules rules;
   private final BooleanSupplier yielding;
-  private final EventBatch events = new EventBatch();
-  private final EventBatch scrubbed = new EventBatch();
-  private final KeyBatch people = new KeyBatch();
-  private final Plan plan = new Plan();
-  private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
+  private final BatchScrubber scrubber;
 
   SegmentScrub(
       NodeContext node,
@@ -43,7 +31,7 @@ final class SegmentScrub {
       Partition partition,
       StreamRules rules,
       BooleanSupplier yielding) {
-    this.keys = keys;
+    this.scrubber = new BatchScrubber(keys);
     this.quarantines = new Quarantines(node.metadata(), keys);
     this.partition = partition;
     this.rules = rules;
@@ -74,38 +62,15 @@ final class SegmentScrub {
     var result = new ArrayList<StoredBatch>(page.size());
     boolean namesNobody = false;
     for (StoredBatch batch : page) {
-      plan.scan(
-          rules, events.clear().read(batch.bytes().duplicate()), batch.form(), people.clear());
-      if (strict && !plan.sealable()) {
+      result.add(scrubber.scrub(rules, batch));
+      if (strict && !scrubber.plan().sealable()) {
         return CompletableFuture.failedFuture(new UnattributedException());
       }
-      var lookUp = keys.resolve(people, Keys.Need.ERASED_OR_NOT, Keys.Urgency.BULK);
-      if (lookUp.isCompletedExceptionally()) {
-        return CompletableFuture.failedFuture(lookUp.exceptionNow());
-      }
-      boolean changed =
-          people.count(KeyBatch.Outcome.ERASED) > 0 && plan.scrub(scrubbed.clear()) > 0;
-      result.add(changed ? replacementFor(batch) : batch);
-      namesNobody |= plan.usesQuarantineKey();
+      namesNobody |= scrubber.plan().usesQuarantineKey();
     }
     // No scrub reaches an event that names nobody, so something else must hold erasures for it.
     return namesNobody
         ? quarantines.declare(partition.streamId(), rules.quarantineKey()).thenApply(_ -> result)
         : CompletableFuture.completedFuture(result);
-  }
-
-  private StoredBatch replacementFor(StoredBatch batch) {
-    ByteBuffer old = batch.bytes();
-    writer
-        .clear()
-        .producer(
-            BatchHeader.producerId(old),
-            BatchHeader.producerEpoch(old),
-            BatchHeader.baseSequence(old))
-        .addAll(scrubbed)
-        .coverThrough(batch.endOffset() - 1);
-    ByteBuffer bytes = ByteBuffer.wrap(writer.toArray());
-    BatchHeader.setLeaderEpoch(bytes, BatchHeader.leaderEpoch(old));
-    return new StoredBatch(bytes, Form.MASKED);
   }
 }
