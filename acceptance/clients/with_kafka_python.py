@@ -34,4 +34,7 @@ def consume(topic):
     consumer.close()
 
 
-{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
+if sys.argv[1] == "produce":
+    produce(*sys.argv[2:])
+else:
+    consume(*sys.argv[2:])

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import java.util.ArrayList;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
@@ -11,7 +12,7 @@ import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.common.Uuid;
 
-/** One real Apache Kafka broker on loopback, with an open port and one for TLS and SASL. */
+/** A real Apache Kafka on loopback. Each broker has an open port, and one for TLS and SASL. */
 final class ApacheKafka implements AutoCloseable {
   private static final String STORE_PASSWORD = "changeit";
   private static final String LOGIN =
@@ -20,60 +21,64 @@ final class ApacheKafka implements AutoCloseable {
   private final int port = LocalCluster.freePorts();
   private final Path scratch;
   private final Path certificate;
-  private final String settings;
-  private Program broker;
+  private final List<String> settings = new ArrayList<>();
+  private final List<Program> brokers = new ArrayList<>();
 
-  ApacheKafka(Path scratch) throws IOException {
+  ApacheKafka(Path scratch, int count) throws IOException {
     this.scratch = scratch;
     Path folder = Files.createTempDirectory(scratch, "kafka");
     Path keys = folder.resolve("keys.p12");
     certificate = folder.resolve("certificate.pem");
     keytool(keys, "-genkeypair -keyalg EC -dname CN=source -ext SAN=ip:127.0.0.1");
     keytool(keys, "-exportcert -rfc -file " + certificate);
+    String clusterId = Uuid.randomUuid().toString();
+    for (int id = 0; id < count; id++) {
+      settings.add(account("broker").file(configure(id, folder, keys)));
+      var format = List.of("format", "-c", settings.getLast(), "-t", clusterId);
+      try (Program storage = run("kafka.tools.StorageTool", format)) {
+        storage.succeed();
+      }
+    }
+    start();
+  }
+
+  /** The first broker is also the controller. */
+  private Properties configure(int id, Path folder, Path keys) throws IOException {
     var broker = new Properties();
     broker.load(
         new StringReader(
             """
-            process.roles=broker,controller
-            node.id=1
-            log.dirs=%s
-            listeners=PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://%s
             listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
             controller.listener.names=CONTROLLER
-            controller.quorum.voters=1@%4$s
             sasl.enabled.mechanisms=PLAIN
-            listener.name.sasl_ssl.plain.sasl.jaas.config=%s user_importer="right";
-            ssl.keystore.location=%s
-            ssl.keystore.password=%s
             auto.create.topics.enable=false
             group.initial.rebalance.delay.ms=0
             log.cleaner.enable=false
             log.retention.ms=-1
+            num.replica.fetchers=4
             offsets.topic.num.partitions=1
             offsets.topic.replication.factor=1
             transaction.state.log.num.partitions=1
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
-            """
-                .formatted(
-                    folder.resolve("data"),
-                    address(0),
-                    address(1),
-                    address(2),
-                    LOGIN,
-                    keys,
-                    STORE_PASSWORD)));
-    settings = account("broker").file(broker);
-    var format = List.of("format", "-c", settings, "-t", Uuid.randomUuid().toString());
-    try (Program storage = run("kafka.tools.StorageTool", format)) {
-      storage.succeed();
-    }
-    start();
+            """));
+    String listeners = "PLAINTEXT://" + address(3 * id) + ",SASL_SSL://" + address(3 * id + 1);
+    broker.putAll(
+        Map.of(
+            "node.id", Integer.toString(id),
+            "process.roles", id == 0 ? "broker,controller" : "broker",
+            "listeners", id == 0 ? listeners + ",CONTROLLER://" + address(2) : listeners,
+            "controller.quorum.voters", "0@" + address(2),
+            "log.dirs", folder.resolve("data-" + id).toString(),
+            "listener.name.sasl_ssl.plain.sasl.jaas.config", LOGIN + " user_importer=\"right\";",
+            "ssl.keystore.location", keys.toString(),
+            "ssl.keystore.password", STORE_PASSWORD));
+    return broker;
   }
 
-  /** Starts the broker. Clients wait for it by themselves. */
+  /** Starts the brokers. Clients wait for them by themselves. */
   void start() {
-    broker = run("kafka.Kafka", List.of(settings));
+    settings.forEach(file -> brokers.add(run("kafka.Kafka", List.of(file))));
   }
 
   Account account(String name) {
@@ -112,13 +117,13 @@ final class ApacheKafka implements AutoCloseable {
     Shredlog.execute(command.split(" ")).orThrow();
   }
 
-  /** Stops the broker cleanly, keeping its data. */
+  /** Stops the brokers cleanly, keeping their data. */
   void stop() {
-    broker.stop();
+    brokers.reversed().forEach(Program::stop);
   }
 
   @Override
   public void close() {
-    broker.close();
+    brokers.forEach(Program::close);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Time;
@@ -32,14 +33,10 @@ class ImportSpeed {
 
   @Test
   void measure() throws Exception {
-    try (var source = new ApacheKafka(scratch)) {
+    try (var source = new ApacheKafka(scratch, 1)) {
       fill(source.account("filler"));
-      try (var target = new ApacheKafka(scratch)) {
-        create(target.account("admin"));
-        try (var _ = mirror(source.account("").bootstrap(), target.account(""))) {
-          report("MirrorMaker 2, copied", awaitCopy(target.account("watcher")));
-        }
-      }
+      timeMirrorMaker(source, 1, Map.of());
+      timeMirrorMaker(source, 3, Map.of("min.insync.replicas", "2", "flush.messages", "1"));
       try (LocalCluster cluster = Clusters.start()) {
         Path policy = Files.writeString(scratch.resolve("policy.yaml"), Traffic.policy());
         String from = source.account("").bootstrap();
@@ -62,14 +59,27 @@ class ImportSpeed {
     }
   }
 
-  private static void create(Account account) throws Exception {
+  private void timeMirrorMaker(ApacheKafka source, int replicas, Map<String, String> configs) throws Exception {
+    Path folder = Files.createTempDirectory(scratch, "target");
+    try (var target = new ApacheKafka(folder, replicas)) {
+      create(target.account("admin"), replicas, configs);
+      try (var _ = mirror(source.account("").bootstrap(), target.account(""))) {
+        report("MirrorMaker 2, replicas " + replicas + " " + configs, awaitCopy(target.account("watcher")));
+      }
+    }
+    Folders.delete(folder);
+  }
+
+  private static void create(Account account, int replicas, Map<String, String> configs) throws Exception {
     try (var admin = account.admin()) {
-      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 1))).all().get();
+      var topic = new NewTopic(TOPIC, PARTITIONS, (short) replicas).configs(configs);
+      Program.await(() -> admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size() == replicas, () -> "the brokers");
+      admin.createTopics(List.of(topic)).all().get();
     }
   }
 
   private static void fill(Account account) throws Exception {
-    create(account);
+    create(account, 1, Map.of());
     var traffic = new Traffic(1, EVENTS, EVENTS / 10, PARTITIONS);
     var event = new Event();
     Properties settings =
@@ -85,7 +95,7 @@ class ImportSpeed {
     }
   }
 
-  /** A task for each partition, with large compressed batches, into one broker that never syncs. */
+  /** A task for each partition, with large compressed batches. */
   private Program mirror(String from, Account target) {
     Properties settings =
         target.java(

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
@@ -48,7 +49,7 @@ class ImportTest {
     cluster = Clusters.start();
     shredlog = cluster.shredlog();
     policy = Orders.policyIn(cluster.scratch());
-    kafka = new ApacheKafka(cluster.scratch());
+    kafka = new ApacheKafka(cluster.scratch(), 1);
     source = kafka.account("admin").admin();
   }
 
@@ -227,7 +228,7 @@ class ImportTest {
   }
 
   @Test
-  void anEventThatThePolicyRefusesStopsTheImportAndNamesItsOffset() throws Exception {
+  void anEventThatThePolicyRefusesStopsTheImportUntilAnAmendment() throws Exception {
     create("untidy", 1);
     write(kafka.account("w"), "untidy", 0, 5);
     try (var producer = kafka.account("w").producer()) {
@@ -237,8 +238,35 @@ class ImportTest {
     importTopic("untidy", "--policy", policy);
 
     assertThat(awaitAlarm("untidy", "import-stopped"))
-        .contains("offset 5 of partition 0")
-        .doesNotContain(Orders.CANARY);
+        .contains("offset 5 of partition 0").doesNotContain(Orders.CANARY);
+
+    String amended = Files.readString(policy) + "unattributed: quarantine\n";
+    Path file = Files.writeString(cluster.scratch().resolve("amended.yaml"), amended);
+    shredlog.run("policy", "apply", "untidy", "--policy", file, "--yes");
+    importTopic("untidy");
+    awaitCaughtUp("untidy");
+    assertThat(checked("untidy")).isEqualTo(6);
+  }
+
+  @Test
+  void aSealingImportWaitsForTheRegistryAndWritesNothingInTheClear() throws Exception {
+    create("keyless", 1);
+    importTopic("keyless", "--policy", policy);
+    write(kafka.account("w"), "keyless", 0, 1);
+    awaitCaughtUp("keyless");
+
+    Server.killTogether(cluster.keepers());
+    try {
+      Time.sleep(Duration.ofSeconds(6));
+      write(kafka.account("w"), "keyless", 0, 999);
+      awaitAlarm("keyless", "import-stalled");
+    } finally {
+      cluster.restart();
+    }
+
+    awaitCaughtUp("keyless");
+    assertThat(checked("keyless")).isEqualTo(1000);
+    assertThat(new DiskScan(Orders.CANARY + " keyless").all(cluster.folder())).isEmpty();
   }
 
   @Test

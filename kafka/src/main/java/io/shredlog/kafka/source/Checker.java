@@ -1,5 +1,7 @@
 package io.shredlog.kafka.source;
 
+import java.util.concurrent.CompletableFuture;
+import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.kafka.source.SourceReader.Run;
 import io.shredlog.log.Partition;
@@ -33,7 +35,8 @@ final class Checker implements Task {
   private final Map<Integer, Checked> progress = new HashMap<>();
   private Map<Integer, Partition> partitions = Map.of();
   private @Nullable SourceReader reader;
-  private long savedAtNanos = System.nanoTime();
+  private CompletableFuture<Void> saving = Futures.done();
+private long savedAtNanos = System.nanoTime();
 
   Checker(Source source, LedPartitions led, Metadata metadata) {
     this.source = source;
@@ -60,7 +63,7 @@ final class Checker implements Task {
       reset();
       Thread.sleep(1000);
     }
-    if (System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
+    if (saving.isDone() && System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
       save();
       savedAtNanos = System.nanoTime();
     }
@@ -114,15 +117,12 @@ final class Checker implements Task {
     if (news.isEmpty()) {
       return;
     }
-    source.await(
-        metadata.update(
+    // If this fails, the next save carries the same news.
+saving = metadata.update(
             tx -> {
               for (Checked checked : news) {
                 if (checked.through() > Checked.of(tx, row, checked.partition()).through()) {
-                  tx.put(Checked.TABLE, checked.key(), checked);
-                }
-              }
-            }));
+                  tx.put(Checked.TABLE, checked.key(), checked); } } });
   }
 
   @Override

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * the log to end, so after any failure nothing can be skipped or written twice.
  */
 final class Copier implements Task {
-  private static final int BATCH_BYTES = 512 << 10;
-  private static final int IN_FLIGHT_BYTES = 16 << 20;
+  private static final int BATCH_BYTES = 192 << 10;
+  private static final int IN_FLIGHT_BYTES = 8 << 20;
   private static final int IN_FLIGHT_LOADS = 256;
 
   private record Flight(Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}

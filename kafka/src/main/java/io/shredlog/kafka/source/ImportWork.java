@@ -27,6 +27,10 @@ final class ImportWork {
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  // A lane holds some tens of megabytes, and most of a node's memory has other uses.
+  private static final long MEMORY_PER_LANE = 512 << 20;
+  private static final int MAX_LANES = 4;
+
   private final NodeContext node;
   private final Import row;
   private final ExecutorService threads =
@@ -58,15 +62,20 @@ final class ImportWork {
 
   private void runTasks(Partitions partitions, OffsetBook book) throws InterruptedException {
     try (var source = new Source(row.source())) {
-      var led = new LedPartitions(partitions, row);
+      
       var follower = new GroupFollower(source, row, book);
       groups = follower;
       List<Task> tasks = new ArrayList<>(List.of(follower));
       if (row.finalOffsets() == null) {
-        tasks.add(new Copier(source, led));
-        tasks.add(new Checker(source, led, node.metadata()));
+        long affordable = Math.min(node.env().threads().cores() / 2, node.memoryBytes() / MEMORY_PER_LANE);
+        int lanes = Math.clamp(affordable, 1, MAX_LANES);
+        for (int lane = 0; lane < lanes; lane++) {
+          var led = new LedPartitions(partitions, row, lane, lanes);
+          tasks.add(new Copier(source, led)); tasks.add(new Checker(source, led, node.metadata()));
+        }
       } else {
-        tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
+        var led = new LedPartitions(partitions, row, 0, 1);
+tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
       }
       tasks.forEach(task -> threads.execute(() -> repeat(() -> step(source, task), task::reset)));
       Thread.sleep(Long.MAX_VALUE);
@@ -81,20 +90,37 @@ final class ImportWork {
     }
   }
 
+  /** Failures that keep coming. Steps may succeed between them, since loads fail a step later. */
+  private static final class Streak {
+    private long firstNanos;
+    private long lastNanos;
+    private int failures;
+
+    boolean lastsAfterAnother() {
+      long now = System.nanoTime();
+      if (failures == 0 || now - lastNanos > 2 * PATIENCE.toNanos()) {
+        firstNanos = now;
+        failures = 0;
+      }
+      lastNanos = now;
+      return ++failures >= 3 && now - firstNanos > PATIENCE.toNanos();
+    }
+  }
+
   private interface Step {
     void run() throws InterruptedException;
   }
 
   private void repeat(Step step, Runnable reset) {
-    long workedAtNanos = System.nanoTime();
+    var streak = new Streak();
     try {
       while (!ended) {
         try {
           step.run();
-          workedAtNanos = System.nanoTime();
+          
         } catch (RuntimeException e) {
           if (!ended) {
-            report(e, System.nanoTime() - workedAtNanos > PATIENCE.toNanos());
+            report(e, streak.lastsAfterAnother());
             reset.run();
             Thread.sleep(RETRY);
           }

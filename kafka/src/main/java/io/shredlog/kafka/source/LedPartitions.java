@@ -1,14 +1,15 @@
 package io.shredlog.kafka.source;
 
+import java.util.List;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The partitions of an imported stream for which this node does the work. */
-record LedPartitions(Partitions partitions, Import row) {
-  /** Those that it leads now, by number. */
+/** One lane's share of an imported stream: every so many of the partitions that this node leads. */
+record LedPartitions(Partitions partitions, Import row, int lane, int lanes) {
+  /** The share as it is now, by partition number. */
   Map<Integer, Partition> now() {
     Map<Integer, Partition> led = new TreeMap<>();
     for (int index = 0; index < row.startOffsets().size(); index++) {
@@ -17,6 +18,10 @@ record LedPartitions(Partitions partitions, Import row) {
           .filter(partition -> partition.streamId().equals(row.streamId()))
           .filter(partition -> partition.replica().status().leading())
           .ifPresent(partition -> led.put(partition.id().index(), partition));
+    }
+    List<Integer> numbers = List.copyOf(led.keySet());
+    for (int rank = 0; rank < numbers.size(); rank++) {
+      if (rank % lanes != lane) { led.remove(numbers.get(rank)); }
     }
     return led;
   }

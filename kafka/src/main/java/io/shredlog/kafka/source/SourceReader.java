@@ -1,5 +1,6 @@
 package io.shredlog.kafka.source;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.records.Bytes;
@@ -27,13 +28,19 @@ final class SourceReader implements AutoCloseable {
    */
   record Run(int partition, long from, long to, EventBatch events) {}
 
-  private static final Duration POLL = Duration.ofMillis(100);
+  private record Stretch(int partition, long from, long to, int endEvent) {}
+
+private static final Duration POLL = Duration.ofMillis(100);
+
+// Each gathering costs a round trip to the source, to see that its topic is still the same.
+private static final int GATHER_BYTES = 6 << 20;
 
   private final Source source;
   private final Import row;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Map<Integer, Long> positions;
-  private final EventBatch events = new EventBatch();
+  private final EventBatch gathered = new EventBatch();
+private final EventBatch run = new EventBatch();
 
   SourceReader(Source source, Import row, Map<Integer, Long> starts) {
     this.source = source;
@@ -50,29 +57,46 @@ final class SourceReader implements AutoCloseable {
 
   /** Waits briefly, and gives whatever has come. */
   void poll(Consumer<Run> receiver) {
-    ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL);
-    boolean confirmed = false;
+    gathered.clear();
+    List<Stretch> stretches = new ArrayList<>();
+    boolean more = gather(POLL, stretches);
+    while (more && gathered.sizeBytes() < GATHER_BYTES) {
+      more = gather(Duration.ZERO, stretches);
+    }
+    if (stretches.isEmpty()) {
+      return;
+    }
+    // The client reads on in a recreated topic. An id never returns, so if the topic still has
+    // ours after the events came, they came from ours.
+    source.requireUnchanged(row);
+    int next = 0;
+    for (Stretch stretch : stretches) {
+      run.clear();
+      while (next < stretch.endEvent) {
+        run.add(gathered, next++);
+      }
+      receiver.accept(new Run(stretch.partition, stretch.from, stretch.to, run));
+    }
+  }
+
+  /** Adds what one poll brings, and says whether that was any events. */
+  private boolean gather(Duration wait, List<Stretch> stretches) {
+    ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(wait);
     for (var position : positions.entrySet()) {
       TopicPartition partition = source.partition(position.getKey());
       long to = consumer.position(partition);
       if (to > position.getValue()) {
-        // The client reads on in a recreated topic. An id never returns, so if the topic still has
-        // ours after the events came, they came from ours.
-        if (!confirmed) {
-          source.requireUnchanged(row);
-          confirmed = true;
-        }
         encode(records.records(partition));
-        receiver.accept(new Run(position.getKey(), position.getValue(), to, events));
+        stretches.add(new Stretch(position.getKey(), position.getValue(), to, gathered.count()));
         position.setValue(to);
       }
     }
+    return !records.isEmpty();
   }
 
   private void encode(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-    events.clear();
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-      Bytes body = events.beginEvent();
+      Bytes body = gathered.beginEvent();
       put(body, record.key());
       put(body, record.value());
       Header[] headers = record.headers().toArray();
@@ -81,7 +105,7 @@ final class SourceReader implements AutoCloseable {
         put(body, ByteBuffer.wrap(header.key().getBytes(UTF_8)));
         put(body, header.value() == null ? null : ByteBuffer.wrap(header.value()));
       }
-      events.endEvent(record.offset(), record.timestamp());
+      gathered.endEvent(record.offset(), record.timestamp());
     }
   }
 

@@ -1,0 +1,115 @@
+package io.shredlog.acceptance.clients;
+
+import io.shredlog.benchmark.operator.Server;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Runs the commands of {@code docs/import.md}, with a team's producer and consumer around them. */
+class ImportRunbookTest {
+  private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|\\S+");
+
+  private final Orders orders = new Orders();
+
+  @Test
+  void aTopicIsImportedMigratedAndPromotedAndThenAPersonIsErased() throws Exception {
+    List<String> runbook =
+        Files.readAllLines(Clusters.LAUNCHER.resolveSibling("docs/import.md")).stream()
+            .filter(line -> line.startsWith("shredlog "))
+            .toList();
+    assertThat(runbook).hasSize(5);
+    try (LocalCluster cluster = Clusters.start();
+        var kafka = new ApacheKafka(cluster.scratch(), 1);
+        var admin = kafka.account("admin").admin()) {
+      Shredlog shredlog = cluster.shredlog();
+      admin.createTopics(List.of(new NewTopic("orders", 3, (short) 1))).all().get();
+      writeInTransactions(kafka.account("shop"));
+      List<String> read = new ArrayList<>(readOn(kafka.account("billing"), orders.count()));
+      writeInTransactions(kafka.account("shop"));
+
+      Map<String, Object> names =
+          Map.of(
+              "kafka-1:9093", kafka.securedAddress(),
+              "source.properties", kafka.securedSettings("right"),
+              "orders.yaml", Orders.policyIn(cluster.scratch()));
+      runbook.subList(0, 3).forEach(line -> run(shredlog, line, names));
+      writeInTransactions(kafka.account("shop"));
+      read.addAll(readOn(Account.on(cluster, "billing"), orders.count() - read.size()));
+      List<String> afterMoving = orders.next("shop-0", 500);
+      try (Program moved = StockClient.JAVA_CLASSIC.produce(Account.on(cluster, "shop"), "orders", "lz4", afterMoving)) {
+        run(shredlog, runbook.get(3), names);
+        moved.succeed();
+      }
+      read.addAll(readOn(Account.on(cluster, "billing"), afterMoving.size()));
+      orders.assertAllIn("billing", read);
+
+      shredlog.run("erase", "buyer-5", "--yes", "--until", "key-destroyed");
+      String source = shredlog.json("stream", "import-status", "orders").path("copy_id").asString();
+      assertThat(shredlog.attempt("erase", "buyer-5", "--yes", "--timeout", 3).exitCode()).isNotZero();
+      assertThat(shredlog.json("erasure", "show", "buyer-5").path("waiting_for").toString()).contains(source);
+      run(shredlog, runbook.get(4), Map.of("SOURCE_ID", source));
+      shredlog.run("erase", "buyer-5", "--yes");
+
+      assertThat(readOn(Account.on(cluster, "auditor"), orders.count()))
+          .noneMatch(event -> event.contains(Orders.CANARY + " buyer-5\""))
+          .anyMatch(event -> event.contains(Orders.CANARY + " buyer-6\""));
+      assertThat(new DiskScan(Orders.CANARY).all(cluster.folder())).isEmpty();
+      assertThat(shredlog.run("audit", "list").text()).contains("stream import").doesNotContain("password");
+      Path receipts = cluster.scratch().resolve("receipts");
+      shredlog.run("erasure", "receipts", "--out", receipts);
+      Path key = Files.writeString(cluster.scratch().resolve("cluster.pub"), shredlog.run("erasure", "public-key").out());
+      Server.killTogether(cluster.servers());
+      Path receipt = receipts.resolve("receipt-1.json");
+      shredlog.run("erasure", "verify", receipt, "--public-key", key);
+      assertThat(Files.readString(receipt)).contains("The topic was deleted");
+    }
+  }
+
+  private static void run(Shredlog shredlog, String line, Map<String, Object> names) {
+    shredlog.run(
+        WORD.matcher(line)
+            .results()
+            .skip(1)
+            .map(word -> names.getOrDefault(word.group(), word.group().replace("\"", "")))
+            .toArray());
+  }
+
+  private void writeInTransactions(Account account) {
+    try (var producer = account.producer("transactional.id=shop")) {
+      producer.initTransactions();
+      for (int key = 0; key < 4; key++) {
+        producer.beginTransaction();
+        for (String line : orders.next("shop-" + key, 250)) {
+          producer.send(new ProducerRecord<>("orders", "shop-" + key, line.split("\t", 2)[1]));
+        }
+        producer.commitTransaction();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("orders", "shop-" + key, "aborted"));
+        producer.flush();
+        producer.abortTransaction();
+      }
+    }
+  }
+
+  /** Joins the account's group, reads on from its offsets, commits and leaves. */
+  private static List<String> readOn(Account account, int count) {
+    try (var consumer = account.consumer("isolation.level=read_committed")) {
+      consumer.subscribe(List.of("orders"));
+      List<String> values = Polls.values(consumer, count);
+      consumer.commitSync();
+      return values;
+    }
+  }
+}
