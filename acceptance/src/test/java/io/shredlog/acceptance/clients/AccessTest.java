@@ -138,7 +138,12 @@ class AccessTest {
     for (var operation : operations.entrySet()) {
       String path = operation.getKey();
       String needed = operation.getValue().path("x-grant").asString();
-      assertThat(needed).as(path).isIn(path.startsWith("/v1/reader/") ? List.of("open") : List.of("admin", "erase", "export"));
+      assertThat(needed)
+          .as(path)
+          .isIn(
+              path.startsWith("/v1/reader/")
+                  ? List.of("open")
+                  : List.of("admin", "erase", "export"));
       assertThat(http.post(null, path, "{").statusCode()).as(path).isEqualTo(401);
       assertThat(http.post(password("all"), path, "{").statusCode()).as(path).isEqualTo(401);
       for (String missing : GRANTS) {

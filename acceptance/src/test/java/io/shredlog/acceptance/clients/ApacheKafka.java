@@ -1,12 +1,12 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.ArrayList;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -65,14 +65,22 @@ final class ApacheKafka implements AutoCloseable {
     String listeners = "PLAINTEXT://" + address(3 * id) + ",SASL_SSL://" + address(3 * id + 1);
     broker.putAll(
         Map.of(
-            "node.id", Integer.toString(id),
-            "process.roles", id == 0 ? "broker,controller" : "broker",
-            "listeners", id == 0 ? listeners + ",CONTROLLER://" + address(2) : listeners,
-            "controller.quorum.voters", "0@" + address(2),
-            "log.dirs", folder.resolve("data-" + id).toString(),
-            "listener.name.sasl_ssl.plain.sasl.jaas.config", LOGIN + " user_importer=\"right\";",
-            "ssl.keystore.location", keys.toString(),
-            "ssl.keystore.password", STORE_PASSWORD));
+            "node.id",
+            Integer.toString(id),
+            "process.roles",
+            id == 0 ? "broker,controller" : "broker",
+            "listeners",
+            id == 0 ? listeners + ",CONTROLLER://" + address(2) : listeners,
+            "controller.quorum.voters",
+            "0@" + address(2),
+            "log.dirs",
+            folder.resolve("data-" + id).toString(),
+            "listener.name.sasl_ssl.plain.sasl.jaas.config",
+            LOGIN + " user_importer=\"right\";",
+            "ssl.keystore.location",
+            keys.toString(),
+            "ssl.keystore.password",
+            STORE_PASSWORD));
     return broker;
   }
 

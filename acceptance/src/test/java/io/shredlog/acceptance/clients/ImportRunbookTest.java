@@ -1,11 +1,11 @@
 package io.shredlog.acceptance.clients;
 
-import io.shredlog.benchmark.operator.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,9 @@ class ImportRunbookTest {
       writeInTransactions(kafka.account("shop"));
       read.addAll(readOn(Account.on(cluster, "billing"), orders.count() - read.size()));
       List<String> afterMoving = orders.next("shop-0", 500);
-      try (Program moved = StockClient.JAVA_CLASSIC.produce(Account.on(cluster, "shop"), "orders", "lz4", afterMoving)) {
+      try (Program moved =
+          StockClient.JAVA_CLASSIC.produce(
+              Account.on(cluster, "shop"), "orders", "lz4", afterMoving)) {
         run(shredlog, runbook.get(3), names);
         moved.succeed();
       }
@@ -57,8 +59,10 @@ class ImportRunbookTest {
 
       shredlog.run("erase", "buyer-5", "--yes", "--until", "key-destroyed");
       String source = shredlog.json("stream", "import-status", "orders").path("copy_id").asString();
-      assertThat(shredlog.attempt("erase", "buyer-5", "--yes", "--timeout", 3).exitCode()).isNotZero();
-      assertThat(shredlog.json("erasure", "show", "buyer-5").path("waiting_for").toString()).contains(source);
+      assertThat(shredlog.attempt("erase", "buyer-5", "--yes", "--timeout", 3).exitCode())
+          .isNotZero();
+      assertThat(shredlog.json("erasure", "show", "buyer-5").path("waiting_for").toString())
+          .contains(source);
       run(shredlog, runbook.get(4), Map.of("SOURCE_ID", source));
       shredlog.run("erase", "buyer-5", "--yes");
 
@@ -66,10 +70,15 @@ class ImportRunbookTest {
           .noneMatch(event -> event.contains(Orders.CANARY + " buyer-5\""))
           .anyMatch(event -> event.contains(Orders.CANARY + " buyer-6\""));
       assertThat(new DiskScan(Orders.CANARY).all(cluster.folder())).isEmpty();
-      assertThat(shredlog.run("audit", "list").text()).contains("stream import").doesNotContain("password");
+      assertThat(shredlog.run("audit", "list").text())
+          .contains("stream import")
+          .doesNotContain("password");
       Path receipts = cluster.scratch().resolve("receipts");
       shredlog.run("erasure", "receipts", "--out", receipts);
-      Path key = Files.writeString(cluster.scratch().resolve("cluster.pub"), shredlog.run("erasure", "public-key").out());
+      Path key =
+          Files.writeString(
+              cluster.scratch().resolve("cluster.pub"),
+              shredlog.run("erasure", "public-key").out());
       Server.killTogether(cluster.servers());
       Path receipt = receipts.resolve("receipt-1.json");
       shredlog.run("erasure", "verify", receipt, "--public-key", key);

@@ -1,7 +1,7 @@
 package io.shredlog.acceptance.clients;
 
-import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.traffic.Event;
@@ -59,21 +59,35 @@ class ImportSpeed {
     }
   }
 
-  private void timeMirrorMaker(ApacheKafka source, int replicas, Map<String, String> configs) throws Exception {
+  private void timeMirrorMaker(ApacheKafka source, int replicas, Map<String, String> configs)
+      throws Exception {
     Path folder = Files.createTempDirectory(scratch, "target");
     try (var target = new ApacheKafka(folder, replicas)) {
       create(target.account("admin"), replicas, configs);
       try (var _ = mirror(source.account("").bootstrap(), target.account(""))) {
-        report("MirrorMaker 2, replicas " + replicas + " " + configs, awaitCopy(target.account("watcher")));
+        report(
+            "MirrorMaker 2, replicas " + replicas + " " + configs,
+            awaitCopy(target.account("watcher")));
       }
     }
     Folders.delete(folder);
   }
 
-  private static void create(Account account, int replicas, Map<String, String> configs) throws Exception {
+  private static void create(Account account, int replicas, Map<String, String> configs)
+      throws Exception {
     try (var admin = account.admin()) {
       var topic = new NewTopic(TOPIC, PARTITIONS, (short) replicas).configs(configs);
-      Program.await(() -> admin.describeCluster().nodes().toCompletionStage().toCompletableFuture().join().size() == replicas, () -> "the brokers");
+      Program.await(
+          () ->
+              admin
+                      .describeCluster()
+                      .nodes()
+                      .toCompletionStage()
+                      .toCompletableFuture()
+                      .join()
+                      .size()
+                  == replicas,
+          () -> "the brokers");
       admin.createTopics(List.of(topic)).all().get();
     }
   }

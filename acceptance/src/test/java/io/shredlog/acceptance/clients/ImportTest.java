@@ -1,6 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
@@ -10,6 +9,7 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,7 +238,8 @@ class ImportTest {
     importTopic("untidy", "--policy", policy);
 
     assertThat(awaitAlarm("untidy", "import-stopped"))
-        .contains("offset 5 of partition 0").doesNotContain(Orders.CANARY);
+        .contains("offset 5 of partition 0")
+        .doesNotContain(Orders.CANARY);
 
     String amended = Files.readString(policy) + "unattributed: quarantine\n";
     Path file = Files.writeString(cluster.scratch().resolve("amended.yaml"), amended);

@@ -1,19 +1,19 @@
 package io.shredlog.kafka.source;
 
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.runtime.Futures;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.kafka.source.SourceReader.Run;
 import io.shredlog.log.Partition;
 import io.shredlog.log.View;
 import io.shredlog.log.ViewPage;
 import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -36,7 +36,7 @@ final class Checker implements Task {
   private Map<Integer, Partition> partitions = Map.of();
   private @Nullable SourceReader reader;
   private CompletableFuture<Void> saving = Futures.done();
-private long savedAtNanos = System.nanoTime();
+  private long savedAtNanos = System.nanoTime();
 
   Checker(Source source, LedPartitions led, Metadata metadata) {
     this.source = source;
@@ -118,11 +118,15 @@ private long savedAtNanos = System.nanoTime();
       return;
     }
     // If this fails, the next save carries the same news.
-saving = metadata.update(
+    saving =
+        metadata.update(
             tx -> {
               for (Checked checked : news) {
                 if (checked.through() > Checked.of(tx, row, checked.partition()).through()) {
-                  tx.put(Checked.TABLE, checked.key(), checked); } } });
+                  tx.put(Checked.TABLE, checked.key(), checked);
+                }
+              }
+            });
   }
 
   @Override

@@ -62,20 +62,22 @@ final class ImportWork {
 
   private void runTasks(Partitions partitions, OffsetBook book) throws InterruptedException {
     try (var source = new Source(row.source())) {
-      
+
       var follower = new GroupFollower(source, row, book);
       groups = follower;
       List<Task> tasks = new ArrayList<>(List.of(follower));
       if (row.finalOffsets() == null) {
-        long affordable = Math.min(node.env().threads().cores() / 2, node.memoryBytes() / MEMORY_PER_LANE);
+        long affordable =
+            Math.min(node.env().threads().cores() / 2, node.memoryBytes() / MEMORY_PER_LANE);
         int lanes = Math.clamp(affordable, 1, MAX_LANES);
         for (int lane = 0; lane < lanes; lane++) {
           var led = new LedPartitions(partitions, row, lane, lanes);
-          tasks.add(new Copier(source, led)); tasks.add(new Checker(source, led, node.metadata()));
+          tasks.add(new Copier(source, led));
+          tasks.add(new Checker(source, led, node.metadata()));
         }
       } else {
         var led = new LedPartitions(partitions, row, 0, 1);
-tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
+        tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
       }
       tasks.forEach(task -> threads.execute(() -> repeat(() -> step(source, task), task::reset)));
       Thread.sleep(Long.MAX_VALUE);
@@ -117,7 +119,7 @@ tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
       while (!ended) {
         try {
           step.run();
-          
+
         } catch (RuntimeException e) {
           if (!ended) {
             report(e, streak.lastsAfterAnother());

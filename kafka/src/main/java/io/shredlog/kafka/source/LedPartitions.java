@@ -1,9 +1,9 @@
 package io.shredlog.kafka.source;
 
-import java.util.List;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,7 +21,9 @@ record LedPartitions(Partitions partitions, Import row, int lane, int lanes) {
     }
     List<Integer> numbers = List.copyOf(led.keySet());
     for (int rank = 0; rank < numbers.size(); rank++) {
-      if (rank % lanes != lane) { led.remove(numbers.get(rank)); }
+      if (rank % lanes != lane) {
+        led.remove(numbers.get(rank));
+      }
     }
     return led;
   }

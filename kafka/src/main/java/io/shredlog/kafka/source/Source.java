@@ -158,11 +158,14 @@ final class Source implements AutoCloseable {
             false,
             "default.api.timeout.ms",
             8000,
-            "fetch.max.bytes", 2 << 20,
+            "fetch.max.bytes",
+            2 << 20,
             "fetch.max.wait.ms",
             100,
-            "max.partition.fetch.bytes", 1 << 20,
-            "max.poll.records", 2000,
+            "max.partition.fetch.bytes",
+            1 << 20,
+            "max.poll.records",
+            2000,
             "receive.buffer.bytes",
             -1);
     return new KafkaConsumer<>(

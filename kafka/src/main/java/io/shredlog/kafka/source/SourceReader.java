@@ -1,12 +1,12 @@
 package io.shredlog.kafka.source;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,17 +30,17 @@ final class SourceReader implements AutoCloseable {
 
   private record Stretch(int partition, long from, long to, int endEvent) {}
 
-private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration POLL = Duration.ofMillis(100);
 
-// Each gathering costs a round trip to the source, to see that its topic is still the same.
-private static final int GATHER_BYTES = 6 << 20;
+  // Each gathering costs a round trip to the source, to see that its topic is still the same.
+  private static final int GATHER_BYTES = 6 << 20;
 
   private final Source source;
   private final Import row;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Map<Integer, Long> positions;
   private final EventBatch gathered = new EventBatch();
-private final EventBatch run = new EventBatch();
+  private final EventBatch run = new EventBatch();
 
   SourceReader(Source source, Import row, Map<Integer, Long> starts) {
     this.source = source;
