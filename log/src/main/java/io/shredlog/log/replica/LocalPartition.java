@@ -46,6 +46,7 @@ public final class LocalPartition implements Partition {
   private final LogReader reader;
   private final PartitionMachine machine;
   private final Repair repair;
+  private final Cadence cadence;
 
   private volatile @Nullable Replica<PartitionState> replica;
   private volatile @Nullable PartitionHistory history;
@@ -65,6 +66,7 @@ public final class LocalPartition implements Partition {
     streamId = Objects.requireNonNull(placement.streamId());
     id = new PartitionId(stream == null ? streamId : stream.name(), placement.number());
     log = SegmentLog.open(env, placement.group().logFolder(), host.layout, host.journal);
+    cadence = host.nextCadence();
     reader = new LogReader(log);
     repair = new Repair(host.node, this, log);
     Applied initial = Applied.initial(stream == null ? null : stream.foundingPolicy());
@@ -75,7 +77,7 @@ public final class LocalPartition implements Partition {
     history = histories.create(this);
     log.beforeSending(entries -> Outbound.scrub(this, host.keys, entries));
     var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine);
-    replica = host.node.groups().open(spec.withLog(log));
+    replica = host.node.groups().open(spec.withLog(log).withLoop(cadence.loop));
   }
 
   @Override
@@ -388,7 +390,7 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void leading(long term) {
-      sequencer = new Sequencer(replica(), term, machine, host.layout.space());
+      sequencer = new Sequencer(replica(), term, machine, host.layout.space(), cadence);
       host.onEvents.run();
     }
 

@@ -13,6 +13,7 @@ import io.shredlog.log.PartitionId;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Threads;
 import io.shredlog.runtime.Timer;
 import io.shredlog.storage.Journal;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas on this node, and what they share. Thread-safe. */
@@ -33,6 +36,9 @@ public final class Replicas {
   private static final Method<Through, Boolean> IS_COMPLETE =
       Method.of("log.is-complete", Method.Lane.CONTROL, Through.class, Boolean.class);
 
+  /** Few loops make large rounds. */
+  private static final int CORES_PER_LOOP = 16;
+
   public final Meter meter = new Meter();
 
   final NodeContext node;
@@ -43,11 +49,18 @@ public final class Replicas {
   final Pool<PageMaker> pageMakers;
   volatile Runnable onEvents = () -> {};
 
+  private final List<Cadence> cadences;
+  private final AtomicInteger opened = new AtomicInteger();
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
 
   public Replicas(NodeContext node, Keys keys, long segmentBytes) {
     this.node = node;
     this.keys = keys;
+    Threads threads = node.env().threads();
+    cadences =
+        Stream.generate(() -> new Cadence(threads.sharedLoop(), node.env().clock()))
+            .limit(Math.ceilDiv(threads.cores(), CORES_PER_LOOP))
+            .toList();
 
     layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
     List<String> logs = node.groups().stored().stream().map(GroupId::logFolder).toList();
@@ -105,6 +118,10 @@ public final class Replicas {
         .sorted(
             Comparator.comparing(LocalPartition::streamId).thenComparingInt(p -> p.id().index()))
         .toList();
+  }
+
+  Cadence nextCadence() {
+    return cadences.get(Math.floorMod(opened.getAndIncrement(), cadences.size()));
   }
 
   private LocalPartition require(GroupId group) {

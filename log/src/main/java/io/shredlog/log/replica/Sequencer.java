@@ -5,6 +5,7 @@ import io.shredlog.log.Appender.Result;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ final class Sequencer {
   private final long term;
   private final PartitionMachine machine;
   private final DiskSpace space;
+  private final Cadence cadence;
 
   /** The windows of producers that have uncommitted batches. */
   private final Map<Long, ProducerWindow> uncommitted = new HashMap<>();
@@ -49,7 +51,13 @@ final class Sequencer {
   private boolean hasClientEvents;
   private CompletableFuture<PartitionState> lastProposal;
 
-  Sequencer(Replica<PartitionState> replica, long term, PartitionMachine machine, DiskSpace space) {
+  Sequencer(
+      Replica<PartitionState> replica,
+      long term,
+      PartitionMachine machine,
+      DiskSpace space,
+      Cadence cadence) {
+    this.cadence = cadence;
     this.replica = replica;
     this.term = term;
     this.machine = machine;
@@ -188,14 +196,19 @@ final class Sequencer {
 
   private CompletableFuture<PartitionState> propose(EventsEntry entry) {
     draft = draft.endingAt(entry.endOffset());
-    lastProposal = replica.propose(term, entry.command());
-    return lastProposal;
+    return propose(entry.command());
+  }
+
+  private CompletableFuture<PartitionState> propose(byte[] command) {
+    var applied = new CompletableFuture<PartitionState>();
+    cadence.hold(() -> Futures.forward(replica.propose(term, command), applied));
+    lastProposal = applied;
+    return applied;
   }
 
   /** Proposes a command, and gives the state just after it. */
   CompletableFuture<PartitionState> propose(Control control) {
     draft = control.applyTo(draft);
-    lastProposal = replica.propose(term, control.encode());
-    return lastProposal.copy();
+    return propose(control.encode()).copy();
   }
 }
