@@ -71,6 +71,7 @@ public final class ClusterMember {
     this.groups = GroupHost.start(env, setup.logs(), () -> witnesses(setup, cache.image()));
     this.leaders = new LeaderFinder(env, groups, settings, cache::image);
     this.metadata = new MetadataClient(env, cache, leaders);
+    introduce(settings.founders());
     this.health = new HealthReporter(env, groups, metadata, leaders);
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
@@ -86,6 +87,11 @@ public final class ClusterMember {
     GroupKind kind = setup.self().has(Role.KEEPER) ? GroupKind.LEDGER : GroupKind.CONTROLLER;
     Placement placed = Placement.find(image, kind.group(0));
     return placed != null ? placed.replicas() : setup.settings().foundersWith(kind.role());
+  }
+
+  /** Names nodes that can tell a new node where the controller now is. */
+  public void introduce(List<NodeInfo> nodes) {
+    metadata.introduce(nodes.stream().map(NodeInfo::id).toList());
   }
 
   /** This node's copy of the metadata, which is empty until it first hears from the controller. */

@@ -153,6 +153,36 @@ class PlacementTest {
   }
 
   @Test
+  void aNodeFindsAControllerThatHasLeftAllItsFounders() {
+    for (int founder = 1; founder <= 3; founder++) {
+      cluster.add(call(NodeRoutes.ADD, logNode(founder + 6)));
+      cluster.awaitJoined();
+      call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n" + founder, false));
+    }
+    world.runFor(ofMinutes(2));
+    List.of(1, 2, 3).forEach(id -> cluster.machine(id).kill());
+
+    cluster.machine(4).replaceDisk(new SimDisk());
+    cluster.start(4);
+    cluster.awaitJoined();
+
+    assertThat(cluster.context(4).metadata().image().get(StreamInfo.TABLE, "s")).isEqualTo(stream);
+  }
+
+  @Test
+  void aControllerFoundedOnSixNodesKeepsOneInEachZone() {
+    var other = new SimWorld(12);
+    List<NodeInfo> nodes = IntStream.rangeClosed(1, 6).mapToObj(PlacementTest::logNode).toList();
+    var six = new SimCluster<>(other, new ClusterSettings("c", 1, 1, false, nodes), Tallies::new);
+    other.runFor(ofSeconds(30));
+
+    var image = other.await(six.context(1).metadata().latest());
+    assertThat(Placement.find(image, GroupKind.CONTROLLER.group(0)).hosts())
+        .extracting(id -> id.value() % 3)
+        .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
   void anEmptiedDiskIsRefilledAndTheOldOneListedAsLost() {
     countOnceInEveryPartition();
     cluster.machine(4).replaceDisk(new SimDisk());

@@ -5,6 +5,9 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.runtime.Refusal;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMb the memory that the process aims to stay within; the launcher reads it too
  * @param cores how many cores it sizes its threads for; 0 means all that it has
  * @param peerSecret what the nodes of one cluster know each other by
+ * @param peers for a node that was added later, some members of that time
  * @param administrator what the first user's password and token are checked against
  */
 public record NodeConfig(
@@ -25,12 +29,22 @@ public record NodeConfig(
     String peerSecret,
     Secrets.Verifiers administrator,
     @Nullable Tls tls,
-    ClusterSettings cluster) {
+    ClusterSettings cluster,
+    List<NodeInfo> peers) {
 
   public static final int FORMAT = 1;
 
   /** The authority's certificate, and the node's certificate with its key. */
   public record Tls(String authority, String identity) {}
+
+  public NodeConfig {
+    peers = Objects.requireNonNullElse(peers, List.of());
+  }
+
+  /** Every node whose address the file gives. */
+  Stream<NodeInfo> knownNodes() {
+    return Stream.of(peers, cluster.founders(), cluster.borrowedKeepers()).flatMap(List::stream);
+  }
 
   /** Reads a file, and refuses settings that would break a promise. */
   public static NodeConfig read(Path file) {

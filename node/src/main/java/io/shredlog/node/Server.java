@@ -34,7 +34,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,6 +117,7 @@ public final class Server {
             env,
             Node.setup(
                 self, config.cluster(), config.administrator(), (long) config.memoryMb() << 20));
+    joining.introduce(config.peers());
     member = joining;
     LOG.info("{} is joining cluster {}.", self.name(), config.cluster().clusterId());
     Node node = Node.start(joining.join().join());
@@ -186,12 +186,7 @@ public final class Server {
     ClusterMember joined = member;
     NodeInfo node = joined == null ? null : NodeInfo.find(joined.image(), id);
     if (node == null) {
-      node =
-          Stream.concat(
-                  config.cluster().founders().stream(), config.cluster().borrowedKeepers().stream())
-              .filter(n -> n.id().equals(id))
-              .findAny()
-              .orElse(null);
+      node = config.knownNodes().filter(n -> n.id().equals(id)).findAny().orElse(null);
     }
     return node == null ? null : InetSocketAddress.createUnresolved(node.host(), node.peerPort());
   }

@@ -133,7 +133,7 @@ public record ClusterFolder(Path path) {
             authority);
     PrivateFiles.write(path.resolve(SECRETS), Documents.toYaml(founding));
     for (Machine machine : machines) {
-      writeNode(founding, machine);
+      writeNode(founding, machine, List.of());
     }
     if (authority != null) {
       PrivateFiles.write(path.resolve("config").resolve(AUTHORITY), authority.certificate());
@@ -143,7 +143,7 @@ public record ClusterFolder(Path path) {
     writeProfile(settings, secrets, authority);
   }
 
-  void writeNode(Founding founding, Machine machine) throws IOException {
+  void writeNode(Founding founding, Machine machine, List<NodeInfo> peers) throws IOException {
     NodeInfo node = machine.node();
     int usualMb = (node.has(Role.LOG) ? 2048 : 1024) + (node.has(Role.KEY_SHARD) ? 2048 : 0);
     var config =
@@ -158,7 +158,8 @@ public record ClusterFolder(Path path) {
             founding.authority() == null
                 ? null
                 : new NodeConfig.Tls(AUTHORITY, node.name() + ".pem"),
-            founding.settings());
+            founding.settings(),
+            peers);
     if (founding.authority() != null) {
       issue(founding, node, Authority.NODE_LIFE);
     }

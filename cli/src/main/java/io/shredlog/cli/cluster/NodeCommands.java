@@ -30,6 +30,8 @@ import picocli.CommandLine.Parameters;
 
 /** The {@code node} commands. */
 final class NodeCommands {
+  private static final int PEERS_LISTED = 20;
+
   private NodeCommands() {}
 
   @Command(name = "run", description = "Run one node, until it is stopped.")
@@ -108,7 +110,7 @@ final class NodeCommands {
       Layout.checkNode(founding.settings(), machine.node());
       Layout.checkDistinct(Stream.concat(members.stream(), Stream.of(machine.node())).toList());
       NodeInfo added = client.callPatiently(NodeRoutes.ADD, machine.node());
-      folder.writeNode(founding, machine);
+      folder.writeNode(founding, machine, members.stream().limit(PEERS_LISTED).toList());
       print(
           added,
           () ->

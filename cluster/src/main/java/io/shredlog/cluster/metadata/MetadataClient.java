@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +40,7 @@ public final class MetadataClient implements Metadata {
   private final ImageCache cache;
   private final Leaders leaders;
   private final List<Shift> shifts = new ArrayList<>();
+  private final Set<NodeId> acquaintances = new TreeSet<>();
   private boolean leading;
   private long heardAtNanos;
 
@@ -50,6 +53,11 @@ public final class MetadataClient implements Metadata {
     env.rpc().serve(ControllerCalls.HEARSAY, (_, since) -> loop.submit(() -> newerThan(since)));
     loop.execute(this::follow);
     loop.every(Controller.WATCH_HOLD, this::askAroundIfCutOff);
+  }
+
+  /** Names nodes to ask while this one hosts nothing, as the controller may have moved. */
+  public void introduce(List<NodeId> nodes) {
+    loop.execute(() -> acquaintances.addAll(nodes));
   }
 
   private Update newerThan(Since since) {
@@ -72,6 +80,9 @@ public final class MetadataClient implements Metadata {
             .filter(node -> !node.equals(env.self()))
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
+    if (peers.isEmpty()) {
+      peers.addAll(acquaintances);
+    }
     Collections.shuffle(peers, env.entropy());
     for (NodeId peer : peers.subList(0, Math.min(peers.size(), PEERS_ASKED))) {
       env.rpc()

@@ -109,7 +109,7 @@ public final class NodeRoutes {
         NodeInfo.withRole(rows, placement.kind().role()).stream()
             .filter(n -> !n.draining())
             .count();
-    if (others < placement.replicas().size()) {
+    if (others < Math.min(Planner.REPLICAS, placement.replicas().size())) {
       throw Refusal.conflict(
           "Too few other nodes could take the replicas of %s. First use `shredlog node add`."
               .formatted(node.name()));

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * counts its own choices, so one planner spreads many groups.
  */
 public final class Planner {
-  private static final int REPLICAS = 3;
+  /** How many replicas a group has, where there are that many nodes. */
+  static final int REPLICAS = 3;
 
   /** How many groups may be moving to one node, which paces the copying. */
   private static final int MOVES_PER_NODE = 2;
@@ -76,10 +77,24 @@ public final class Planner {
   public Optional<Placement> improve(Placement placement, Set<NodeId> lost) {
     count(placement, -1);
     Optional<Placement> better =
-        evacuate(placement, lost)
+        trim(placement)
+            .or(() -> evacuate(placement, lost))
             .or(() -> placement.leaving().isEmpty() ? even(placement) : Optional.empty());
     count(better.orElse(placement), 1);
     return better;
+  }
+
+  /** The controller is founded on every node with its role, and then needs only three. */
+  private Optional<Placement> trim(Placement placement) {
+    List<NodeId> candidates = placement.replicas().stream().filter(usable::contains).toList();
+    if (placement.replicas().size() <= REPLICAS || candidates.size() < REPLICAS) {
+      return Optional.empty();
+    }
+    var kept = new ArrayList<NodeId>();
+    while (kept.size() < REPLICAS) {
+      kept.add(best(kept, candidates).orElseThrow());
+    }
+    return Optional.of(placement.movedTo(List.copyOf(kept)));
   }
 
   private Optional<Placement> evacuate(Placement placement, Set<NodeId> lost) {
