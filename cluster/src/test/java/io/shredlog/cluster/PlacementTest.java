@@ -10,7 +10,6 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
-import io.shredlog.cluster.health.StatusRoutes.NodeView;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.NodeId;
@@ -112,10 +111,12 @@ class PlacementTest {
     countOnceInEveryPartition();
     cluster.add(call(NodeRoutes.ADD, logNode(8)));
     world.runFor(ofMinutes(1));
-    assertThat(status().nodes())
-        .filteredOn(node -> List.of(2, 5, 8).contains(node.id()))
-        .extracting(NodeView::replicas)
-        .allSatisfy(count -> assertThat(count).isBetween(8, 9));
+    for (int sameZone : List.of(2, 5, 8)) {
+      assertThat(placements())
+          .filteredOn(
+              p -> p.kind() == GroupKind.PARTITION && p.hosts().contains(new NodeId(sameZone)))
+          .hasSize(4);
+    }
 
     var name = new NodeRoutes.Named("n2");
     assertThatThrownBy(() -> call(NodeRoutes.REMOVE, name)).hasMessageContaining("node drain");
