@@ -7,6 +7,8 @@ import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredPage;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat;
@@ -150,6 +152,15 @@ public final class History implements PartitionHistory {
       }
     }
     return build.marker();
+  }
+
+  @Override
+  public int sealedEverywhere() {
+    Migration migration = Migration.find(node.metadata().image(), streamId());
+    if (migration == null) {
+      return 0;
+    }
+    return migration.generation() - (migration.stage().isBefore(Stage.MARKED) ? 1 : 0);
   }
 
   @Override
