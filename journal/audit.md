@@ -19,6 +19,11 @@ their key until retirement. But the scrub changes the old stream, so no stored c
 recomputed, and a key on disk would let a guess at a rare type's one event be tested. The key is
 now drawn for each comparison and forgotten.
 
+**Live events.** Both streams share them, so reading them twice can catch only an event that does
+not open, or a fault in the read path. We do it anyway, in full, so that the report's two columns
+are both read and never inferred. It opens every live event twice, an estimated 4 to 5 microseconds
+each, which is most of a core at 150,000 appends a second. Sampling the second read would halve it.
+
 **Erasures in flight.** The first idea was to trust a difference when neither page had been
 overtaken by a tombstone on this node. That is wrong: a key shard can say "erased" before this node
 has the tombstone, which masks the new side alone. Within a lease period, though, the node either
