@@ -19,8 +19,11 @@ Each was found by `simulation/run`. Seeds belong to the commit that found them, 
 - The disk check excused a rolled-back disk only until the next storm, though a scrub may rightly
   wait longer. It now accepts such plaintext for as long as the cluster lists the copy.
 - `raft` has nothing that repairs a damaged segment, so damage from one storm could meet a lost disk
-  in the next. The group then stops, as it should. Such a run, about 1 in 3,000 or fewer, ends there
-  and is counted apart.
+  in the next. The group then stops, as it should. Such a run ends there and is counted apart.
+  The first version went by the replicas' own word that they were unsound, which would have excused a
+  bug; it now goes by what was done to their disks, and at most 1 seed in 500 may end so.
+- Random storms missed one planted bug in 1,000 seeds: a new ledger leader that knows of no leases.
+  It needs a cut, a fail-over, an erasure and a read within five seconds, so some seeds now stage that.
 - A node that finds damage while running may stop. That is allowed only on the machine that was
   damaged, and only for that exception.
 

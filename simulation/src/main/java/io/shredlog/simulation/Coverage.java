@@ -8,10 +8,22 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts the faults and situations that runs have reached. A pass means little without them. */
 public final class Coverage {
+  /** A run that met more faults than the product promises to survive, and rightly stopped. */
+  public static final String CUT_SHORT =
+      "seeds that stopped safely, with data lost on two replicas";
+
+  static final String PASSED = "seeds passed";
+
   private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
 
   public void reached(String what) {
     counts.computeIfAbsent(what, _ -> new LongAdder()).increment();
+  }
+
+  /** Runs that are cut short prove little, so only one in 500 may be. */
+  boolean tooManyWereCutShort() {
+    SortedMap<String, Long> now = counts();
+    return now.getOrDefault(CUT_SHORT, 0L) > Math.ceilDiv(now.getOrDefault(PASSED, 0L), 500);
   }
 
   public SortedMap<String, Long> counts() {

@@ -42,7 +42,10 @@ public final class Main {
     if (count == 1) {
       failures.values().forEach(failure -> failure.printStackTrace(System.out));
     }
-    System.exit(failures.isEmpty() ? 0 : 1);
+    if (coverage.tooManyWereCutShort()) {
+      System.out.println("Too many seeds were cut short.");
+    }
+    System.exit(failures.isEmpty() && !coverage.tooManyWereCutShort() ? 0 : 1);
   }
 
   /** The failures, by seed. It stops early once there are enough to look at. */
@@ -59,7 +62,7 @@ public final class Main {
                   seed = next.getAndIncrement()) {
                 try {
                   scenario.run(new SimWorld(seed), coverage);
-                  coverage.reached("seeds passed");
+                  coverage.reached(Coverage.PASSED);
                 } catch (AssertionError | RuntimeException failure) {
                   failures.put(seed, failure);
                   if (symptom.matcher(describe(failure)).find()) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -56,7 +57,7 @@ public final class Nemesis {
   private final Map<NodeId, SimDisk> images = new TreeMap<>();
   private final Map<NodeId, Set<Class<?>>> excuses = new TreeMap<>();
   private final int meanGapMillis;
-  private boolean lostData;
+  private @Nullable SimMachine victim;
   private @Nullable SimMachine rolledBack;
 
   public Nemesis(SimWorld world, Target target, Set<Fault> allowed, Coverage coverage) {
@@ -78,7 +79,7 @@ public final class Nemesis {
 
   /** The same, while something else also runs the world. */
   public void storm(Duration length, Runnable meanwhile) {
-    lostData = false;
+    victim = null;
     rolledBack = null;
     long end = world.nanos() + length.toNanos();
     strikeUntil(end);
@@ -121,6 +122,11 @@ public final class Nemesis {
     }
   }
 
+  /** The machine that lost synced data in the latest storm, if any did. */
+  public Optional<SimMachine> victim() {
+    return Optional.ofNullable(victim);
+  }
+
   /** Whether the machine was given an old disk in the latest storm. */
   public boolean isRolledBack(SimMachine machine) {
     return machine.equals(rolledBack);
@@ -142,10 +148,10 @@ public final class Nemesis {
   }
 
   private void inject(Fault fault, SimMachine machine) {
-    if (fault.losesData() && (lostData || (fault == Fault.OLD_DISK && images.isEmpty()))) {
+    if (fault.losesData() && (victim != null || (fault == Fault.OLD_DISK && images.isEmpty()))) {
       return;
     }
-    lostData |= fault.losesData();
+
     LOG.info("{} s: {} {}", world.nanos() / 1e9, fault, machine.id());
     coverage.reached("fault: " + fault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     target.struck(fault);
@@ -181,6 +187,7 @@ public final class Nemesis {
       case FLIPPED_BIT -> flipBit(machine);
     }
     if (fault.losesData()) {
+      victim = machine;
       images.clear();
     }
     if (fault == Fault.OLD_DISK) {

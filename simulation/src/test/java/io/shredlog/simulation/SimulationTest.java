@@ -15,6 +15,7 @@ class SimulationTest {
   @Test
   void raftKeepsItsPromisesUnderEveryFault() {
     assertThat(Main.run(RaftScenario::run, 0, 300, coverage)).isEmpty();
+    assertThat(coverage.tooManyWereCutShort()).isFalse();
 
     assertThat(coverage.counts())
         .containsKeys("old disk found out", "snapshot replaced a running state", "voter removed");

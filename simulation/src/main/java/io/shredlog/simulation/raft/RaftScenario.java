@@ -30,8 +30,11 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -42,6 +45,7 @@ import java.util.stream.IntStream;
 public final class RaftScenario implements Nemesis.Target {
   private static final GroupId GROUP = new GroupId("simulated");
   private static final int STORMS = 3;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int LEAST_VOTERS = 3;
 
   private record SmallSegments(boolean indexed) implements Layout {
@@ -82,7 +86,7 @@ public final class RaftScenario implements Nemesis.Target {
   private long acknowledged;
   private boolean reshaping;
   private boolean idle;
-  private boolean unrepaired;
+  private final Set<NodeId> unrepaired = new TreeSet<>();
 
   private RaftScenario(SimWorld world, Coverage coverage) {
     this.world = world;
@@ -112,8 +116,8 @@ public final class RaftScenario implements Nemesis.Target {
       nemesis.storm(Duration.ofSeconds(random.nextInt(3, 15)));
       reshaping = false;
       nemesis.heal();
-      if (!recovers()) {
-        coverage.reached("stopped safely, with data lost on two replicas");
+      if (!recovers(nemesis)) {
+        coverage.reached(Coverage.CUT_SHORT);
         return;
       }
       nemesis.takeImages();
@@ -243,30 +247,33 @@ public final class RaftScenario implements Nemesis.Target {
     done.thenRun(() -> coverage.reached(what));
   }
 
-  private boolean recovers() {
+  /** Fails the run unless the group recovers, or two of its replicas have really lost data. */
+  private boolean recovers(Nemesis nemesis) {
+    // Nothing here repairs a segment, as a partition does, so one loss can come on top of another.
+    var harmed = new TreeSet<>(unrepaired);
+    nemesis.victim().ifPresent(machine -> harmed.add(machine.id()));
     long before = acknowledged;
+    long applied = history.lastIndex();
+    boolean recovered = within(() -> caughtUp(applied));
+    idle = false;
+    recovered = recovered && within(() -> acknowledged > before + 10);
+    long index = history.lastIndex();
+    recovered = recovered && within(() -> caughtUp(index));
+    unrepaired.clear();
+    running().forEach(this::checkLog);
+    violations.require(
+        recovered || harmed.size() > 1,
+        () -> "no recovery: " + running().stream().map(this::status).toList());
+    world.runFor(Duration.ofMillis(1));
+    return recovered;
+  }
 
-    try {
-      long applied = history.lastIndex();
-      world.runUntil("every member catches up unprompted", () -> caughtUp(applied));
-      idle = false;
-      world.runUntil("proposals succeed", () -> acknowledged > before + 10);
-      long index = history.lastIndex();
-      world.runUntil("every member is sound and has caught up", () -> caughtUp(index));
-    } catch (AssertionError e) {
-      // Nothing here repairs a segment, as a partition does, so one loss can come on top of
-      // another.
-      if (unrepaired
-          && String.valueOf(e.getMessage()).contains("still not so")
-          && running().stream().filter(node -> status(node).standing() != Standing.SOUND).count()
-              > 1) {
-        return false;
-      }
-      running().forEach(node -> e.addSuppressed(new AssertionError(node + ": " + status(node))));
-      throw e;
+  private boolean within(BooleanSupplier condition) {
+    long deadline = world.nanos() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean() && world.nanos() < deadline) {
+      world.runFor(Duration.ofMillis(10));
     }
-    running().forEach(node -> checkLog(member(node)));
-    return true;
+    return condition.getAsBoolean();
   }
 
   private boolean caughtUp(long index) {
@@ -285,7 +292,8 @@ public final class RaftScenario implements Nemesis.Target {
   }
 
   /** A partition serves whatever its log holds below the applied index. */
-  private void checkLog(Member member) {
+  private void checkLog(NodeId node) {
+    Member member = member(node);
     long last = Math.min(member.log.lastIndex(), member.replica.status().appliedIndex());
     try {
       for (long next = member.log.firstIndex(); next <= last; ) {
@@ -298,7 +306,7 @@ public final class RaftScenario implements Nemesis.Target {
       }
     } catch (DamagedException _) {
       coverage.reached("damage found by a read");
-      unrepaired = true;
+      unrepaired.add(node);
     }
   }
 

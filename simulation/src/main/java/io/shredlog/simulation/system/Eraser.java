@@ -51,14 +51,17 @@ final class Eraser {
 
   private CompletableFuture<?> chooseSomeone() {
     // Some of them have not appeared in any event yet.
-    int person = site.world().random().nextInt(Orders.peopleBy(truth.events()) + 3);
+    erase(site.world().random().nextInt(Orders.peopleBy(truth.events()) + 3));
+    return Futures.done();
+  }
+
+  void erase(int person) {
     if (!stopped && truth.erasures().putIfAbsent(person, ErasureState.NONE) == null) {
       boolean hasKey = truth.hasSealedEvent(person);
       coverage.reached(
           hasKey ? "erasure: of someone with a key" : "erasure: of someone who may have no key");
       rootsThatHeldKey.put(person, hasKey ? inspector.openRoots() : Set.of());
     }
-    return Futures.done();
   }
 
   /** Asks until it is told {@code accepted}, and never again: the cluster must then finish. */

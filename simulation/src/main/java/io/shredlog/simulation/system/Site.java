@@ -49,6 +49,8 @@ final class Site {
   private final Map<NodeId, Node> started = new TreeMap<>();
   private final Map<NodeId, Metadata> metadata = new TreeMap<>();
 
+  private @Nullable Node shunned;
+
   Site(SimWorld world, ClusterSettings settings) {
     this.world = world;
     this.settings = settings;
@@ -164,8 +166,15 @@ final class Site {
     return seen;
   }
 
+  /** Has the operator keep away from one node, or with null from none. */
+  void shun(@Nullable Node node) {
+    shunned = node;
+  }
+
   <Q, R> CompletableFuture<R> admin(Route<Q, R> route, Q request) {
-    return ask(pick(logNodes()), node -> node.context().admin().call("operator", route, request));
+    return ask(
+        pick(logNodes().stream().filter(node -> !node.equals(shunned)).toList()),
+        node -> node.context().admin().call("operator", route, request));
   }
 
   /**

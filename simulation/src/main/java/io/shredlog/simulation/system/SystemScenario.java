@@ -7,6 +7,8 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.consensus.Standing;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.log.PartitionId;
+import io.shredlog.node.Node;
 import io.shredlog.simulation.Coverage;
 import io.shredlog.simulation.Fault;
 import io.shredlog.simulation.Nemesis;
@@ -104,6 +106,9 @@ public final class SystemScenario implements Nemesis.Target {
       if (truth.mustBeSealed(truth.events()) && random.nextInt(5) == 0) {
         loseTheKeepers(eraser);
       }
+      if (truth.mustBeSealed(truth.events()) && random.nextInt(4) == 0) {
+        strandLeaseHolder(eraser);
+      }
       nemesis.takeImages();
     }
     demandCompletion(eraser);
@@ -179,6 +184,28 @@ public final class SystemScenario implements Nemesis.Target {
         .require(
             eraser.shortOf(ErasureState.KEY_DESTROYED).containsAll(unfinished),
             () -> "P5: an erasure advanced with no registry");
+    nemesis.heal();
+    demandRecovery(eraser);
+  }
+
+  /** A node goes on serving under a lease that the ledger's next leader has never heard of. */
+  private void strandLeaseHolder(Eraser eraser) {
+    Node holder = site.pickFor(new PartitionId(Orders.STREAM, 0));
+    if (holder == null) {
+      return;
+    }
+    coverage.reached("a lease holder was cut off as the ledger's leader died");
+    site.shun(holder);
+    world.runFor(Duration.ofSeconds(1));
+    List<SimMachine> keepers = site.machines(Role.KEEPER);
+    world
+        .network()
+        .partition(
+            List.of(site.machineOf(holder).id()), keepers.stream().map(SimMachine::id).toList());
+    important().stream().filter(keepers::contains).forEach(SimMachine::kill);
+    random.ints(3, 0, Orders.peopleBy(0)).forEach(eraser::erase);
+    world.runFor(LEASE_AND_MARGIN);
+    site.shun(null);
     nemesis.heal();
     demandRecovery(eraser);
   }
