@@ -31,6 +31,10 @@ Leaders of partitions are not metadata. A node that needs one asks the group's r
 - A founder that leaves a group and later returns on the same disk would look like a founder that has promised nothing, and vote. Its
   founding disk is struck from the placement when it leaves.
 - A disk that was scrubbed could gain a replica from one that wasn't, and still count as clean. Gaining a replica now resets its row.
+- Only plaintext streams had their disks listed. A disk lost while its stream was sealed left no trace, so after a stricter policy made a clear
+  field personal, an erasure finished with that disk unmentioned. Review found it. Every stream's disks are now on record.
+- The controller was founded on every node with its role, and stayed on all of them. With six, the loss of one could not be made good, which
+  the first run on real machines showed. It now shrinks to three, and any node can say where they are.
 - A stream made with a policy was recorded at generation 0 while its partitions began at 1, so a later migration would have sealed nothing.
   Writing backups found it.
 - A caller whose last, shortest try timed out was told only that, though the leader had given a reason hundreds of times. The reason now wins.

@@ -11,6 +11,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
@@ -198,6 +199,24 @@ class PlacementTest {
   }
 
   @Test
+  void disksLostOrAwayBeforeAStreamIsFoundToBePersonalAreListedThen() {
+    call(StreamRoutes.CLASSIFY, new StreamRoutes.Classification("s", Contents.NO_PERSONAL_DATA));
+    cluster.machine(4).replaceDisk(new SimDisk());
+    cluster.startAll();
+    cluster.machine(5).kill();
+    world.runFor(ofMinutes(4));
+    assertThat(placements()).noneMatch(p -> p.hosts().contains(new NodeId(5)));
+    assertThat(copies()).isEmpty();
+
+    call(StreamRoutes.CLASSIFY, new StreamRoutes.Classification("s", Contents.PLAINTEXT));
+
+    assertThat(copies())
+        .extracting(copy -> copy.kind() + " " + copy.node())
+        .containsExactlyInAnyOrder(
+            "disk 1", "disk 2", "disk 3", "disk 4", "lost-disk 4", "disk 5", "disk 6");
+  }
+
+  @Test
   void aDeletedStreamsCopyIsListedUntilItsDiskHasDeletedIt() {
     world.runFor(ofSeconds(1));
     cluster.machine(6).kill();
@@ -208,6 +227,8 @@ class PlacementTest {
     cluster.startAll();
     world.runFor(ofSeconds(5));
     assertThat(copies()).isEmpty();
+    assertThat(cluster.machine(6).disk().contents().keySet())
+        .noneMatch(path -> path.contains(stream.id()) && !path.startsWith("groups-left/"));
     // All that stays of a deleted replica is an empty note that this disk has left its group.
     assertThat(cluster.machine(6).disk().contents())
         .allSatisfy(

@@ -7,6 +7,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
 
 /** Writes placements, so that no disk gets plaintext before it is listed as a copy. */
@@ -32,35 +33,35 @@ public final class Placements {
     }
   }
 
-  /** Lists these nodes' present disks as holding the stream's plaintext, if it has any. */
+  /**
+   * Records that these nodes' present disks hold the stream and, if it has plaintext, lists them as
+   * copies. When it first has plaintext, so is every other disk that may still hold it.
+   */
   public static void listCopies(Transaction tx, StreamInfo stream, Collection<NodeId> hosts) {
+    var given = new ArrayList<Holding>();
+    for (NodeId id : hosts) {
+      NodeInfo node = NodeInfo.find(tx, id);
+      if (node != null && node.disk() != null) {
+        given.add(new Holding(stream.id(), id, node.name(), node.disk()));
+        tx.put(Holding.TABLE, given.getLast().id(), given.getLast());
+      }
+    }
     if (stream.contents() != StreamInfo.Contents.PLAINTEXT && !stream.migrating()) {
       return;
     }
-    for (NodeId id : hosts) {
-      NodeInfo node = NodeInfo.find(tx, id);
-      DiskId disk = node == null ? null : node.disk();
-      if (node == null || disk == null) {
-        continue;
+    String prefix = PlaintextCopy.prefixOf(stream.id());
+    boolean first =
+        tx.withPrefix(PlaintextCopy.TABLE, prefix).stream()
+            .noneMatch(copy -> copy.kind().equals(PlaintextCopy.DISK));
+    for (Holding holding : first ? tx.withPrefix(Holding.TABLE, prefix) : given) {
+      NodeInfo node = NodeInfo.find(tx, holding.node());
+      PlaintextCopy copy = holding.asCopyOf(stream);
+      if (node == null || !holding.disk().equals(node.disk())) {
+        copy = copy.lost();
       }
-      String key = PlaintextCopy.idOf(stream.id(), disk);
-      PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, key);
-      if (listed == null || !listed.kind().equals(PlaintextCopy.DISK)) {
-        String description =
-            "stream '%s' on disk %s of %s".formatted(stream.name(), disk, node.name());
-        tx.put(
-            PlaintextCopy.TABLE,
-            key,
-            new PlaintextCopy(
-                key,
-                PlaintextCopy.DISK,
-                description,
-                stream.name(),
-                stream.id(),
-                id,
-                disk,
-                0,
-                null));
+      PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
+      if (listed == null || !listed.kind().equals(copy.kind())) {
+        tx.put(PlaintextCopy.TABLE, copy.id(), copy);
       }
     }
   }

@@ -20,8 +20,8 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens and deletes a node's replicas, one pass at a time, until they match the placements. */
@@ -160,7 +160,11 @@ public final class ReplicaKeeper implements Hosting {
                     tx ->
                         gone(tx).stream()
                             .filter(gone::contains)
-                            .forEach(id -> tx.delete(PlaintextCopy.TABLE, id))));
+                            .forEach(
+                                id -> {
+                                  tx.delete(Holding.TABLE, id);
+                                  tx.delete(PlaintextCopy.TABLE, id);
+                                })));
   }
 
   private CompletableFuture<Void> deleteUnhosted(GroupId group) {
@@ -177,14 +181,21 @@ public final class ReplicaKeeper implements Hosting {
         .toList();
   }
 
-  /** The copies on this disk of streams that have no partition here any more. */
+  /** The ids of this disk's holdings and copies of streams that have no partition here any more. */
   private List<String> gone(Rows rows) {
-    List<Placement> here = placedHere(rows);
-    return rows.all(PlaintextCopy.TABLE).stream()
+    var gone = new TreeSet<String>();
+    rows.all(Holding.TABLE).stream()
+        .filter(holding -> host.diskId().equals(holding.disk()))
+        .forEach(holding -> gone.add(holding.id()));
+    rows.all(PlaintextCopy.TABLE).stream()
         .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && host.diskId().equals(copy.disk()))
-        .filter(copy -> here.stream().noneMatch(p -> Objects.equals(p.streamId(), copy.streamId())))
-        .map(PlaintextCopy::id)
-        .toList();
+        .forEach(copy -> gone.add(copy.id()));
+    for (Placement placement : placedHere(rows)) {
+      if (placement.streamId() != null) {
+        gone.remove(PlaintextCopy.idOf(placement.streamId(), host.diskId()));
+      }
+    }
+    return List.copyOf(gone);
   }
 
   private List<Placement> placedHere(Rows rows) {

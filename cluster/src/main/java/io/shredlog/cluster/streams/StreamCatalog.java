@@ -13,6 +13,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthReporter;
+import io.shredlog.cluster.placement.Holding;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.placement.Planner;
 import io.shredlog.runtime.Env;
@@ -142,6 +143,7 @@ public final class StreamCatalog implements Streams {
               StreamInfo stream = tx.get(StreamInfo.TABLE, name);
               if (stream != null && stream.id().equals(doomed.get())) {
                 tx.delete(StreamInfo.TABLE, name);
+                Holding.forget(tx, stream);
                 stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
                 ConsumerInfo.of(tx, stream).forEach(c -> tx.delete(ConsumerInfo.TABLE, c.key()));
               }
