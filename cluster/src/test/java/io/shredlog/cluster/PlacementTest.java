@@ -203,6 +203,8 @@ class PlacementTest {
     call(StreamRoutes.CLASSIFY, new StreamRoutes.Classification("s", Contents.NO_PERSONAL_DATA));
     cluster.machine(4).replaceDisk(new SimDisk());
     cluster.startAll();
+    // Node 4 catches up first: otherwise its groups would have one sound replica, and must wait.
+    world.runFor(ofSeconds(10));
     cluster.machine(5).kill();
     world.runFor(ofMinutes(4));
     assertThat(placements()).noneMatch(p -> p.hosts().contains(new NodeId(5)));
