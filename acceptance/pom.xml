@@ -10,4 +10,14 @@
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.seleniumhq.selenium</groupId><artifactId>selenium-chrome-driver</artifactId><version>4.35.0</version><scope>test</scope></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <!-- One cluster at a time for about every eight cores, and at least one. -->
+        <configuration><forkCount>0.13C</forkCount></configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,24 +1,22 @@
 package io.shredlog.benchmark.operator;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A cluster of real processes on free loopback ports, in a temporary folder. Closing it, or the end
  * of this JVM, kills the processes and deletes the folder.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final int PORTS = 100;
+  // The collector would close the socket of a claim that nothing refers to.
+  private static final List<Ports> HELD = new CopyOnWriteArrayList<>();
 
   private final Path scratch = Folders.temporary("shredlog-");
   private final Path folder = scratch.resolve("cluster");
-  private final int port = freePorts();
+  private final Ports ports = Ports.reserve();
+  private final int port = ports.first();
   private final Path launcher;
   private final Shredlog shredlog;
   private final Shredlog starter;
@@ -62,23 +60,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** The first of 100 free ports, below the range that the system gives to outgoing sockets. */
+  /** The first of 100 free ports, which no other run or test takes while this JVM lives. */
   public static int freePorts() {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int first = 10_000 + PORTS * ThreadLocalRandom.current().nextInt(100);
-      if (IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree)) {
-        return first;
-      }
-    }
-    throw new RunFailed("No 100 ports in a row are free between 10000 and 20000.");
-  }
-
-  private static boolean isFree(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException inUse) {
-      return false;
-    }
+    Ports ports = Ports.reserve();
+    HELD.add(ports);
+    return ports.first();
   }
 
   /** Starts every process that is down, and returns when the cluster is ready. */
@@ -145,6 +131,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private synchronized void cleanUp() {
     Server.killAny(servers());
+    ports.close();
     if (keepFiles) {
       System.err.println("The cluster's data and logs are kept in " + folder);
     } else {
