@@ -6,7 +6,7 @@ import io.shredlog.log.append.AppendPath;
 import io.shredlog.log.fetch.FetchPath;
 import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.log.replica.Replicas;
-import io.shredlog.log.watch.StallWatch;
+import io.shredlog.log.watch.ConsumerWatch;
 import io.shredlog.log.watch.Survey;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +36,7 @@ public final class LogService implements Partitions {
       NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes) {
     var service = new LogService(node, keys, segmentBytes);
     service.replicas.start(histories, service.fetches::changed);
-    new StallWatch(node, service.replicas, service.fetches).start();
+    new ConsumerWatch(node, service.replicas, service.fetches).start();
     new Survey(node, service.replicas, service.fetches).start();
     return service;
   }

@@ -186,6 +186,23 @@ class AppendTest {
   }
 
   @Test
+  void aNearlyFullFollowerKeepsItsReserveAndCatchesUpWhenThereIsRoom() {
+    var log = LogWorld.plaintext(11);
+    int follower = log.follower();
+    var disk = log.cluster.machine(follower).disk();
+    disk.overwrite("ballast", new byte[10 << 20]);
+    disk.setCapacity(disk.usedBytes() + (150 << 10));
+    log.world.runFor(Duration.ofSeconds(1));
+    log.append(order("ada"));
+    log.world.runFor(Duration.ofSeconds(3));
+    assertThat(log.onDisk(follower, "Secret ada")).isFalse();
+    log.erase("ben");
+
+    disk.remove("ballast");
+    log.world.runUntil("it has caught up", () -> log.onDisk(follower, "Secret ada"));
+  }
+
+  @Test
   void aLoadKeepsOffsetsAndGapsUntilAProducerAppends() {
     var log = LogWorld.sealed(10);
     assertThat(load(log, 50, 50)).isEqualTo(Outcome.OK);

@@ -61,6 +61,7 @@ class FaultsTest {
     assertThat(consumed)
         .isEqualTo(LongStream.range(0, sent).mapToObj(n -> Event.of(n, null, value(n))).toList());
     assertThat(log.read("afterwards", 0)).isEqualTo(consumed);
+    assertThat(log.alarms()).noneMatch(alarm -> alarm.kind().startsWith("consumer-"));
     long marker = log.replica(log.leader()).state().marker(1);
     LongStream.range(marker, sent)
         .forEach(n -> assertThat(log.onAnyDisk("Secret p" + n + ".")).isFalse());

@@ -146,6 +146,22 @@ class GenerationsTest {
   }
 
   @Test
+  void aSealedReaderOfTheOldGenerationLosesAnErasedPersonsNewlyPersonalField() {
+    var log = LogWorld.sealed(7);
+    log.declare("archive", SEALED, 1);
+    log.append(order("ada"), order("ben"));
+    List<Event> before = log.read("archive", 0);
+    log.attach(2, POLICY.replace(", $.city]", "]").replace("[$.name]", "[$.name, $.city]"));
+    assertThat(log.read("archive", 0)).isEqualTo(before);
+    log.erase("ada");
+    List<Event> after = log.read("archive", 0);
+
+    assertThat(after.get(0).valueText())
+        .isEqualTo(nameless(order("ada")).replace("\"Oslo\"", "null"));
+    assertThat(after.get(1)).isEqualTo(before.get(1));
+  }
+
+  @Test
   void aSecondPolicyMasksWhatTheFirstLeftClearAndSealsItFromItsMarker() {
     var log = LogWorld.sealed(5);
     log.append(order("ada"), order("ben"));

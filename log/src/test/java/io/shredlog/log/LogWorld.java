@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
@@ -56,6 +57,9 @@ final class LogWorld {
 
   record Services(Keys keys, Partitions partitions) {}
 
+  /** A consumer with this name is routed wrongly, and so is sent no refunds. */
+  static final String WRONGED = "wronged";
+
   final SimWorld world;
   final SimCluster<Optional<Services>> cluster;
 
@@ -78,6 +82,10 @@ final class LogWorld {
     return new LogWorld(seed, POLICY, 0, 0);
   }
 
+  static LogWorld sealedBy(String policy) {
+    return new LogWorld(1, policy, 0, 0);
+  }
+
   static LogWorld quarantining() {
     return new LogWorld(1, POLICY + "unattributed: quarantine\n", 0, 0);
   }
@@ -94,7 +102,42 @@ final class LogWorld {
     Keys keys = KeyService.start(node);
     ErasureService.start(node, keys.inspector());
     return Optional.of(
-        new Services(keys, LogService.start(node, keys, _ -> new NotedHistory(), SEGMENT_BYTES)));
+        new Services(
+            keys,
+            LogService.start(
+                withPlantedFault(node), keys, _ -> new NotedHistory(), SEGMENT_BYTES)));
+  }
+
+  private static NodeContext withPlantedFault(NodeContext node) {
+    var router =
+        new Consumers() {
+          @Override
+          public Route route(String consumer, StreamInfo stream) {
+            Route route = node.consumers().route(consumer, stream);
+            return consumer.equals(WRONGED) && route instanceof View view
+                ? new View(view.generation(), view.stored(), List.of("order"), view.quarantine())
+                : route;
+          }
+
+          @Override
+          public void seen(String consumer, StreamInfo stream) {
+            node.consumers().seen(consumer, stream);
+          }
+        };
+    return new NodeContext(
+        node.env(),
+        node.self(),
+        node.settings(),
+        node.memoryBytes(),
+        node.groups(),
+        node.metadata(),
+        node.hosting(),
+        node.leaders(),
+        node.alarms(),
+        node.access(),
+        node.streams(),
+        router,
+        node.admin());
   }
 
   Partitions partitions(int node) {

@@ -80,6 +80,27 @@ class WatchTest {
   }
 
   @Test
+  void aTypeThatTheServerWithholdsIsReportedAndSeeksAndNewDeclarationsAreNot() {
+    var log = migrating(6);
+    log.declare(LogWorld.WRONGED, OPEN, 0);
+    log.declare("widened", OPEN, 0, "order");
+    for (int round = 0; round < 10; round++) {
+      long from = 2L * round;
+      log.append(event("refund", "a"), order("a"));
+      List.of("all", "refunds", "widened", LogWorld.WRONGED).forEach(name -> log.read(name, from));
+      log.read("seeker", from + 1);
+      if (round == 5) {
+        log.declare("widened", OPEN, 0);
+      }
+    }
+
+    assertThat(log.alarms())
+        .filteredOn(alarm -> alarm.kind().startsWith("consumer-"))
+        .extracting(Alarm::kind, Alarm::consumer, Alarm::entityType)
+        .containsExactly(tuple("consumer-missed-type", LogWorld.WRONGED, "refund"));
+  }
+
+  @Test
   void lagIsCountedByConsumerAndType() {
     var log = migrating(3);
     log.append(order("a"), event("refund", "a"));

@@ -325,6 +325,7 @@ public final class SegmentLog implements LogStore {
         return;
       }
       sync();
+      purgeJournal();
       long firstIndex = first.firstIndex();
       folder.startAt(new Start(folder.start().epoch(), firstIndex, term(firstIndex - 1)));
       List<Segment> dropped;
@@ -338,7 +339,6 @@ public final class SegmentLog implements LogStore {
       }
       dropped.forEach(Segment::close);
       folder.deleteBeforeStart();
-      purgeJournal();
       deletedBefore = firstIndex;
     }
   }

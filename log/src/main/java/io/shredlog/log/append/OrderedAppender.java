@@ -127,7 +127,7 @@ final class OrderedAppender implements Appender {
     result.thenAccept(
         answer -> {
           path.replicas.meter.answered(answer.outcome() == Outcome.OK, batch.bytes.remaining());
-          batch.result.complete(answer);
+          batch.finish(answer);
         });
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.log.Appender;
 import io.shredlog.log.Appender.RecordError;
 import io.shredlog.log.Appender.Result;
 import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.log.replica.EventsEntry;
@@ -28,7 +29,9 @@ import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -300,6 +303,15 @@ final class Preparer {
     int drifted = 0;
     for (int event = 0; event < sealed.count(); event++) {
       drifted += plan.drifted(event) ? 1 : 0;
+    }
+    PartitionState state = Objects.requireNonNull(batch.partition).state();
+    if (state.migrating() && Objects.equals(state.policy(), checked.policy())) {
+      batch.lastByType = new HashMap<>();
+      for (int event = sealed.count() - 1; event >= 0; event--) {
+        if (!batch.lastByType.containsKey(plan.type(event))) {
+          batch.lastByType.put(plan.type(event), event);
+        }
+      }
     }
     var tally = new Tally(lateWrites, drifted, plan.findings().size());
     var entry =

@@ -10,6 +10,7 @@ import io.shredlog.log.replica.Origin;
 import io.shredlog.log.replica.Sequence;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class Submission {
   private Offer offer;
 
   private boolean invalid;
+
+  /** During a migration, the number in the batch of each entity type's last event. */
+  Map<String, Integer> lastByType = Map.of();
 
   /** Whether the batch is in the partition's stored form already. */
   final boolean stored;
@@ -81,6 +85,15 @@ final class Submission {
     if (!invalid) {
       offer = offer.declined(Result.failed(Outcome.TRY_AGAIN, why));
     }
+  }
+
+  void finish(Result answer) {
+    if (partition != null && answer.outcome() == Outcome.OK && offer.origin() instanceof Sequence) {
+      for (Map.Entry<String, Integer> last : lastByType.entrySet()) {
+        partition.noteLatest(last.getKey(), answer.baseOffset() + last.getValue());
+      }
+    }
+    result.complete(answer);
   }
 
   boolean invalid() {

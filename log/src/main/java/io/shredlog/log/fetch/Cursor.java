@@ -24,6 +24,9 @@ final class Cursor {
   /** Everything gathered was made under this many policies. */
   private final int policies;
 
+  /** The offset asked for, or a later one if the events between are known to be unwanted. */
+  private final long firstOffset;
+
   private final List<String> types;
   private final List<Cut> cuts = new ArrayList<>();
 
@@ -53,7 +56,8 @@ final class Cursor {
     policies = feed.partition.state().policies().size();
     types = policies == 0 ? List.of() : route.types();
     progress = feed.audience.of(consumer);
-    next = progress.resume(want.offset(), types, policies);
+    firstOffset = progress.resume(want.offset(), types, policies);
+    next = firstOffset;
   }
 
   int bytes() {
@@ -121,7 +125,7 @@ final class Cursor {
 
   /** While a partition is only being loaded, a consumer may rightly be ahead of it. */
   private boolean outOfRange(PartitionState state) {
-    return want.offset() < state.startOffset()
+    return firstOffset < state.startOffset()
         || (want.offset() > state.endOffset() && feed.partition.hasClientEvents());
   }
 

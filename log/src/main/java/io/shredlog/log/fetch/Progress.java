@@ -10,11 +10,22 @@ public final class Progress {
   /** No event of these types lies from one offset up to another, under this many policies. */
   record Unwanted(List<String> types, int policies, long from, long to) {}
 
+  /** The events of one type that were sent, and an offset that they all lie before. */
+  private static final class Sent {
+    long events;
+    long before;
+  }
+
   private final String consumer;
 
-  private final Map<String, long[]> delivered = new HashMap<>();
+  private final Map<String, Sent> delivered = new HashMap<>();
   private Unwanted unwanted = new Unwanted(List.of(), 0, 0, 0);
   private long position = -1;
+
+  /** Every offset from here to the position was searched by this node, with no seek past any. */
+  private long unbrokenFrom = Long.MAX_VALUE;
+
+  private long searchedTo = -1;
 
   Progress(String consumer) {
     this.consumer = consumer;
@@ -31,15 +42,31 @@ public final class Progress {
             && unwanted.policies() == policies
             && unwanted.types().equals(types);
     position = searched ? unwanted.to() : offset;
+    if (position > searchedTo) {
+      unbrokenFrom = position;
+      searchedTo = position;
+    }
     return position;
   }
 
   synchronized void sent(List<Cut> cuts, Unwanted after) {
     unwanted = after;
+    searchedTo = Math.max(searchedTo, after.to());
     for (Cut cut : cuts) {
-      cut.counts()
-          .forEach((type, count) -> delivered.computeIfAbsent(type, _ -> new long[1])[0] += count);
+      for (String type : cut.counts().keySet()) {
+        Sent sent = delivered.computeIfAbsent(type, _ -> new Sent());
+        sent.events += cut.counts().getOrDefault(type, 0);
+        sent.before = Math.max(sent.before, cut.afterLastEvent());
+      }
     }
+  }
+
+  /** Whether the consumer has read past an event, and was sent none of its type from there on. */
+  public synchronized boolean passedUnsent(String type, long offset) {
+    Sent sent = delivered.get(type);
+    return offset >= unbrokenFrom
+        && offset < Math.min(position, searchedTo)
+        && (sent == null || sent.before <= offset);
   }
 
   public String consumer() {
@@ -59,7 +86,7 @@ public final class Progress {
   /** Events sent, by entity type. One that was fetched twice counts twice. */
   public synchronized Map<String, Long> delivered() {
     Map<String, Long> counts = new TreeMap<>();
-    delivered.forEach((type, count) -> counts.put(type, count[0]));
+    delivered.forEach((type, sent) -> counts.put(type, sent.events));
     return counts;
   }
 }

@@ -28,9 +28,12 @@ import io.shredlog.storage.SegmentLog;
 import io.shredlog.storage.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,7 @@ public final class LocalPartition implements Partition {
   /** Present while this replica leads. */
   private volatile @Nullable Sequencer sequencer;
 
+  private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
   private CompletableFuture<Void> compaction = Futures.done();
 
   /**
@@ -113,6 +117,16 @@ public final class LocalPartition implements Partition {
   /** Whether any producer has appended, as against a load. */
   public boolean hasClientEvents() {
     return machine.applied().hasClientEvents();
+  }
+
+  /** Notes a committed event that this node sealed during a migration. */
+  public void noteLatest(String type, long offset) {
+    latestByType.merge(type, offset, Math::max);
+  }
+
+  /** The offset of the latest such event of each entity type. */
+  public Map<String, Long> latestByType() {
+    return new TreeMap<>(latestByType);
   }
 
   public Tally tally() {

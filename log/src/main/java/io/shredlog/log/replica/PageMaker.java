@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class PageMaker {
       Workers workers) {}
 
   private final Keys keys;
+  private final RandomGenerator entropy;
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
   private final Plan plan = new Plan();
@@ -58,7 +60,8 @@ final class PageMaker {
   private Form form = Form.PRODUCED;
   private long endOffset;
 
-  PageMaker(Keys keys) {
+  PageMaker(Keys keys, RandomGenerator entropy) {
+    this.entropy = entropy;
     this.keys = keys;
   }
 
@@ -72,10 +75,24 @@ final class PageMaker {
       return mask(order, form, null);
     }
     if (!order.view().open()) {
-      return page(order, event -> opening.typeOf(events, event), null);
+      StreamRules newer = order.mask();
+      if (newer == null) {
+        return page(order, this::storedType, null);
+      }
+      return new Resealing(keys, entropy, order, newer, events)
+          .run()
+          .thenCompose(
+              result -> {
+                events = result.events();
+                return page(order, this::storedType, result.ticket());
+              });
     }
     opening.collect(events, people.clear());
     return withKeys(order, Keys.Need.FIND, ticket -> open(order, ticket));
+  }
+
+  private String storedType(int event) {
+    return opening.typeOf(events, event);
   }
 
   /** Takes the wanted events of the first batches that share a form. */
@@ -132,7 +149,7 @@ final class PageMaker {
         ticket -> {
           plan.mask(spare.clear());
           swap();
-          return page(order, plan::type, opened == null ? ticket : new Both(opened, ticket));
+          return page(order, plan::type, opened == null ? ticket : new BothTickets(opened, ticket));
         });
   }
 
@@ -161,19 +178,5 @@ final class PageMaker {
     byte[] batch = writer.clear().addAll(events).coverThrough(endOffset - 1).toArray();
     return CompletableFuture.completedFuture(
         new ViewPage(order.offset(), endOffset, ByteBuffer.wrap(batch), types, ticket));
-  }
-
-  /** A page that was opened and then masked holds only while both look-ups do. */
-  private record Both(KeyTicket first, KeyTicket second) implements KeyTicket {
-    @Override
-    public State check() {
-      State state = first.check();
-      return state == State.VALID ? second.check() : state;
-    }
-
-    @Override
-    public long position() {
-      return Math.min(first.position(), second.position());
-    }
   }
 }

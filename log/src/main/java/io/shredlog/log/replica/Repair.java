@@ -65,7 +65,7 @@ final class Repair {
     }
     try {
       long to = Math.min(wanted.to(), committedIndex);
-      return new Found(log.read(wanted.from(), to, Rewriting.PAGE_BYTES));
+      return new Found(log.readToSend(wanted.from(), to, Rewriting.PAGE_BYTES));
     } catch (StoredFormat.DamagedException _) {
       throw LogReader.lacking();
     }

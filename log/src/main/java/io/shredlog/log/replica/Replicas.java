@@ -67,7 +67,10 @@ public final class Replicas {
     journal = Journal.open(node.env(), "journal", logs);
     rulebook = new Rulebook(node.metadata(), keys);
     pageMakers =
-        new Pool<>(2 * node.env().threads().cores() + 2, 4 << 20, () -> new PageMaker(keys));
+        new Pool<>(
+            2 * node.env().threads().cores() + 2,
+            4 << 20,
+            () -> new PageMaker(keys, node.env().entropy()));
   }
 
   /**

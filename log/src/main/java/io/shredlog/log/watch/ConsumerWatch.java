@@ -26,8 +26,9 @@ import java.util.concurrent.CompletableFuture;
  * During a migration, raises an alarm for each entity type that waits behind a consumer's position
  * on some partition, if that position has not moved for the consumer's limit. Each partition is
  * judged alone, so progress elsewhere hides nothing; a quiet type or a gap has no events to wait.
+ * It also runs the {@link DeliveryCheck}.
  */
-public final class StallWatch {
+public final class ConsumerWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration ALARM_LASTS = Duration.ofSeconds(4);
   private static final int SHARE_EVERY_ROUNDS = 3;
@@ -67,14 +68,16 @@ public final class StallWatch {
   private final Replicas replicas;
   private final FetchPath fetches;
   private final Loop loop;
+  private final DeliveryCheck deliveries;
   private Map<Key, Standstill> standstills = new LinkedHashMap<>();
   private CompletableFuture<?> looks = Futures.done();
   private long round;
 
-  public StallWatch(NodeContext node, Replicas replicas, FetchPath fetches) {
+  public ConsumerWatch(NodeContext node, Replicas replicas, FetchPath fetches) {
     this.node = node;
     this.replicas = replicas;
     this.fetches = fetches;
+    deliveries = new DeliveryCheck(node.alarms());
     loop = node.env().threads().sharedLoop();
   }
 
@@ -99,6 +102,7 @@ public final class StallWatch {
 
   private void runRound() {
     round++;
+    deliveries.startRound();
     Map<Key, Standstill> standing = new LinkedHashMap<>();
     List<Look> due = new ArrayList<>();
     for (LocalPartition partition : replicas.all()) {
@@ -124,13 +128,18 @@ public final class StallWatch {
   private void watch(LocalPartition partition, Map<Key, Standstill> standing, List<Look> due) {
     Image image = node.metadata().image();
     long now = node.env().clock().nanos();
+    Map<String, Long> latest = partition.latestByType();
     long end = partition.state().endOffset();
     for (Progress progress : fetches.audience(partition).all()) {
       long position = progress.position();
       ConsumerInfo consumer =
           image.get(
               ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
-      if (consumer == null || position < 0 || position >= end) {
+      if (consumer == null || position < 0) {
+        continue;
+      }
+      deliveries.check(partition, latest, consumer, progress);
+      if (position >= end) {
         continue;
       }
       var key =

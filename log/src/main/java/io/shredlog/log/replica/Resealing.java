@@ -1,0 +1,102 @@
+package io.shredlog.log.replica;
+
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.keys.Keys;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.Plan;
+import io.shredlog.sealing.StreamRules;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * One page of stored events, while a newer policy calls some of their clear fields personal. An
+ * envelope is bound to the clear fields, so they can't simply be blanked: an event that shows
+ * something of an erased person is served sealed by the newer policy, and the others as they are.
+ */
+final class Resealing {
+  record Result(EventBatch events, KeyTicket ticket) {}
+
+  private final Keys keys;
+  private final RandomGenerator entropy;
+  private final PageMaker.Order order;
+  private final StreamRules rules;
+  private final EventBatch stored;
+  private final EventBatch opened = new EventBatch();
+  private final EventBatch changed = new EventBatch();
+  private final KeyBatch people = new KeyBatch();
+  private final Opening opening = new Opening();
+  private final Plan plan = new Plan();
+
+  Resealing(
+      Keys keys,
+      RandomGenerator entropy,
+      PageMaker.Order order,
+      StreamRules rules,
+      EventBatch stored) {
+    this.keys = keys;
+    this.entropy = entropy;
+    this.order = order;
+    this.rules = rules;
+    this.stored = stored;
+  }
+
+  CompletableFuture<Result> run() {
+    opening.collect(stored, people);
+    return resolve(Keys.Need.FIND)
+        .thenComposeAsync(_ -> findErased(), order.workers())
+        .thenComposeAsync(this::reseal, order.workers())
+        .whenComplete((_, _) -> people.clear());
+  }
+
+  private CompletableFuture<KeyTicket> resolve(Keys.Need need) {
+    return keys.resolve(people, need, order.priority().urgency);
+  }
+
+  private CompletableFuture<KeyTicket> findErased() {
+    opening.open(true, opened);
+    plan.scan(rules, opened, Form.MASKED, people.clear());
+    return resolve(Keys.Need.ERASED_OR_NOT);
+  }
+
+  private CompletableFuture<Result> reseal(KeyTicket ticket) {
+    var masked = new EventBatch();
+    plan.mask(masked);
+    for (int event = 0; event < opened.count(); event++) {
+      if (!Arrays.equals(body(opened, event), body(masked, event))) {
+        changed.add(masked, event);
+      }
+    }
+    plan.scan(rules, changed, Form.MASKED, people.clear());
+    if (!plan.sealable() || plan.usesQuarantineKey()) {
+      throw Refusal.unavailable("An event waits for an amendment of the policy.");
+    }
+    return resolve(Keys.Need.CREATE)
+        .thenApplyAsync(
+            created -> new Result(merge(), new BothTickets(ticket, created)), order.workers());
+  }
+
+  private static byte[] body(EventBatch events, int event) {
+    int start = events.bodyStart(event);
+    return Arrays.copyOfRange(events.bytes(), start, start + events.bodyLength(event));
+  }
+
+  private EventBatch merge() {
+    var resealed = new EventBatch();
+    plan.seal(entropy, resealed);
+    var merged = new EventBatch();
+    int next = 0;
+    for (int event = 0; event < stored.count(); event++) {
+      if (next < resealed.count() && resealed.offset(next) == stored.offset(event)) {
+        merged.add(resealed, next++);
+      } else {
+        merged.add(stored, event);
+      }
+    }
+    return merged;
+  }
+}
