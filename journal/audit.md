@@ -26,9 +26,11 @@ each, which is most of a core at 150,000 appends a second. Sampling the second r
 
 **Erasures in flight.** The first idea was to trust a difference when neither page had been
 overtaken by a tombstone on this node. That is wrong: a key shard can say "erased" before this node
-has the tombstone, which masks the new side alone. Within a lease period, though, the node either
-has the tombstone or stops reading. So a difference is reported only if it is found, at the same
-offset, three times over 6.2 s.
+has the tombstone, which masks the new side alone. The second was that within a lease period the node either has the tombstone or
+stops reading, so a difference found three times over 6 s is real. One simulation seed in 12,000
+broke that too: a lease needs only the barrier, which can stay behind the ledger's end for longer.
+The rule now uses no clock. On a difference, the auditor asks the ledger's leader for its end, waits
+until this node has reached it, and only then looks at whether either page was overtaken.
 
 **Confirming keys.** Decompressing every range again at retirement, to find its key ids, would add
 a decompression and a parse to every event. The sealer leaves them in a side file instead, and the

@@ -109,6 +109,27 @@ class AuditTest {
   }
 
   @Test
+  void anAuditorThatKeepsItsLeaseButLacksATombstoneRaisesNothing() {
+    var quayside = new Quayside(19, 1);
+    quayside.append(0, Orders.history(0, 1000, 30));
+    quayside.readers(Orders.POLICY).writers();
+    quayside
+        .world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                method.equals("ledger.tombstones") && Math.min(from.value(), to.value()) > 1
+                    ? null
+                    : Duration.ZERO);
+    quayside.erase(ErasureState.ACCEPTED, "7");
+    quayside.beginBackfill(0).world.runFor(Duration.ofSeconds(20));
+    quayside.world.network().heal();
+
+    assertEquals(0, quayside.status().mismatches());
+    assertEquals(1000, quayside.await(Step.BACKFILL).eventsVerified());
+  }
+
+  @Test
   void aLiveEventThatDoesNotOpenIsReportedThoughNobodyReadsIt() {
     var quayside = new Quayside(18, 1).declare("lake", Reads.SEALED);
     quayside.load(0, 0, 20, Orders.history(0, 20, 30));

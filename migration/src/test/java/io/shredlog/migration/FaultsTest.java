@@ -15,6 +15,7 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.records.Event;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.simulator.SimDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,28 @@ class FaultsTest {
               .filter(path -> path.contains("/ranges/"))
               .toList());
     }
+  }
+
+  @Test
+  void aReplicaWhoseSnapshotIsAheadOfItsLogIsNotCleanYet() {
+    var quayside = new Quayside(45, 1);
+    quayside.load(0, 50, 70, Orders.history(50, 20, 10));
+    quayside.world.runFor(Duration.ofSeconds(3));
+    quayside.append(0, Orders.history(70, 20, 10));
+    quayside.readers(Orders.POLICY).writers();
+    int leader = quayside.leader(0);
+    quayside.world.await(quayside.partitions(leader).hosted().getFirst().replica().snapshotNow());
+    // With no lease the leader sends no plaintext, so the new replica has only the snapshot.
+    KEEPERS.forEach(id -> quayside.machine(id).cutPower());
+    quayside.world.runFor(Duration.ofSeconds(7));
+    int emptied = leader % 3 + 1;
+    quayside.machine(emptied).cutPower();
+    quayside.machine(emptied).replaceDisk(new SimDisk());
+    quayside.cluster.start(emptied);
+    quayside.world.runFor(A_WHILE);
+
+    quayside.cluster.startAll();
+    assertEquals(40, quayside.backfill().status().eventsVerified());
   }
 
   @Test

@@ -11,7 +11,12 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One pass over both streams, in step by offset. Its steps run one after another. */
+/**
+ * One pass over both streams, in step by offset. Its steps run one after another.
+ *
+ * <p>Invariant: a difference counts only if this node has reached the ledger's end since both pages
+ * were read, and no tombstone has overtaken either. Then both were masked for the same people.
+ */
 final class Comparison {
   /** The offsets to compare, between a generation and the one before it. */
   record Extent(Partition partition, int generation, long from, long to) {}
@@ -26,9 +31,12 @@ final class Comparison {
   private final Extent extent;
   private final Side old;
   private final Side fresh;
+  private final LedgerEnd ledgerEnd;
   private final Tallies tallies = new Tallies();
+  private boolean caughtUp;
 
-  Comparison(Extent extent, Scratch scratch) {
+  Comparison(Extent extent, Scratch scratch, LedgerEnd ledgerEnd) {
+    this.ledgerEnd = ledgerEnd;
     this.extent = extent;
     this.old = new Side(extent, new View(extent.generation - 1, true, true), scratch.oldEvents);
     this.fresh = new Side(extent, new View(extent.generation, true, true), scratch.newEvents);
@@ -46,6 +54,10 @@ final class Comparison {
         return Repeat.STOP;
       }
       Cause difference = differenceAt(offset);
+      if (difference != null && !caughtUp) {
+        caughtUp = true;
+        return ledgerEnd.reach().thenApply(_ -> true);
+      }
       if (difference != null && (old.isOvertaken() || fresh.isOvertaken())) {
         old.rewindTo(offset);
         fresh.rewindTo(offset);
@@ -53,6 +65,7 @@ final class Comparison {
         take(offset, difference);
       }
     }
+    caughtUp = false;
     return (old.needsPage() ? old : fresh).readPage().thenApply(_ -> true);
   }
 

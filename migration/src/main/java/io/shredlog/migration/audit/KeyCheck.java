@@ -21,6 +21,7 @@ import io.shredlog.sealing.Opening;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Asks the key shards, past all caches and with tombstones aside, about everyone in a range. Before
@@ -30,7 +31,7 @@ public final class KeyCheck {
   private static final int IDS_PER_QUESTION = 16_384;
   private static final int PAGE_BYTES = 448 << 10;
 
-  /** A node and a shard learn of a tombstone at slightly different times. */
+  /** A shard may learn of a tombstone a little later than this node. */
   private static final Duration SETTLING = Duration.ofMillis(100);
 
   private static final int SETTLING_TRIES = 100;
@@ -38,9 +39,11 @@ public final class KeyCheck {
   private final NodeContext node;
   private final Loop loop;
   private final Keys keys;
+  private final LedgerEnd ledgerEnd;
   private final Workers bulk;
 
-  public KeyCheck(NodeContext node, Loop loop, Keys keys) {
+  public KeyCheck(NodeContext node, Loop loop, Keys keys, LedgerEnd ledgerEnd) {
+    this.ledgerEnd = ledgerEnd;
     this.node = node;
     this.loop = loop;
     this.keys = keys;
@@ -110,38 +113,45 @@ public final class KeyCheck {
     return keys.confirm(people)
         .thenComposeAsync(
             answers -> {
-              var unsettled = new KeyBatch();
-              boolean lost = false;
+              var keyless = new KeyBatch();
+              var lingering = new KeyBatch();
               for (int entry = 0; entry < people.size(); entry++) {
-                boolean erased = keys.erasedAt(people.hi(entry), people.lo(entry)) != 0;
+                boolean erased = isErased(people, entry);
                 if (erased == (answers[entry] == KeyInspector.HAS_KEY)) {
-                  unsettled.add(people.hi(entry), people.lo(entry));
-                  lost |= !erased;
+                  (erased ? lingering : keyless).add(people.hi(entry), people.lo(entry));
                 }
               }
-              if (unsettled.size() == 0) {
-                return CompletableFuture.completedFuture(true);
-              }
-              if (triesLeft > 0) {
-                return loop.sleep(SETTLING)
-                    .thenCompose(_ -> confirm(history, unsettled, triesLeft - 1));
-              }
-              // Without a lease, this node may simply not have heard of their erasure.
-              if (lost && keys.leased()) {
-                return CompletableFuture.completedFuture(false);
-              }
-              throw unsettled(history, lost);
+              return areAllErased(keyless)
+                  .thenCompose(
+                      explained ->
+                          explained && lingering.size() > 0
+                              ? confirmLater(history, lingering, triesLeft)
+                              : CompletableFuture.completedFuture(explained));
             },
             bulk);
   }
 
-  private Refusal unsettled(History history, boolean lost) {
-    if (!lost) {
-      String message =
-          "An erased person's key can still be unwrapped, so retirement waits. Check that the key shards can reach the keepers.";
-      node.alarms()
-          .raise(Alarm.of("erased-key-lives", message).onStream(history.partition().id().stream()));
+  private CompletableFuture<Boolean> areAllErased(KeyBatch people) {
+    return people.size() == 0
+        ? CompletableFuture.completedFuture(true)
+        : ledgerEnd
+            .reach()
+            .thenApply(
+                _ -> IntStream.range(0, people.size()).allMatch(entry -> isErased(people, entry)));
+  }
+
+  private CompletableFuture<Boolean> confirmLater(History history, KeyBatch erased, int triesLeft) {
+    if (triesLeft > 0) {
+      return loop.sleep(SETTLING).thenCompose(_ -> confirm(history, erased, triesLeft - 1));
     }
-    return Refusal.unavailable("The key shards and the ledger do not agree yet.");
+    String message =
+        "An erased person's key can still be unwrapped, so retirement waits. Check that the key shards can reach the keepers.";
+    node.alarms()
+        .raise(Alarm.of("erased-key-lives", message).onStream(history.partition().id().stream()));
+    throw Refusal.unavailable(message);
+  }
+
+  private boolean isErased(KeyBatch people, int entry) {
+    return keys.erasedAt(people.hi(entry), people.lo(entry)) != 0;
   }
 }

@@ -9,7 +9,9 @@ import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Hosts;
+import io.shredlog.runtime.Refusal;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +40,25 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
   /** The least ledger position that any of the replicas' plaintext files is scrubbed to. */
   public long cleanThrough() {
     return replicas.stream()
-        .map(History::partition)
-        .flatMap(partition -> plaintextOf(partition).stream())
-        .mapToLong(Partition.Segment::cleanThrough)
+        .flatMapToLong(
+            replica -> {
+              List<Partition.Segment> files = plaintextOf(replica.partition());
+              return files == null
+                  ? LongStream.of(0)
+                  : files.stream().mapToLong(Partition.Segment::cleanThrough);
+            })
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
-  private static List<Partition.Segment> plaintextOf(Partition partition) {
+  /** A replica's plaintext files, or null while its log has yet to catch up with its snapshot. */
+  public static @Nullable List<Partition.Segment> plaintextOf(Partition partition) {
     PartitionState state = partition.state();
-    return partition.segmentsBelow(state.generation() == 0 ? state.endOffset() : state.marker(1));
+    try {
+      return partition.segmentsBelow(state.generation() == 0 ? state.endOffset() : state.marker(1));
+    } catch (Refusal behind) {
+      return null;
+    }
   }
 
   private List<GroupId> groups() {

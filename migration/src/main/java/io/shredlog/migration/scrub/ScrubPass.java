@@ -56,11 +56,15 @@ final class ScrubPass {
     Partition partition = replica.partition();
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
-    if (state.generation() == 0 || policy == null || policy.version() < policyVersion) {
+    List<Partition.Segment> files = LocalCopy.plaintextOf(partition);
+    if (files == null
+        || state.generation() == 0
+        || policy == null
+        || policy.version() < policyVersion) {
       return Stream.empty();
     }
     StreamRules rules = partition.rules(policy);
-    return partition.segmentsBelow(state.marker(1)).stream()
+    return files.stream()
         .filter(segment -> segment.cleanThrough() < position)
         .map(segment -> new Dirty(partition, rules, segment));
   }
@@ -68,10 +72,10 @@ final class ScrubPass {
   /** A replica may know the marker from a snapshot while its plaintext is still on the way. */
   private static boolean hasAllPlaintext(History replica) {
     PartitionState state = replica.partition().state();
-    if (state.generation() == 0) {
+    List<Partition.Segment> segments = LocalCopy.plaintextOf(replica.partition());
+    if (segments == null || state.generation() == 0) {
       return false;
     }
-    List<Partition.Segment> segments = replica.partition().segmentsBelow(state.marker(1));
     return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset())
         >= state.marker(1);
   }

@@ -8,6 +8,7 @@ import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.audit.Auditor;
 import io.shredlog.migration.audit.KeyCheck;
+import io.shredlog.migration.audit.LedgerEnd;
 import io.shredlog.migration.backfill.Sealer;
 import io.shredlog.migration.flow.Repeat;
 import io.shredlog.migration.history.Build;
@@ -47,8 +48,9 @@ public final class Jobs {
     this.loop = loop;
     this.shipping = shipping;
     this.sealer = new Sealer(node, keys);
-    this.auditor = new Auditor(node.env(), loop);
-    this.keyCheck = new KeyCheck(node, loop, keys);
+    var ledgerEnd = new LedgerEnd(node, loop, keys);
+    this.auditor = new Auditor(node.env(), ledgerEnd);
+    this.keyCheck = new KeyCheck(node, loop, keys, ledgerEnd);
   }
 
   CompletableFuture<Optional<Note>> perform(History history, Task task, RateLimit limit) {

@@ -18,6 +18,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -67,7 +68,13 @@ public final class Reconciler {
     if (!history.partition().replica().status().leading() || proposing.contains(history.group())) {
       return;
     }
-    CompletableFuture<?> proposal = nextChange(history, node.metadata().image());
+    CompletableFuture<?> proposal;
+    try {
+      proposal = nextChange(history, node.metadata().image());
+    } catch (Refusal notNow) {
+      // The next tick tries again.
+      return;
+    }
     if (proposal != null) {
       proposing.add(history.group());
       loop.when(
