@@ -122,6 +122,11 @@ public final class Nemesis {
     }
   }
 
+  /** An old disk has had all the time that it needs. */
+  public void forgetRollback() {
+    rolledBack = null;
+  }
+
   /** The machine that lost synced data in the latest storm, if any did. */
   public Optional<SimMachine> victim() {
     return Optional.ofNullable(victim);

@@ -231,6 +231,7 @@ public final class SystemScenario implements Nemesis.Target {
     readers.forEach(Reader::lastPass);
     demandReadersCatchUp();
     readers.forEach(Reader::checkNothingSkipped);
+    nemesis.forgetRollback();
     inspector.checkDisks(true);
   }
 
