@@ -174,6 +174,16 @@ class BackupTest {
   }
 
   @Test
+  void theLastBackupIsTheNewestThoughTheClocksWentBack() {
+    Site owner = Site.owner(16, POLICY).visit("ada");
+    owner.backUp(store);
+    owner.logNodes().forEach(n -> owner.cluster.machine(n).jumpWallClock(Duration.ofHours(-1)));
+    owner.visit("ben").backUp(store);
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "BEN");
+  }
+
+  @Test
   void historyThatCannotBeSealedStopsTheBackupByName() {
     Site owner = Site.owner(10, null).visit("ada");
     assertThat(owner.tryAppend(List.of("{canary"))).isEqualTo(Outcome.OK);

@@ -20,6 +20,9 @@ public final class BackupRoutes {
   /** What a backup's id looks like: the time in UTC, and a few random digits. */
   public static final String ID_PATTERN = "\\d{8}-\\d{6}-[0-9a-f]{7}";
 
+  /** Asks for an id that sorts after another, the last at the destination. */
+  public record NewId(@Nullable String after) {}
+
   /**
    * Begins a backup.
    *
@@ -77,9 +80,8 @@ public final class BackupRoutes {
     }
   }
 
-  public static final Route<Nothing, Of> NEW_ID =
-      Route.query(
-          "backup/new-id", "Draw an id for a backup.", Grant.ADMIN, Nothing.class, Of.class);
+  public static final Route<NewId, Of> NEW_ID =
+      Route.query("backup/new-id", "Draw an id for a backup.", Grant.ADMIN, NewId.class, Of.class);
 
   public static final Route<Begin, Outline> BEGIN =
       Route.action("backup/begin", "Begin a backup.", Grant.ADMIN, Begin.class, Outline.class);

@@ -58,11 +58,13 @@ public final class BackupJob {
    * @param full whether to share nothing with earlier backups
    */
   public Result run(List<String> skipStreams, boolean full) {
-    if (!full && !repository.ids().isEmpty()) {
+    List<String> earlier = repository.ids();
+    if (!full && !earlier.isEmpty()) {
       parent = newestThere();
       present.addAll(repository.chunks());
     }
-    String id = admin.call(BackupRoutes.NEW_ID, Nothing.NOTHING).backup();
+    var wanted = new BackupRoutes.NewId(earlier.isEmpty() ? null : earlier.getLast());
+    String id = admin.call(BackupRoutes.NEW_ID, wanted).backup();
     var begin =
         new BackupRoutes.Begin(
             id, repository.location(), skipStreams, parent == null ? null : parent.outline());

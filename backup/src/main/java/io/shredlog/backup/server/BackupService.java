@@ -29,7 +29,9 @@ public final class BackupService {
     chunks.serve();
 
     AdminApi admin = node.admin();
-    admin.serve(BackupRoutes.NEW_ID, (_, _) -> CompletableFuture.completedFuture(backups.newId()));
+    admin.serve(
+        BackupRoutes.NEW_ID,
+        (_, asked) -> CompletableFuture.completedFuture(backups.newId(asked.after())));
     admin.serve(BackupRoutes.BEGIN, backups::begin);
     admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
     admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));

@@ -18,6 +18,7 @@ import io.shredlog.keys.Keys;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -46,10 +47,26 @@ final class Backups {
     this.copies = copies;
   }
 
-  /** Ids sort by time. They are drawn apart from {@link #begin}, so that it can be repeated. */
-  BackupRoutes.Of newId() {
-    Instant now = Instant.ofEpochMilli(node.env().clock().epochMillis());
-    return new BackupRoutes.Of(ID_TIME.format(now) + node.env().entropy().hex(2));
+  /**
+   * A destination's ids sort in the order that its backups began, whatever the nodes' clocks say.
+   * They are drawn apart from {@link #begin}, so that it can be repeated.
+   */
+  BackupRoutes.Of newId(@Nullable String after) {
+    long millis = node.env().clock().epochMillis();
+    if (after != null) {
+      millis = Math.max(millis, timeOf(after).toEpochMilli() + 1);
+    }
+    return new BackupRoutes.Of(
+        ID_TIME.format(Instant.ofEpochMilli(millis)) + node.env().entropy().hex(2));
+  }
+
+  private static Instant timeOf(String id) {
+    try {
+      return Instant.from(ID_TIME.parse(id.replaceFirst("\\p{XDigit}{4}$", "")));
+    } catch (DateTimeException _) {
+      throw Refusal.invalid(
+          "The last name in the destination's backups folder is not a backup's id. Move that file away.");
+    }
   }
 
   CompletableFuture<Outline> begin(String principal, BackupRoutes.Begin request) {
