@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Real threads. They are daemons, and start when first used. */
 public final class SystemThreads implements Threads {
+  /** Set by the launcher when a cluster has more processes on this machine than it has cores. */
+  private static final boolean CROWDED = Boolean.getBoolean("shredlog.crowded");
+
   private static final int BULK_NICENESS = 10;
 
   /** Syncs mostly wait, so there are many more of these than cores. */
@@ -42,17 +45,7 @@ public final class SystemThreads implements Threads {
             .<Loop>mapToObj(_ -> new ThreadLoop(loops))
             .toList();
     this.live = guarded(Executors.newFixedThreadPool(cores, named("live-")));
-    ThreadFactory bulkThreads = named("bulk-");
-    this.bulk =
-        guarded(
-            Executors.newFixedThreadPool(
-                cores,
-                work ->
-                    bulkThreads.newThread(
-                        () -> {
-                          Libc.yieldToOthers(BULK_NICENESS);
-                          work.run();
-                        })));
+    this.bulk = guarded(bulkPool(cores, shared.getFirst()));
     this.disk = guarded(startedNow(DISK_THREADS, named("disk-")));
     control.execute(() -> {});
     shared.forEach(loop -> loop.execute(() -> {}));
@@ -64,6 +57,25 @@ public final class SystemThreads implements Threads {
     Executor pool = Executors.newFixedThreadPool(threads, factory);
     IntStream.range(0, threads).forEach(_ -> pool.execute(() -> {}));
     return pool;
+  }
+
+  private static Executor bulkPool(int cores, Loop busiest) {
+    Executor pool = Executors.newFixedThreadPool(CROWDED ? 1 : cores, lowPriority(named("bulk-")));
+    if (!CROWDED) {
+      return pool;
+    }
+    var backoff = new Backoff();
+    backoff.watch(busiest);
+    return task -> pool.execute(() -> backoff.run(task));
+  }
+
+  private static ThreadFactory lowPriority(ThreadFactory threads) {
+    return work ->
+        threads.newThread(
+            () -> {
+              Libc.yieldToOthers(BULK_NICENESS);
+              work.run();
+            });
   }
 
   private static ThreadFactory named(String prefix) {

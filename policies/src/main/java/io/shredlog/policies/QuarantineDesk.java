@@ -14,6 +14,7 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
@@ -63,6 +64,7 @@ final class QuarantineDesk {
       return CompletableFuture.completedFuture(
           new Destruction(StreamInfo.require(rows, name).name(), 0));
     }
+    copies.forEach(copy -> requireNoPlaintext(rows, copy));
     long[] ids =
         copies.stream()
             .map(Quarantines::keyOf)
@@ -73,6 +75,21 @@ final class QuarantineDesk {
         .erase(ids, "quarantine of " + name, principal)
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
+  }
+
+  /** A scrub leaves events that name nobody, so only this key's row holds erasures up for them. */
+  static void requireNoPlaintext(Rows rows, PlaintextCopy quarantine) {
+    for (PlaintextCopy copy : rows.all(PlaintextCopy.TABLE)) {
+      boolean disk =
+          copy.kind().equals(PlaintextCopy.DISK) || copy.kind().equals(PlaintextCopy.LOST_DISK);
+      if (disk
+          && copy.writtenOff() == null
+          && Objects.equals(copy.streamId(), quarantine.streamId())) {
+        throw Refusal.conflict(
+            "These events may still be in the clear on %s. Wait until it confirms their deletion, or see `shredlog copy write-off %s`."
+                .formatted(copy.description(), copy.id()));
+      }
+    }
   }
 
   private CompletableFuture<Void> awaitUnlisted(List<PlaintextCopy> copies, long deadlineNanos) {

@@ -11,6 +11,7 @@ import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.Place.IdSource;
 import io.shredlog.sealing.policy.Rule;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Attribution {
   private final Holes found = new Holes();
   private final List<String> foundPaths = new ArrayList<>();
   private final int[] trail = new int[128];
+  private @Nullable ErasedPaths erased;
   private int jsonHoles;
   private byte[] bytes = new byte[0];
 
@@ -70,6 +72,8 @@ final class Attribution {
   void attribute(EventBatch events, int event, Form form, Holes holes) {
     int headers = Marks.producerHeaders(events, event, form);
     bytes = events.bytes();
+    int erasedMark = Marks.find(events, event, headers, Marks.ERASED);
+    erased = erasedMark < 0 ? null : new ErasedPaths(events, event, erasedMark, tape);
     entity = classifier.classify(policy, events, event, headers);
     cast.reset(entity.idPrefixes().size());
     found.clear();
@@ -123,6 +127,12 @@ final class Attribution {
       name(value, place);
     }
     if (tape.isNull(value)) {
+      if (erased != null
+          && (place.valueIds().length > 0 || place.children() != null)
+          && erased.contains(tape, value, "")) {
+        offerGone(place.valueIds());
+        offerGoneBelow(place, place.value(), depth);
+      }
       return;
     }
     boolean harmless =
@@ -145,6 +155,9 @@ final class Attribution {
   }
 
   private void name(int member, Place place) {
+    if (erased != null && place.nameIds().length > 0 && erased.contains(tape, member, "~")) {
+      offerGone(place.nameIds());
+    }
     boolean harmless =
         tape.nameIsPlaceholder(member)
             || (place.nameIds().length > 0
@@ -192,6 +205,9 @@ final class Attribution {
   }
 
   private void field(Kind kind, Place place, int start, int length, int position) {
+    if (length < 0 && erased != null && erased.contains(place.path())) {
+      offerGone(place.valueIds());
+    }
     boolean harmless =
         length < 0
             || (place.valueIds().length > 0
@@ -213,6 +229,32 @@ final class Attribution {
       cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
     }
     return true;
+  }
+
+  /** An id that was erased names someone erased, so what a later policy makes theirs goes too. */
+  private void offerGone(IdSource[] sources) {
+    for (IdSource source : sources) {
+      cast.offerGone(cast.part(source.role(), source.bindingDepths(), tape, trail), source.rank());
+    }
+  }
+
+  /** An erased object may have held an id. Any id that is still there outranks that guess. */
+  private void offerGoneBelow(Place place, Rule owner, int depth) {
+    Place.Children children = place.children();
+    if (children == null) {
+      return;
+    }
+    for (String name : children.named().names()) {
+      Place child = children.place(name);
+      for (IdSource source : child.valueIds()) {
+        boolean bound = Arrays.stream(source.bindingDepths()).allMatch(step -> step <= depth);
+        if (bound && (owner.role() < 0 || owner.role() == source.role())) {
+          cast.offerGone(
+              cast.part(source.role(), source.bindingDepths(), tape, trail), Cast.LAST_RANK);
+        }
+      }
+      offerGoneBelow(child, owner, depth);
+    }
   }
 
   private void hole(Kind kind, int start, int length, int position, Rule rule, Place place) {

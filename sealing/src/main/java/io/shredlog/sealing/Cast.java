@@ -10,6 +10,11 @@ import java.util.Map;
  * wildcards matched, such as the second bidder. Its id may come before or after its values.
  */
 final class Cast {
+  /** Stands for a person whose id was itself erased. No hash is ever this. */
+  static final KeyId GONE = new KeyId(0, 0);
+
+  static final int LAST_RANK = Integer.MAX_VALUE - 1;
+
   private static final int NO_RANK = Integer.MAX_VALUE;
   private static final int SLOT = 0;
   private static final int RANK = 1;
@@ -86,6 +91,10 @@ final class Cast {
       ambiguous = true;
       people.add(hi, lo);
     }
+  }
+
+  void offerGone(int part, int rank) {
+    offer(part, rank, GONE.hi(), GONE.lo());
   }
 
   /** Ends the offers. */

@@ -4,11 +4,9 @@ import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Holes.Kind;
 import io.shredlog.sealing.json.JsonTape;
-import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.json.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
-import java.util.TreeSet;
 
 /**
  * Rewrites one event with some of its holes replaced, and marks what was erased. Sealing, masking
@@ -193,25 +191,12 @@ final class Editor {
 
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
   private String erasedPaths(int earlier) {
-    var paths = new TreeSet<String>();
-    if (earlier >= 0) {
-      int length = Math.max(0, events.headerValueLength(event, earlier));
-      if (tape.scan(events.bytes(), events.headerValueStart(event, earlier), length)
-          == JsonTape.Result.VALID) {
-        for (int item = 1; item < tape.count(); item++) {
-          paths.add(tape.text(item));
-        }
-      }
-    }
+    var paths = new ErasedPaths(events, event, earlier, tape);
     var namer = new HolePaths(holes, firstHole, firstHole + edits.size(), events, event, tape);
     for (int edit = erased.nextSetBit(0); edit >= 0; edit = erased.nextSetBit(edit + 1)) {
       paths.add(namer.pathOf(firstHole + edit));
     }
     tape.release();
-    var list = new StringBuilder("[");
-    for (String path : paths) {
-      JsonText.quote(path, list.append(list.length() > 1 ? "," : ""));
-    }
-    return list.append(']').toString();
+    return paths.toJson();
   }
 }

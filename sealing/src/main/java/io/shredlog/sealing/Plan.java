@@ -21,6 +21,7 @@ public final class Plan {
   private static final int FIRST_HOLE = 0;
   private static final int FIRST_PERSON = 1;
   private static final int NO_ENTRY = -1;
+  private static final int GONE_ENTRY = -2;
 
   // A hole can be two bytes of an event and takes twenty here. Past this share, an event's holes
   // are
@@ -150,7 +151,10 @@ public final class Plan {
 
   private void needKey(int row) {
     if (keyEntries.get(row, 0) == NO_ENTRY) {
-      keyEntries.set(row, 0, keys.add(people[2 * row], people[2 * row + 1]));
+      long hi = people[2 * row];
+      long lo = people[2 * row + 1];
+      keyEntries.set(
+          row, 0, hi == Cast.GONE.hi() && lo == Cast.GONE.lo() ? GONE_ENTRY : keys.add(hi, lo));
     }
   }
 
@@ -281,8 +285,7 @@ public final class Plan {
   private boolean anyErased(int event, boolean needsKeys) {
     boolean any = false;
     for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
-      int entry = keyEntries.get(row, 0);
-      Outcome outcome = entry == NO_ENTRY ? Outcome.LIVE : keys.outcome(entry);
+      Outcome outcome = outcome(row);
       if (outcome == Outcome.ERASED) {
         any = true;
       } else if (outcome == Outcome.PENDING || (needsKeys && outcome != Outcome.LIVE)) {
@@ -296,8 +299,16 @@ public final class Plan {
   /** For an event in which someone is erased, so that what is everyone's goes too. */
   private boolean isErased(int event, int hole) {
     int owner = holes.owner(hole);
-    return owner == Holes.EVERYONE
-        || keys.outcome(keyEntries.get(firstPerson(event) + owner, 0)) == Outcome.ERASED;
+    return owner == Holes.EVERYONE || outcome(firstPerson(event) + owner) == Outcome.ERASED;
+  }
+
+  private Outcome outcome(int row) {
+    int entry = keyEntries.get(row, 0);
+    return switch (entry) {
+      case NO_ENTRY -> Outcome.LIVE;
+      case GONE_ENTRY -> Outcome.ERASED;
+      default -> keys.outcome(entry);
+    };
   }
 
   private int firstHole(int event) {

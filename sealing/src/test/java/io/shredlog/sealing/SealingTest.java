@@ -266,6 +266,44 @@ class SealingTest {
         .isEqualTo(json("['header:ip','value']"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+  $.by | $.name | $.city | {'by':'ada','name':'A','city':'Hull'}
+  key | $.name | $.city | {'name':'A','city':'Hull'}
+  header:by | $.name | $.city | {'name':'A','city':'Hull'}
+  $.by.id | $.by | $.city | {'by':{'id':'ada'},'city':'Hull'}
+  $.all.*.by | $.all.*.name | $.all.*.city | {'all':[{'by':'ben','city':'York'},{'by':'ada','city':'Hull'}]}
+  $.all.*~ | $.all.*.name | $.all.*.city | {'all':{'ben':{'city':'York'},'ada':{'city':'Hull'}}}
+  """)
+  void laterPolicyDropsWhatItGivesToSomeoneWhoseIdWasErased(
+      String id, String owned, String city, String value) {
+    String policy = "entities: {e: {clear: [%s], people: [{id: '%s', owns: [%s]}]}}";
+    Event event = Event.of(0, id.equals("key") ? "ada" : null, json(value));
+    event = id.equals("header:by") ? event.withHeader("by", "ada") : event;
+    Event masked =
+        new Workbench(policy.formatted(city, id, owned)).erase("ada").mask(event, Form.PRODUCED);
+    assertThat(masked.valueText()).contains("Hull").doesNotContain("ada");
+
+    var later = new Workbench(policy.formatted("", id, owned + ", " + city));
+    Event opened = later.open(later.seal(masked, Form.MASKED));
+    assertThat(opened.valueText()).isEqualTo(masked.valueText().replace("\"Hull\"", "null"));
+    assertThat(later.mask(masked, Form.MASKED)).isEqualTo(opened);
+  }
+
+  @Test
+  void idThatWasAlwaysNullDoesNotPassForAnErasedOne() {
+    Event masked =
+        order("'buyer_id':null,'buyer_name':'x','courier':null")
+            .withHeader("shredlog-erased", json("['$.courier']"));
+    assertThat(bench.scan(masked, Form.MASKED).findings())
+        .extracting(Finding::reason)
+        .containsExactly(Reason.NO_ID);
+  }
+
   @Test
   void scrubKeepsAFindingForItsAmendmentWhileReadsMaskIt() {
     Event event = order("'buyer_id':1,'seller':{'id':2},'note':'canary'");

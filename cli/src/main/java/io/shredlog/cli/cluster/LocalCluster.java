@@ -4,6 +4,7 @@ import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.node.Layout;
 import io.shredlog.node.NodeConfig;
@@ -167,6 +168,9 @@ public final class LocalCluster {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile(node.name()).toFile()));
     command.environment().put("SHREDLOG_DETACHED", "1");
+    if (files.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+      command.environment().put("SHREDLOG_CROWDED", node.has(Role.LOG) ? "busy" : "light");
+    }
     Process process = command.start();
     process.getOutputStream().close();
     return process;

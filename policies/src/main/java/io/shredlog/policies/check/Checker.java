@@ -100,7 +100,8 @@ public final class Checker {
     }
     shape
         .members()
-        .forEach((name, member) -> visit(child(path, name), member, children.place(name)));
+        .forEach(
+            (name, member) -> visit(FieldPath.member(path, name), member, children.place(name)));
     Shape each = shape.each();
     if (each != null) {
       visit(path + "[*]", each, children.other());
@@ -111,7 +112,7 @@ public final class Checker {
     } else {
       children.named().names().stream()
           .filter(name -> !shape.members().containsKey(name))
-          .forEach(name -> unused.add(child(path, name)));
+          .forEach(name -> unused.add(FieldPath.member(path, name)));
     }
   }
 
@@ -127,7 +128,7 @@ public final class Checker {
   }
 
   private void suspectsBelow(String path, Shape shape) {
-    shape.members().forEach((name, member) -> suspects(child(path, name), member));
+    shape.members().forEach((name, member) -> suspects(FieldPath.member(path, name), member));
     Shape each = shape.each();
     Shape names = shape.dataNames();
     if (each != null) {
@@ -162,11 +163,5 @@ public final class Checker {
     return traits.stream()
         .map(trait -> trait.name().toLowerCase(Locale.ROOT).replace('_', '-'))
         .toList();
-  }
-
-  private static String child(String path, String name) {
-    var text = new StringBuilder(path);
-    FieldPath.appendName(name, text);
-    return text.toString();
   }
 }

@@ -102,6 +102,13 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
     return List.copyOf(steps);
   }
 
+  /** The path of the member of that name. */
+  public static String member(String object, String name) {
+    var path = new StringBuilder(object);
+    appendName(name, path);
+    return path.toString();
+  }
+
   /** Appends the step to the member of that name. */
   public static void appendName(String name, StringBuilder path) {
     boolean bare = !name.isEmpty();

@@ -1,0 +1,73 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.JsonText;
+import io.shredlog.sealing.json.Names;
+import io.shredlog.sealing.policy.FieldPath;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The paths in a {@code shredlog-erased} header: a sorted JSON array of strings. */
+final class ErasedPaths {
+  private final TreeSet<String> paths = new TreeSet<>();
+
+  /** Reads the header at that position, if it isn't -1, with a tape that is free. */
+  ErasedPaths(EventBatch events, int event, int header, JsonTape spare) {
+    if (header >= 0) {
+      int length = Math.max(0, events.headerValueLength(event, header));
+      if (spare.scan(events.bytes(), events.headerValueStart(event, header), length)
+          == JsonTape.Result.VALID) {
+        for (int item = 1; item < spare.count(); item++) {
+          paths.add(spare.text(item));
+        }
+      }
+    }
+  }
+
+  void add(String path) {
+    paths.add(path);
+  }
+
+  boolean contains(String path) {
+    return paths.contains(path);
+  }
+
+  /** Whether it lists the value, or with the suffix ~ its name. Any step may be a placeholder. */
+  boolean contains(JsonTape tape, int value, String suffix) {
+    return spellings(tape, value).stream().anyMatch(path -> contains(path + suffix));
+  }
+
+  private List<String> spellings(JsonTape tape, int value) {
+    if (value == 0) {
+      return List.of("$");
+    }
+    return spellings(tape, tape.parent(value)).stream()
+        .flatMap(parent -> steps(parent, tape, value))
+        .distinct()
+        .filter(this::startsAny)
+        .toList();
+  }
+
+  private static Stream<String> steps(String parent, JsonTape tape, int value) {
+    if (!tape.isMember(value)) {
+      return Stream.of(parent + "[" + tape.position(value) + "]");
+    }
+    return Stream.of(tape.name(value), Names.placeholder(tape.position(value)))
+        .map(name -> FieldPath.member(parent, name));
+  }
+
+  private boolean startsAny(String prefix) {
+    String next = paths.ceiling(prefix);
+    return next != null && next.startsWith(prefix);
+  }
+
+  String toJson() {
+    var list = new StringBuilder("[");
+    for (String path : paths) {
+      JsonText.quote(path, list.append(list.length() > 1 ? "," : ""));
+    }
+    return list.append(']').toString();
+  }
+}
