@@ -11,6 +11,8 @@ Each was found by `simulation/run`. Seeds belong to the commit that found them, 
 | A follower that gave up on its leader for a moment forgot what they had agreed. In an idle group it never learnt of the last commit, and was never readmitted. | 16 of 1,500 `system` seeds | The agreement lasts for the term. `raft` had missed this because it never stopped proposing; it now has idle spells. |
 | A deposed leader answered an empty fetch with its old high watermark. | 5 of 1,200 | A leader without its lease does not answer. |
 | A node back on an old image led before its scrub had run, and sent an erased person's plaintext to a new replica. | 1 of 150, once drains were added | Entries are scrubbed as they leave a node. |
+| The auditor reported a false mismatch: a node can keep its lease for over 6 s without a tombstone that the sealer had. | 1 of 12,000 | A difference is believed only after catching up with the ledger's end. |
+| Backups were ordered by ids made from wall time, so after a clock stepped back a restore chose an older or unfinished one. | 3 of 12,000 | See the backup's history in git. |
 
 ## Faults in the checks themselves
 
@@ -24,6 +26,8 @@ Each was found by `simulation/run`. Seeds belong to the commit that found them, 
   bug; it now goes by what was done to their disks, and at most 1 seed in 500 may end so.
 - Random storms missed one planted bug in 1,000 seeds: a new ledger leader that knows of no leases.
   It needs a cut, a fail-over, an erasure and a read within five seconds, so some seeds now stage that.
+- A run writes too little to trigger a snapshot, so `system` never restored one, and missed a halt
+  that reading the code found. Half of its seeds now force snapshots.
 - A node that finds damage while running may stop. That is allowed only on the machine that was
   damaged, and only for that exception.
 

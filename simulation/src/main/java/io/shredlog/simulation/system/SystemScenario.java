@@ -5,7 +5,9 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.Standing;
+import io.shredlog.runtime.Futures;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.log.PartitionId;
 import io.shredlog.node.Node;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -96,6 +99,9 @@ public final class SystemScenario implements Nemesis.Target {
     var eraser = new Eraser(site, truth, inspector, coverage);
     var archivist = new Archivist(site, truth, coverage);
     operator.start();
+if (random.nextBoolean()) {
+site.repeat(600, this::snapshotSomething);
+}
     for (int storm = 0; storm < STORMS; storm++) {
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
       boolean backUp = truth.mustBeSealed(truth.events()) && random.nextInt(3) == 0;
@@ -117,7 +123,16 @@ public final class SystemScenario implements Nemesis.Target {
     world.runFor(Duration.ofMillis(1));
   }
 
-  private void fillStream() {
+  /** A run writes too little for any group to take a snapshot by itself. */
+private CompletableFuture<?> snapshotSomething() {
+List<Replica<?>> replicas = site.replicas();
+if (!replicas.isEmpty()) {
+replicas.get(random.nextInt(replicas.size())).snapshotNow().thenRun(() -> coverage.reached("snapshot taken"));
+}
+return Futures.done();
+}
+
+private void fillStream() {
     world.runUntil("the nodes start", site::allStarted);
     world.await(
         site.admin(
