@@ -7,10 +7,10 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.Standing;
-import io.shredlog.runtime.Futures;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.log.PartitionId;
 import io.shredlog.node.Node;
+import io.shredlog.runtime.Futures;
 import io.shredlog.simulation.Coverage;
 import io.shredlog.simulation.Fault;
 import io.shredlog.simulation.Nemesis;
@@ -99,9 +99,9 @@ public final class SystemScenario implements Nemesis.Target {
     var eraser = new Eraser(site, truth, inspector, coverage);
     var archivist = new Archivist(site, truth, coverage);
     operator.start();
-if (random.nextBoolean()) {
-site.repeat(600, this::snapshotSomething);
-}
+    if (random.nextBoolean()) {
+      site.repeat(600, this::snapshotSomething);
+    }
     for (int storm = 0; storm < STORMS; storm++) {
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
       boolean backUp = truth.mustBeSealed(truth.events()) && random.nextInt(3) == 0;
@@ -124,15 +124,18 @@ site.repeat(600, this::snapshotSomething);
   }
 
   /** A run writes too little for any group to take a snapshot by itself. */
-private CompletableFuture<?> snapshotSomething() {
-List<Replica<?>> replicas = site.replicas();
-if (!replicas.isEmpty()) {
-replicas.get(random.nextInt(replicas.size())).snapshotNow().thenRun(() -> coverage.reached("snapshot taken"));
-}
-return Futures.done();
-}
+  private CompletableFuture<?> snapshotSomething() {
+    List<Replica<?>> replicas = site.replicas();
+    if (!replicas.isEmpty()) {
+      replicas
+          .get(random.nextInt(replicas.size()))
+          .snapshotNow()
+          .thenRun(() -> coverage.reached("snapshot taken"));
+    }
+    return Futures.done();
+  }
 
-private void fillStream() {
+  private void fillStream() {
     world.runUntil("the nodes start", site::allStarted);
     world.await(
         site.admin(
