@@ -16,10 +16,12 @@ import io.shredlog.kafka.topics.TopicAdminApi;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.KafkaServer;
 import io.shredlog.kafka.wire.Limits;
+import io.shredlog.kafka.wire.ReplyMemory;
 import io.shredlog.log.Partitions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +58,14 @@ public final class KafkaService implements AutoCloseable {
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
     shared.addAll(new TopicAdminApi(node, guard).apis());
-    shared.addAll(new FetchApi(partitions, node.metadata(), guard).apis());
+
     shared.addAll(new MembershipApi(node, gate).apis());
     shared.addAll(new OffsetsApi(node, gate, offsets).apis());
     shared.addAll(new GroupAdminApi(gate).apis());
-    Supplier<List<Api<?>>> forOneConnection =
-        () -> {
+    Function<ReplyMemory, List<Api<?>>> forOneConnection =
+        replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
+          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(
               new ProduceApi(partitions.appender(), node.metadata(), guard, node.env().entropy())
                   .apis());

@@ -3,9 +3,7 @@ package io.shredlog.acceptance.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
-import io.shredlog.benchmark.operator.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
@@ -32,7 +30,6 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,7 +44,7 @@ import tools.jackson.databind.JsonNode;
  * error and no personal value. {@code -Dshredlog.fuzz=N} makes it N times as long.
  */
 @Timeout(900)
-class BadInputTest {
+class BadInputTest extends SharedCluster {
   private static final int EFFORT = Integer.getInteger("shredlog.fuzz", 1);
   private static final int CRC_OFFSET = 17;
   private static final List<String> ODD_VALUES =
@@ -72,22 +69,15 @@ class BadInputTest {
           "[{}]",
           "{}");
 
-  private static LocalCluster cluster;
-
   private final Random random = new Random(5);
 
   @BeforeAll
   static void start() {
-    cluster = Clusters.start();
+
     Path policy = Orders.policyIn(cluster.scratch());
     cluster.shredlog().run("stream", "create", "fuzzed", "--partitions", 1, "--policy", policy);
     cluster.shredlog().run("stream", "create", "plain", "--partitions", 1, "--no-personal-data");
     cluster.shredlog().run("stream", "create", "healthy", "--partitions", 3, "--policy", policy);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
   }
 
   @AfterEach
@@ -177,6 +167,38 @@ class BadInputTest {
             .flatMap(Set::stream);
 
     assertThat(outcomes).contains(Errors.MESSAGE_TOO_LARGE).doesNotContain(Errors.NONE);
+  }
+
+  @Test
+  void hundredsOfReadersThatAskForEverythingAndReadNothingStopNobody() throws Exception {
+    cluster.shredlog().run("stream", "create", "bulky", "--partitions", 1, "--no-personal-data");
+    int events = 40_000;
+    try (var producer = Account.on(cluster, "w").producer("compression.type=lz4")) {
+      String value = "x".repeat(1000);
+      IntStream.range(0, events).forEach(_ -> producer.send(new ProducerRecord<>("bulky", value)));
+    }
+    var fetch =
+        new Requests("bulky", "group").fetch().setMinBytes(Integer.MAX_VALUE).setMaxWaitMs(3000);
+    fetch.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(Integer.MAX_VALUE);
+    List<Wire> hogs = new ArrayList<>();
+    try (var consumer = Account.on(cluster, "reader").consumer()) {
+      int leader = consumer.partitionsFor("bulky").getFirst().leader().id() - 1;
+      // In waves, so that each could have 16 MiB: nearly 5 GiB in all.
+      while (hogs.size() < 300) {
+        for (int i = 0; i < 10; i++) {
+          hogs.add(connect(leader));
+          hogs.getLast().send(hogs.getLast().encode(fetch, 12));
+        }
+        Program.await(() -> hogs.stream().allMatch(Wire::hasReply), () -> hogs.size() + " readers");
+      }
+
+      consumer.assign(List.of(new TopicPartition("bulky", 0)));
+      assertThat(Polls.records(consumer, events).getLast().offset()).isEqualTo(events - 1);
+    } finally {
+      for (Wire hog : hogs) {
+        hog.close();
+      }
+    }
   }
 
   @Test

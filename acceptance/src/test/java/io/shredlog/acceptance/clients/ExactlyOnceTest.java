@@ -3,7 +3,6 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
@@ -16,35 +15,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** What "exactly once" asks of producers and consumers is enough, with refusals and crashes. */
-class ExactlyOnceTest {
+class ExactlyOnceTest extends SharedCluster {
   private static final int PARTITIONS = 9;
   private static final String PYTHON = "/usr/bin/python3";
 
-  private static LocalCluster cluster;
-
   private final Orders orders = new Orders();
-  private final List<Program> programs = new ArrayList<>();
-
-  @BeforeAll
-  static void start() {
-    cluster = Clusters.start();
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
-  @AfterEach
-  void killPrograms() {
-    programs.forEach(Program::close);
-  }
 
   @Test
   void idempotentProducersOutlastARegistryOutageAndALeadersDeath() {

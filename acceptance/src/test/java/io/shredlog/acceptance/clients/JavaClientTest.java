@@ -3,8 +3,6 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.acceptance.Clusters;
-import io.shredlog.benchmark.operator.LocalCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,14 +33,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The protocol's corners, as the Java client meets them. */
-class JavaClientTest {
-  private static LocalCluster cluster;
+class JavaClientTest extends SharedCluster {
+
   private static Account account;
   private static Admin admin;
 
   @BeforeAll
   static void start() {
-    cluster = Clusters.start();
+
     account = Account.on(cluster, "java");
     admin = account.admin();
   }
@@ -50,7 +48,6 @@ class JavaClientTest {
   @AfterAll
   static void stop() {
     admin.close();
-    cluster.close();
   }
 
   @Test

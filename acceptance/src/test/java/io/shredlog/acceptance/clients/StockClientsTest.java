@@ -2,40 +2,18 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
-import io.shredlog.benchmark.operator.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Other people's clients, in their own processes, against a real cluster. */
-class StockClientsTest {
-  private static LocalCluster cluster;
+class StockClientsTest extends SharedCluster {
 
   private final Orders orders = new Orders();
-  private final List<Program> programs = new ArrayList<>();
-
-  @BeforeAll
-  static void start() {
-    cluster = Clusters.start();
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
-  @AfterEach
-  void killPrograms() {
-    programs.forEach(Program::close);
-  }
 
   @Test
   void everyClientWritesAndReadsThroughAWholeMigration() {
@@ -116,6 +94,8 @@ class StockClientsTest {
     tool("TopicCommand", "--create --topic tools --partitions 2 --config retention.ms=86400000");
     assertThat(tool("TopicCommand", "--describe --topic tools"))
         .contains("PartitionCount: 2", "ReplicationFactor: 3", "retention.ms=86400000");
+    assertThat(tool("ConfigCommand", "--describe --all --topic tools"))
+        .contains("cleanup.policy=delete");
     Account account = Account.on(cluster, "tools-reader");
     List<String> lines = List.of("k\tone", "k\ttwo", "k\tthree");
     track(StockClient.KCAT.produce(account, "tools", "none", lines)).succeed();

@@ -56,11 +56,24 @@ final class Wire implements AutoCloseable {
         .map(frame -> AbstractResponse.parseResponse(frame, header(request, version)));
   }
 
+  void send(byte[] frame) throws IOException {
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(4 + frame.length).putInt(frame.length).put(frame).array());
+  }
+
+  /** Whether a reply has begun to arrive. */
+  boolean hasReply() {
+    try {
+      return socket.getInputStream().available() > 0;
+    } catch (IOException closed) {
+      return false;
+    }
+  }
+
   Optional<ByteBuffer> exchange(byte[] frame) throws SocketTimeoutException {
     try {
-      socket
-          .getOutputStream()
-          .write(ByteBuffer.allocate(4 + frame.length).putInt(frame.length).put(frame).array());
+      send(frame);
       var in = new DataInputStream(socket.getInputStream());
       return Optional.of(ByteBuffer.wrap(in.readNBytes(in.readInt())));
     } catch (SocketTimeoutException silent) {

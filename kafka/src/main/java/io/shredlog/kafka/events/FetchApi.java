@@ -10,11 +10,13 @@ import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Batches;
 import io.shredlog.kafka.wire.Reply;
+import io.shredlog.kafka.wire.ReplyMemory;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.log.Fetch;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
 import io.shredlog.runtime.Futures;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -55,11 +57,13 @@ public final class FetchApi {
   private final Partitions partitions;
   private final Metadata metadata;
   private final Guard guard;
+  private final ReplyMemory replies;
 
-  public FetchApi(Partitions partitions, Metadata metadata, Guard guard) {
+  public FetchApi(Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies) {
     this.partitions = partitions;
     this.metadata = metadata;
     this.guard = guard;
+    this.replies = replies;
   }
 
   public List<Api<?>> apis() {
@@ -96,7 +100,7 @@ public final class FetchApi {
       return completedFuture(Reply.of(reply(data, List.of(), otherwise)));
     }
     boolean takesEmptyBatches = request.requestVersion() >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES;
-    int maxBytes = Math.clamp(data.maxBytes(), 0, MAX_REPLY_BYTES);
+    int maxBytes = Math.clamp(data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes()));
     var fetch =
         new Fetch(
             new Fetch.Reader(request.consumer(), takesEmptyBatches),
@@ -109,7 +113,36 @@ public final class FetchApi {
         .thenApply(
             answer ->
                 new Reply.Perishable(
-                    () -> reply(data, answer.release(), otherwise), answer::stillValid));
+                    () -> reply(data, fit(answer.release()), otherwise), answer::stillValid));
+  }
+
+  /**
+   * Drops the batches for which there is no longer room, as when many fetches end together. Only a
+   * partition's last batches go, so the client just asks for them again.
+   */
+  private List<Fetch.Part> fit(List<Fetch.Part> parts) {
+    long room = replies.roomBytes();
+    boolean first = true;
+    List<Fetch.Part> fitted = new ArrayList<>(parts.size());
+    for (Fetch.Part part : parts) {
+      int kept = 0;
+      for (ByteBuffer batch : part.batches()) {
+        if (batch.remaining() > room && !(first && replies.hasSpare())) {
+          break;
+        }
+        room -= batch.remaining();
+        first = false;
+        kept++;
+      }
+      fitted.add(
+          new Fetch.Part(
+              part.partition(),
+              part.outcome(),
+              part.logStartOffset(),
+              part.highWatermark(),
+              part.batches().subList(0, kept)));
+    }
+    return fitted;
   }
 
   /** Lists the request's partitions, in its order. Those with no part get the error. */

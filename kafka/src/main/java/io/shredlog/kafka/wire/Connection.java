@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.shredlog.runtime.Futures;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -36,11 +35,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final class Turn {
     final Conversation.Call call;
     final int bytes;
+    final RequestMemory.Claim claim;
     @Nullable CompletableFuture<Reply> reply;
 
-    Turn(Conversation.Call call, int bytes) {
+    Turn(Conversation.Call call, FrameReader.Frame frame) {
       this.call = call;
-      this.bytes = bytes;
+      this.bytes = frame.bytes().capacity();
+      this.claim = frame.claim();
     }
 
     boolean overlaps() {
@@ -51,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Conversation conversation;
   private final Limits limits;
-  private final RequestMemory memory;
+  private final ReplyMemory replies;
   private final FrameReader frames;
   private final long connectedAtNanos = System.nanoTime();
 
@@ -67,12 +68,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean advancing;
   private boolean closed;
 
-  Connection(Channel channel, Conversation conversation, Limits limits, RequestMemory memory) {
+  Connection(
+      Channel channel,
+      Conversation conversation,
+      Limits limits,
+      RequestMemory requests,
+      ReplyMemory replies) {
     this.channel = channel;
     this.conversation = conversation;
     this.limits = limits;
-    this.memory = memory;
-    this.frames = new FrameReader(memory, this::advanceLater);
+    this.replies = replies;
+    this.frames = new FrameReader(requests, this::advanceLater);
   }
 
   @Override
@@ -150,23 +156,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 && last.reply != null
                 && turns.size() < Limits.PIPELINED_REQUESTS
                 && turnBytes < Limits.PIPELINED_BYTES;
-    ByteBuffer frame = mayRead ? frames.next(conversation.loggedIn()) : null;
+    FrameReader.Frame frame = mayRead ? frames.next(conversation) : null;
     if (frame == null) {
       return false;
     }
     quietSinceNanos = System.nanoTime();
     try {
-      Optional<byte[]> token = conversation.answerBareToken(frame);
+      Optional<byte[]> token = conversation.answerBareToken(frame.bytes());
       if (token.isPresent()) {
         send(
             channel.alloc().ioBuffer().writeInt(token.get().length).writeBytes(token.get()),
             () -> true);
       } else {
-        turns.add(new Turn(conversation.decode(frame), frame.capacity()));
-        turnBytes += frame.capacity();
+        turns.add(new Turn(conversation.decode(frame.bytes()), frame));
+        turnBytes += turns.getLast().bytes;
       }
     } catch (RuntimeException e) {
-      memory.release(frame.capacity());
+      frame.claim().close();
       throw e;
     }
     return true;
@@ -205,7 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (turns.remove(turn)) {
       turnBytes -= turn.bytes;
-      memory.release(turn.bytes);
+      turn.claim.close();
     }
     quietSinceNanos = System.nanoTime();
     return true;
@@ -216,12 +222,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void send(ByteBuf frame, BooleanSupplier valid) {
+    int bytes = frame.readableBytes();
+    replies.hold(bytes);
     leaving = valid;
     leavingSinceNanos = System.nanoTime();
     channel
         .writeAndFlush(frame)
         .addListener(
             sent -> {
+              replies.release(bytes);
               leaving = null;
               if (sent.isSuccess()) {
                 advance();
@@ -272,7 +281,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     for (Turn turn : turns) {
       // A request's bytes stay in use until its handler has finished, whoever is listening.
       CompletableFuture<?> finished = turn.reply == null ? Futures.done() : turn.reply;
-      finished.whenComplete((_, _) -> memory.release(turn.bytes));
+      finished.whenComplete((_, _) -> turn.claim.close());
     }
     turns.clear();
     channel.close();

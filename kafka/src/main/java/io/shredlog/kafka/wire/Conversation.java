@@ -47,6 +47,12 @@ final class Conversation {
     return login == null || login.proven() != null;
   }
 
+  /** Whose share of memory its requests count against: its user's, or with none its own. */
+  Object owner() {
+    Peer.Login proven = login == null ? null : login.proven();
+    return proven == null ? this : proven.user();
+  }
+
   /** The answer to a frame that is a bare SASL token, or nothing if the frame is a request. */
   Optional<byte[]> answerBareToken(ByteBuffer frame) {
     if (login == null || !login.expectsBareToken()) {

@@ -3,7 +3,6 @@ package io.shredlog.kafka.wire;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * before any is allocated. Confined to the connection's thread.
  */
 final class FrameReader {
+  /** A whole request, and the claim on memory that its reader must close. */
+  record Frame(ByteBuffer bytes, RequestMemory.Claim claim) {}
+
   private final RequestMemory memory;
   private final Runnable onMemory;
   private final ArrayDeque<ByteBuf> input = new ArrayDeque<>();
 
   // The size, then the API key, which is also the frame's first two bytes.
   private final ByteBuffer start = ByteBuffer.allocate(Integer.BYTES + Short.BYTES);
-  private @Nullable CompletableFuture<Void> reservation;
+  private RequestMemory.@Nullable Claim claim;
   private @Nullable ByteBuffer frame;
 
   /** The callback runs, on any thread, when a request that had to wait for memory may go on. */
@@ -38,27 +40,27 @@ final class FrameReader {
 
   /** Whether part of a request has arrived, and only the client is holding up the rest. */
   boolean awaitingClient() {
-    return start.position() > 0 && (reservation == null || reservation.isDone());
+    return start.position() > 0 && (claim == null || claim.granted().isDone());
   }
 
-  /** The next whole frame, if there is one. The caller must release its capacity to the memory. */
-  @Nullable ByteBuffer next(boolean loggedIn) {
+  /** The next whole frame, if there is one. */
+  @Nullable Frame next(Conversation conversation) {
     if (!fill(start)) {
       return null;
     }
     int size = start.getInt(0);
     short key = start.getShort(Integer.BYTES);
-    if (reservation == null) {
+    if (claim == null) {
       int limit = key == ApiKeys.PRODUCE.id ? Limits.PRODUCE_BYTES : Limits.OTHER_BYTES;
-      if (size < Short.BYTES || size > (loggedIn ? limit : Limits.SMALL_BYTES)) {
+      if (size < Short.BYTES || size > (conversation.loggedIn() ? limit : Limits.SMALL_BYTES)) {
         throw new BadRequestException("a request's size is out of range");
       }
-      reservation = memory.reserve(size);
-      if (!reservation.isDone()) {
-        reservation.thenRun(onMemory);
+      claim = memory.claim(conversation.owner(), size);
+      if (!claim.granted().isDone()) {
+        claim.granted().thenRun(onMemory);
       }
     }
-    if (!reservation.isDone()) {
+    if (!claim.granted().isDone()) {
       return null;
     }
     if (frame == null) {
@@ -67,9 +69,9 @@ final class FrameReader {
     if (!fill(frame)) {
       return null;
     }
-    ByteBuffer whole = frame.flip();
+    var whole = new Frame(frame.flip(), claim);
     frame = null;
-    reservation = null;
+    claim = null;
     start.clear();
     return whole;
   }
@@ -77,10 +79,10 @@ final class FrameReader {
   void close() {
     input.forEach(ByteBuf::release);
     input.clear();
-    if (reservation != null && !reservation.cancel(false)) {
-      memory.release(start.getInt(0));
+    if (claim != null) {
+      claim.close();
     }
-    reservation = null;
+    claim = null;
     frame = null;
   }
 

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,11 @@ public final class KafkaServer implements AutoCloseable {
    */
   public record Security(Supplier<SslContext> tls, Passwords passwords) {}
 
-  private final Supplier<List<Api<?>>> apis;
+  private final Function<ReplyMemory, List<Api<?>>> apis;
   private final @Nullable Security security;
   private final Limits limits;
-  private final RequestMemory memory;
+  private final RequestMemory requests;
+  private final ReplyMemory replies;
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoopGroup threads;
   private final Channel listener;
@@ -47,7 +49,7 @@ public final class KafkaServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable Security security,
       Limits limits,
-      Supplier<List<Api<?>>> apis) {
+      Function<ReplyMemory, List<Api<?>>> apis) {
     if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw Refusal.invalid(
           "Kafka clients can be served beyond loopback only with TLS. Run `shredlog cluster init`.");
@@ -55,7 +57,8 @@ public final class KafkaServer implements AutoCloseable {
     this.apis = apis;
     this.security = security;
     this.limits = limits;
-    this.memory = new RequestMemory(limits.requestMemoryBytes());
+    this.requests = new RequestMemory(limits.memoryBytes());
+    this.replies = new ReplyMemory(limits.memoryBytes());
     this.threads =
         new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
@@ -105,10 +108,10 @@ public final class KafkaServer implements AutoCloseable {
     }
     var conversation =
         new Conversation(
-            apis.get(),
+            apis.apply(replies),
             channel.remoteAddress().getAddress(),
             security == null ? null : security.passwords());
-    channel.pipeline().addLast(new Connection(channel, conversation, limits, memory));
+    channel.pipeline().addLast(new Connection(channel, conversation, limits, requests, replies));
   }
 
   /** Closes the listener and every connection. */

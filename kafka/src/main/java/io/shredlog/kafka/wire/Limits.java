@@ -5,13 +5,14 @@ import java.time.Duration;
 /**
  * What clients may cost a node.
  *
- * @param requestMemoryBytes for large requests that are being read or answered, over all clients
+ * @param memoryBytes over all clients, for large requests that are being read or answered, and as
+ *     much again for replies that are unread
  * @param login from connecting to a proven password
  * @param transfer for one request to arrive, or one reply to leave, once it has begun to
  * @param idle for a connection with nothing to do
  */
 public record Limits(
-    int connections, long requestMemoryBytes, Duration login, Duration transfer, Duration idle) {
+    int connections, long memoryBytes, Duration login, Duration transfer, Duration idle) {
 
   /** The largest Produce request. */
   public static final int PRODUCE_BYTES = 64 << 20;

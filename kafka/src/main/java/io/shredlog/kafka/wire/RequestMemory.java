@@ -1,56 +1,95 @@
 package io.shredlog.kafka.wire;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** The bytes that all connections' large requests may hold, granted in order. Thread-safe. */
+/**
+ * The bytes that all connections' large requests may hold. They are granted in order, except that
+ * no owner gets more than half, and one that is waiting for its own half holds up nobody else.
+ * Thread-safe.
+ */
 final class RequestMemory {
-  private record Waiter(long bytes, CompletableFuture<Void> granted) {}
+  /** One request's claim. It must be closed, whether or not it was granted. */
+  final class Claim {
+    private final Object owner;
+    private final long bytes;
+    private final CompletableFuture<Void> granted = new CompletableFuture<>();
 
-  // A connection waits for one request at a time, so the connection limit bounds this queue.
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private Claim(Object owner, long bytes) {
+      this.owner = owner;
+      this.bytes = bytes;
+    }
+
+    CompletableFuture<Void> granted() {
+      return granted;
+    }
+
+    void close() {
+      if (bytes > 0) {
+        withdraw(this);
+        grant();
+      }
+    }
+  }
+
+  // A connection waits for one request at a time, so the connection limit bounds these.
+  private final Set<Claim> waiting = new LinkedHashSet<>();
+  private final Map<Object, Long> heldByOwner = new HashMap<>();
+  private final long shareBytes;
   private long freeBytes;
 
   RequestMemory(long bytes) {
     freeBytes = bytes;
+    shareBytes = bytes / 2;
   }
 
-  /** Completes once the bytes are the caller's to release. Cancel it to stop waiting. */
-  CompletableFuture<Void> reserve(int requestBytes) {
-    var granted = new CompletableFuture<Void>();
-    if (requestBytes <= Limits.SMALL_BYTES) {
-      granted.complete(null);
-      return granted;
+  /** A small request is granted at once, and isn't counted. */
+  Claim claim(Object owner, int requestBytes) {
+    var claim = new Claim(owner, requestBytes <= Limits.SMALL_BYTES ? 0 : requestBytes);
+    if (claim.bytes == 0) {
+      claim.granted.complete(null);
+      return claim;
     }
     synchronized (this) {
-      waiters.add(new Waiter(requestBytes, granted));
+      waiting.add(claim);
     }
-    grant(0);
-    return granted;
+    grant();
+    return claim;
   }
 
-  void release(int requestBytes) {
-    if (requestBytes > Limits.SMALL_BYTES) {
-      grant(requestBytes);
+  private synchronized void withdraw(Claim claim) {
+    if (!waiting.remove(claim)) {
+      freeBytes += claim.bytes;
+      heldByOwner.computeIfPresent(
+          claim.owner, (_, held) -> held == claim.bytes ? null : held - claim.bytes);
     }
   }
 
-  private void grant(long releasedBytes) {
-    List<Waiter> served = new ArrayList<>();
-    synchronized (this) {
-      freeBytes += releasedBytes;
-      waiters.removeIf(waiter -> waiter.granted.isCancelled());
-      while (!waiters.isEmpty() && waiters.getFirst().bytes <= freeBytes) {
-        freeBytes -= waiters.getFirst().bytes;
-        served.add(waiters.removeFirst());
+  private void grant() {
+    takeTurns().forEach(claim -> claim.granted.complete(null));
+  }
+
+  private synchronized List<Claim> takeTurns() {
+    List<Claim> served = new ArrayList<>();
+    Set<Object> overShare = new LinkedHashSet<>();
+    for (Claim claim : waiting) {
+      long held = heldByOwner.getOrDefault(claim.owner, 0L);
+      if (overShare.contains(claim.owner) || (held > 0 && held + claim.bytes > shareBytes)) {
+        overShare.add(claim.owner);
+      } else if (claim.bytes > freeBytes) {
+        break;
+      } else {
+        freeBytes -= claim.bytes;
+        heldByOwner.put(claim.owner, held + claim.bytes);
+        served.add(claim);
       }
     }
-    for (Waiter waiter : served) {
-      if (!waiter.granted.complete(null)) {
-        grant(waiter.bytes);
-      }
-    }
+    served.forEach(waiting::remove);
+    return served;
   }
 }

@@ -236,7 +236,7 @@ class KafkaServerTest {
   void withoutTlsOnlyLoopbackIsServed() {
     var beyond = InetSocketAddress.createUnresolved("node.invalid", 0);
 
-    assertThatThrownBy(() -> new KafkaServer(beyond, null, Limits.standard(), List::of))
+    assertThatThrownBy(() -> new KafkaServer(beyond, null, Limits.standard(), _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("only with TLS");
   }
@@ -245,7 +245,8 @@ class KafkaServerTest {
   void aPortInUseIsNamed() throws Exception {
     start(Limits.standard());
 
-    assertThatThrownBy(() -> new KafkaServer(server.address(), null, Limits.standard(), List::of))
+    assertThatThrownBy(
+            () -> new KafkaServer(server.address(), null, Limits.standard(), _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(":" + server.address().getPort());
   }
@@ -255,7 +256,7 @@ class KafkaServerTest {
         List.of(
             new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, _ -> begin()),
             new Api<>(ApiKeys.FETCH, 4, 12, FetchRequest.class, _ -> begin()));
-    server = new KafkaServer(ANY_PORT, null, limits, () -> apis);
+    server = new KafkaServer(ANY_PORT, null, limits, _ -> apis);
     open.add(server);
     return connect();
   }

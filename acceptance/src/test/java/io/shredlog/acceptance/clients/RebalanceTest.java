@@ -1,0 +1,108 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members come and go under load, while the stream is migrated and nodes are killed. */
+class RebalanceTest extends SharedCluster {
+  private static final int PARTITIONS = 6;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final ArrayDeque<KafkaConsumer<String, String>> members = new ArrayDeque<>();
+  private final Map<Integer, Long> nextOffsets = new HashMap<>();
+  private int written;
+  private int read;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void membersThatCommitAsTheyHandOverGetEachEventOnce(String protocol) {
+    String stream = protocol;
+    var shredlog = cluster.shredlog();
+    shredlog.run("stream", "create", stream, "--partitions", PARTITIONS, "--plaintext");
+    List<Runnable> upheavals =
+        List.of(
+            () ->
+                shredlog.run(
+                    "migrate",
+                    "run",
+                    stream,
+                    "--policy",
+                    Orders.policyIn(cluster.scratch()),
+                    "--until",
+                    "backfill",
+                    "--yes"),
+            () -> killAndRestart(0),
+            () -> shredlog.run("migrate", "cutover", stream, "--all"),
+            () -> killAndRestart(1),
+            () -> killAndRestart(2),
+            () -> shredlog.run("migrate", "retire", stream, "--yes"));
+    try (var producer = Account.on(cluster, "w").producer()) {
+      join(stream, protocol);
+      for (Runnable upheaval : upheavals) {
+        for (int i = 0; i < 6000; i++, written++) {
+          producer.send(
+              new ProducerRecord<>(
+                  stream, i % PARTITIONS, "k", Orders.order("w", written, "b" + i)));
+        }
+        join(stream, protocol);
+        pollAll();
+        upheaval.run();
+        Program.await(() -> pollAll() && read == written, () -> read + " of " + written);
+        if (members.size() > 2) {
+          members.removeFirst().close();
+        }
+      }
+    } finally {
+      members.forEach(KafkaConsumer::close);
+    }
+
+    assertThat(nextOffsets.values()).hasSize(PARTITIONS).containsOnly((long) written / PARTITIONS);
+  }
+
+  private static void killAndRestart(int node) {
+    cluster.nodes().get(node).kill();
+    cluster.restart();
+  }
+
+  private void join(String stream, String protocol) {
+    var member = Account.on(cluster, "team-" + protocol).consumer("group.protocol=" + protocol);
+    member.subscribe(
+        List.of(stream),
+        new ConsumerRebalanceListener() {
+          @Override
+          public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            member.commitSync(PATIENCE);
+          }
+
+          @Override
+          public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+        });
+    members.add(member);
+  }
+
+  /** Polls each member once, and says whether all of them have partitions, and share them all. */
+  private boolean pollAll() {
+    for (var member : members) {
+      for (var record : member.poll(Polls.BRIEFLY)) {
+        assertThat(record.offset()).isEqualTo(nextOffsets.getOrDefault(record.partition(), 0L));
+        assertThat(record.value()).contains(Orders.CANARY);
+        nextOffsets.put(record.partition(), record.offset() + 1);
+        read++;
+      }
+    }
+    return members.stream().noneMatch(member -> member.assignment().isEmpty())
+        && members.stream().mapToInt(member -> member.assignment().size()).sum() == PARTITIONS;
+  }
+}

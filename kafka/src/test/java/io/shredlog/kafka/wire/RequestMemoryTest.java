@@ -1,0 +1,35 @@
+package io.shredlog.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RequestMemoryTest {
+  private final RequestMemory memory = new RequestMemory(200_000);
+
+  @Test
+  void aGreedyUserWaitsForItsOwnHalfAndHoldsUpNobody() {
+    RequestMemory.Claim held = memory.claim("greedy", 90_000);
+    RequestMemory.Claim more = memory.claim("greedy", 90_000);
+
+    assertThat(more.granted()).isNotDone();
+    assertThat(memory.claim("modest", 50_000).granted()).isDone();
+
+    held.close();
+    assertThat(more.granted()).isDone();
+  }
+
+  @Test
+  void aLargeRequestIsNotOvertakenAndGivingUpFreesTheQueue() {
+    memory.claim("a", 90_000);
+    memory.claim("b", 90_000);
+    RequestMemory.Claim large = memory.claim("c", 90_000);
+    RequestMemory.Claim smaller = memory.claim("d", 20_000);
+    assertThat(smaller.granted()).isNotDone();
+
+    large.close();
+
+    assertThat(smaller.granted()).isDone();
+    assertThat(memory.claim("e", 20_000).granted()).isNotDone();
+  }
+}
