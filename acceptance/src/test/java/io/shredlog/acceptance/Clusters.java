@@ -9,8 +9,9 @@ import java.util.List;
  * and the servers' logs.
  */
 public final class Clusters {
-  /** The repository's launcher. */
-  public static final Path LAUNCHER = Path.of(System.getProperty("shredlog.root"), "shredlog");
+  /** The package's launcher. The repository's might start a build under another test's feet. */
+  public static final Path LAUNCHER =
+      Path.of(System.getProperty("shredlog.root"), "distribution/target/shredlog/bin/shredlog");
 
   private Clusters() {}
 

@@ -5,13 +5,18 @@ import io.shredlog.benchmark.job.Report;
 import io.shredlog.benchmark.job.Workload;
 import io.shredlog.benchmark.operator.Cores;
 import io.shredlog.benchmark.operator.RunFailed;
+import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.promises.Fault;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "main-job",
@@ -35,6 +40,7 @@ final class MainJobCommand implements Callable<Integer> {
     }
   }
 
+  @Spec private CommandSpec command = CommandSpec.create();
   @Mixin private final RunOptions options = new RunOptions();
   @Mixin private final GivenCluster given = new GivenCluster();
 
@@ -58,19 +64,33 @@ final class MainJobCommand implements Callable<Integer> {
   private @Nullable Integer serverCores;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException, InterruptedException {
     if (events != null && events < FEWEST_EVENTS) {
       throw new RunFailed("--events must be " + FEWEST_EVENTS + " or more.");
     }
+    Cores all = Cores.available();
+    Cores servers = all.first(serverCores == null ? size.serverCores() : Math.max(1, serverCores));
+    if (size == Size.SMALL && !given.isGiven() && servers.count() < all.count()) {
+      return relaunchOn(servers);
+    }
     Workload workload = events == null ? size.workload() : size.workload().withHistory(events);
-    return (given.isGiven() ? onGivenCluster(workload) : onOwnCluster(workload))
+    return (given.isGiven() ? onGivenCluster(workload) : onOwnCluster(workload, servers))
         .print(options.json);
   }
 
-  private Report onOwnCluster(Workload workload) {
-    Cores all = Cores.available();
-    Cores servers = all.first(serverCores == null ? size.serverCores() : Math.max(1, serverCores));
-    (size == Size.SMALL ? servers : all.without(servers)).pinThisProcess();
+  // A JVM sizes its compiler and collector at its start, so pinning this one would overload the
+  // cores.
+  private int relaunchOn(Cores cores) throws IOException, InterruptedException {
+    var words = new ArrayList<>(cores.wrapper());
+    words.add(Shredlog.ownLauncher().toString());
+    words.addAll(command.root().commandLine().getParseResult().originalArgs());
+    Process child = new ProcessBuilder(words).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(child::destroy));
+    return child.waitFor();
+  }
+
+  private Report onOwnCluster(Workload workload, Cores servers) {
+    Cores.available().without(servers).pinThisProcess();
     if (faults) {
       return options.campaign(
           workload.withBackfillOf(COMPANION_BACKFILL_SECONDS),
