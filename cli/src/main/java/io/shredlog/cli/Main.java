@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +36,11 @@ public final class Main {
   boolean help;
 
   public static void main(String[] args) {
+    // The JVM puts this for bytes that it can't decode, which would make one id of many.
+    if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println("An argument is not UTF-8 text. Use a UTF-8 terminal, or a file.");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     System.exit(commandLine().execute(withSharedOptionsLast(List.of(args))));
   }
 

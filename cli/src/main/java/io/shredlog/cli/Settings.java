@@ -12,7 +12,7 @@ import java.util.function.Function;
 public record Settings(Yaml whole, Map<String, Yaml> fields) {
   /** A whole file, which may have only these keys. */
   public static Settings read(Path file, String... known) {
-    return of(Yaml.parse(file.toString(), Documents.text(file)), known);
+    return of(Yaml.parse("file " + file, Documents.text(file)), known);
   }
 
   public static Settings of(Yaml map, String... known) {

@@ -28,7 +28,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the console in Chromium. Screenshots are left in {@code target/}. */
 class ConsoleTest {
-  private static final String HOSTILE = "<img src=x onerror=alert(1)>";
+  private static final String HOSTILE = "x<img src=x onerror=alert(1)>";
   private static final String POLICY =
       """
       type: $.type
@@ -107,7 +107,9 @@ class ConsoleTest {
     shredlog.run(
         "consumer", "apply", Folders.write(cluster.scratch().resolve("consumers.yaml"), consumers));
     shredlog.run(
-        "consumer", "set", HOSTILE, "--stream", "events", "--reads", "open", "--max-stall", "2s");
+        "consumer", "set", "billing", "--stream", "events", "--reads", "open", "--max-stall", "2s");
+    shredlog.run(
+        "consumer", "set", HOSTILE, "--stream", "events", "--reads", "open", "--max-stall", "1h");
     shredlog.run("migrate", "run", "events", "--policy", policy, "--yes", "--until", "writers");
     shredlog.run("migrate", "backfill", "events", "--max-rate", 3000, "--no-wait");
     shredlog.run("erase", "canary-7", "--ref", "TICKET-2", "--yes", "--until", "key-destroyed");
@@ -115,14 +117,7 @@ class ConsoleTest {
       kcat(cluster, "-C", "-e", "-q", "-X", "client.id=service-" + i);
     }
     kcat(
-        cluster,
-        "-C",
-        "-c",
-        "1",
-        "-X",
-        "queued.max.messages.kbytes=10",
-        "-X",
-        "client.id=" + HOSTILE);
+        cluster, "-C", "-c", "1", "-X", "queued.max.messages.kbytes=10", "-X", "client.id=billing");
   }
 
   private static void kcat(LocalCluster cluster, String... options) {

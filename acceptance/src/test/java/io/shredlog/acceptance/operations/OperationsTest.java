@@ -161,9 +161,9 @@ class OperationsTest {
           - &usual {name: billing, reads: open, max_stall: 2m}\r
           - {<<: *usual, name: search}\r
         """;
-    assertThat(apply(list + "  - {name: mail, raeds: open}\n").text()).contains("line 6", "raeds");
+    assertThat(apply(list + "  - {name: mail, raeds: open}\n").text()).contains("Line 6", "raeds");
     assertThat(apply(list + "  - {name: mail, reads: open, reads: sealed}\n").text())
-        .contains("line 6", "reads");
+        .contains("Line 6", "reads");
     assertThat(shredlog.json("consumer", "list", "--stream", "listed")).isEmpty();
 
     apply(list).orThrow();
