@@ -19,8 +19,8 @@ class BackoffTest {
   @Test
   void restGrowsWithTheLoopsDelayIsBoundedAndEndsWithIt() {
     assertThat(restAfterSteadyDelay(3 * MILLI, MILLI)).isZero();
-    assertThat(restAfterSteadyDelay(14 * MILLI, MILLI)).isBetween(4 * MILLI, 5 * MILLI);
-    assertThat(restAfterSteadyDelay(60_000 * MILLI, MILLI)).isBetween(19 * MILLI, 20 * MILLI);
+    assertThat(restAfterSteadyDelay(6 * MILLI, MILLI)).isBetween(3 * MILLI, 4 * MILLI);
+    assertThat(restAfterSteadyDelay(60_000 * MILLI, MILLI)).isBetween(29 * MILLI, 30 * MILLI);
     assertThat(backoff.restNanos(10_000 * MILLI)).isEqualTo(1000 * MILLI);
     assertThat(restAfterSteadyDelay(0, MILLI)).isZero();
   }
