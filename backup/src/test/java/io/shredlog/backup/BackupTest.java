@@ -159,8 +159,7 @@ class BackupTest {
   void aStricterPolicyTurnsEarlierSealedBackupsIntoPlaintext() {
     Site owner = Site.owner(9, POLICY).visit("ada", "ben");
     owner.backUp(store);
-    String stricter = POLICY.replace(", $.city]", "]").replace("[$.name]", "[$.name, $.city]");
-    owner.migrate(stricter, Step.READERS, Step.WRITERS);
+    owner.migrate(Site.STRICTER, Step.READERS, Step.WRITERS);
     var later = new MemoryStore();
     owner.backUp(later);
     owner.erase("ada", KEY_DESTROYED);
@@ -174,6 +173,21 @@ class BackupTest {
   }
 
   @Test
+  void aStricterPolicyMakesErasuresWaitForAnEarlierDrillEvenIfItIsOffAndItsBackupRevoked() {
+    Site owner = Site.owner(15, POLICY).visit("ada", "ben");
+    String id = owner.backUp(store).backup().id();
+    owner.attached().restore(store).loseLogNodes();
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+    owner.erase("ben", ERASED);
+    owner.migrate(Site.STRICTER, Step.READERS, Step.RETIRE);
+
+    owner.eraseAndSeeHeld("ada");
+
+    assertThat(owner.kindsOfCopy()).containsExactly("drill");
+    owner.writeOff("drill-").awaitErasure("ada", ERASED);
+  }
+
+  @Test
   void theLastBackupIsTheNewestThoughTheClocksWentBack() {
     Site owner = Site.owner(16, POLICY).visit("ada");
     owner.backUp(store);
@@ -181,6 +195,17 @@ class BackupTest {
     owner.visit("ben").backUp(store);
 
     assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void anErasureReachesTheBackupOfADeletedStreamThatIgnoredCase() {
+    Site owner = Site.owner(17, POLICY + "ids: ignore-case\n").visit("Ada", "ben");
+    owner.backUp(store);
+    owner.world.await(owner.node().streams().delete(Site.STREAM));
+
+    owner.erase("Ada", ERASED);
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN");
   }
 
   @Test

@@ -27,6 +27,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.keeper.ErasureService;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
+import io.shredlog.keeper.erasure.CopyDesk;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.KeyService;
 import io.shredlog.keys.Keys;
@@ -73,6 +74,10 @@ final class Site implements Admin, Host {
             - id: $.id
               owns: [$.name]
       """;
+
+  /** The same, with the city personal too. */
+  static final String STRICTER =
+      POLICY.replace(", $.city]", "]").replace("[$.name]", "[$.name, $.city]");
 
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final int PATIENCE = 900;
@@ -217,6 +222,27 @@ final class Site implements Admin, Host {
     job.fence(repository, repository.newest(), survivors);
     job.complete();
     return this;
+  }
+
+  /** Gives the operator's word on what no backup could tell of the old cluster's disks. */
+  Site writeOffOldDisks() {
+    return writeOff("old-disks-");
+  }
+
+  Site writeOff(String idPrefix) {
+    for (CopyDesk.Copy copy : call(CopyDesk.LIST, new CopyDesk.Filter(null))) {
+      if (copy.id().startsWith(idPrefix)) {
+        call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(copy.id(), null));
+      }
+    }
+    return this;
+  }
+
+  /** Erases a person, who must get as far as key-destroyed and no further. */
+  void eraseAndSeeHeld(String person) {
+    erase(person, ErasureState.KEY_DESTROYED);
+    sleep(Duration.ofSeconds(20));
+    assertThat(erasure(person)).isEqualTo(ErasureState.KEY_DESTROYED);
   }
 
   /** Takes a migration's steps from one through another. */

@@ -16,10 +16,13 @@ public interface Ledger {
   long NO_SLOT = -1;
 
   /**
-   * Starts the names of the only notes that a drill may write. Each declares plaintext that it has
-   * restored, in a UTF-8 description, and nobody more becomes {@code erased} until it is deleted.
+   * Starts the names of notes that a drill may write. Each declares plaintext that it has restored,
+   * in a UTF-8 description, and nobody more becomes {@code erased} until it is deleted.
    */
   String DRILL_NOTES = "drill/";
+
+  /** Starts the names of the only other notes that a drill may write. They hold no erasure up. */
+  String RESTORE_NOTES = "backup/restored/";
 
   static Ledger connect(NodeContext node) {
     return new LedgerClient(node);

@@ -58,6 +58,9 @@ class RestoreTest {
         heir.shredlog().run("backup", "restore", backup, "--takeover", "--yes");
 
         Diary restored = new Diary(heir.bootstrap()).write("ada", "dan");
+        var copies = heir.shredlog().json("copy", "list");
+        assertThat(copies.size()).isEqualTo(1);
+        heir.shredlog().run("copy", "write-off", copies.get(0).get("id").asString(), "--yes");
         heir.shredlog().run("erase", "ben", "--yes", "--timeout", 60);
         assertThat(restored.texts())
             .containsExactly("null", "null", "cat-wrote", "null", "dan-wrote");

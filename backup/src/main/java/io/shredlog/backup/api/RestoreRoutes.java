@@ -20,8 +20,13 @@ public final class RestoreRoutes {
   /** Makes the cluster read-only, and creates the streams, empty. */
   public record Begin(Claim claim, List<StreamInfo> streams, List<ConsumerInfo> consumers) {}
 
-  /** Whether there is anything to load: not if this backup was restored here before. */
-  public record Begun(boolean loading) {}
+  /**
+   * How the cluster stands.
+   *
+   * @param loading whether there is anything to load: not if this backup was restored here before
+   * @param streams the ids of the streams that it has
+   */
+  public record Begun(boolean loading, List<String> streams) {}
 
   /** Rows of a key shard, the first of which has that number. */
   public record LoadRows(int shard, int first, byte[] rows) {}

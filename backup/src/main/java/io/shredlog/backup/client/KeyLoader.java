@@ -42,11 +42,11 @@ final class KeyLoader {
             .toList());
   }
 
-  /** Loads whatever more the old cluster's replicas of a shard still have. */
-  static void salvage(Admin admin, Admin old, int shard) {
-    for (int size = sizeOf(admin, shard); ; ) {
-      KeyTables.Rows rows =
-          old.call(BackupRoutes.KEYS, new RowsFrom(shard, size, BackupJob.ROWS_PER_CHUNK, true));
+  /** Loads whatever more the old cluster's replicas of a shard have, short of destroyed slots. */
+  static void salvage(Admin admin, Admin old, int shard, int limit) {
+    for (int size = sizeOf(admin, shard); size < limit; ) {
+      int count = Math.min(BackupJob.ROWS_PER_CHUNK, limit - size);
+      KeyTables.Rows rows = old.call(BackupRoutes.KEYS, new RowsFrom(shard, size, count, true));
       if (rows.bytes().length == 0) {
         return;
       }

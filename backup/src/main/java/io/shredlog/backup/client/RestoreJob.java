@@ -16,6 +16,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
@@ -78,7 +79,8 @@ public final class RestoreJob {
             manifest.outline().consumers().stream()
                 .filter(c -> infos.stream().anyMatch(stream -> stream.id().equals(c.streamId())))
                 .toList());
-    if (admin.call(RestoreRoutes.BEGIN, begin).loading()) {
+    RestoreRoutes.Begun begun = admin.call(RestoreRoutes.BEGIN, begin);
+    if (begun.loading()) {
       KeyLoader.load(admin, repository, manifest, standing, host);
       loadEvents(streams);
       admin.call(
@@ -87,16 +89,18 @@ public final class RestoreJob {
               manifest.outline().offsets().stream()
                   .filter(offset -> !skipStreams.contains(offset.stream()))
                   .toList()));
-      // Asked again, since a policy may have been attached during a long load.
-      var policies = admin.call(BackupRoutes.CHECK, backup.claim()).policies();
-      for (StreamInfo stream : infos) {
-        String policy = policies.get(stream.id());
-        if (policy != null) {
-          attach(stream, policy);
-        }
-      }
-      admin.call(RestoreRoutes.OPEN, NOTHING);
     }
+    // Asked again, since a policy may have been attached during a long load. A drill from an
+    // earlier
+    // run needs them too, or it would take over with fields in the clear that are now personal.
+    var policies = admin.call(BackupRoutes.CHECK, backup.claim()).policies();
+    for (SavedStream stream : manifest.outline().streams()) {
+      String policy = policies.get(stream.info().id());
+      if (policy != null && begun.streams().contains(stream.info().id())) {
+        attach(stream.info(), policy);
+      }
+    }
+    admin.call(RestoreRoutes.OPEN, NOTHING);
   }
 
   private void loadEvents(List<SavedStream> streams) {
@@ -125,10 +129,7 @@ public final class RestoreJob {
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */
   private void attach(StreamInfo stream, String policy) {
-    var status =
-        admin.call(
-            MigrationRoutes.READERS,
-            new MigrationRoutes.Readers(stream.name(), policy, Reads.OPEN));
+    MigrationStatus status = order(stream.name(), policy);
     for (int polls = 0; !status.hasFinished(Step.READERS); polls++) {
       if (polls == MAX_POLLS) {
         throw Refusal.timedOut(
@@ -138,5 +139,15 @@ public final class RestoreJob {
       host.sleep(POLL);
       status = admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name()));
     }
+  }
+
+  /** An earlier run may have attached the policy as it was before an amendment. */
+  private MigrationStatus order(String stream, String policy) {
+    boolean attached =
+        admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream)).step() != Step.NONE;
+    return attached
+        ? admin.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(stream, policy))
+        : admin.call(
+            MigrationRoutes.READERS, new MigrationRoutes.Readers(stream, policy, Reads.OPEN));
   }
 }

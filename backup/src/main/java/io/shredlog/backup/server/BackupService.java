@@ -47,9 +47,7 @@ public final class BackupService {
     admin.serve(BackupRoutes.CHECK, (_, claim) -> backups.check(claim));
     admin.serve(BackupRoutes.REVOKE, (_, of) -> backups.revoke(of.backup()));
 
-    admin.serve(
-        RestoreRoutes.BEGIN,
-        (_, begin) -> restores.begin(begin).thenApply(RestoreRoutes.Begun::new));
+    admin.serve(RestoreRoutes.BEGIN, (_, begin) -> restores.begin(begin));
     admin.serve(
         RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));

@@ -7,6 +7,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.keeper.IgnoredCase;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keys.Keys;
 import io.shredlog.runtime.Futures;
@@ -18,11 +19,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups. A copy
- * is listed before it exists, and leaves the list only after its secret is destroyed.
+ * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups and
+ * drills. A backup is listed before it exists, and leaves the list only after its secret is
+ * destroyed. A drill is listed once a policy makes it plaintext, until it is written off.
  */
 final class CopyAccount {
   static final String KIND = "backup";
+  static final String DRILL = "drill";
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -116,7 +119,42 @@ final class CopyAccount {
     return Futures.all(steps).thenAccept(_ -> {});
   }
 
-  private static void list(Catalogue catalogue, Transaction tx) {
+  /** What the ids of a drill's rows start with. */
+  static String drillPrefix(String cluster) {
+    return DRILL + "-" + cluster + "-";
+  }
+
+  private void list(Catalogue catalogue, Transaction tx) {
+    listBackups(catalogue, tx);
+    for (Fact.CaseIgnored fact : catalogue.all(Fact.CaseIgnored.class)) {
+      if (tx.get(IgnoredCase.TABLE, fact.streamId()) == null) {
+        tx.put(IgnoredCase.TABLE, fact.streamId(), new IgnoredCase(fact.streamId()));
+      }
+    }
+    for (Fact.Drill drill : catalogue.all(Fact.Drill.class)) {
+      // A drill that is taking over lists its disks one by one.
+      if (!drill.cluster().equals(node.settings().clusterId())) {
+        listDrill(catalogue, drill, tx);
+      }
+    }
+  }
+
+  private static void listDrill(Catalogue catalogue, Fact.Drill drill, Transaction tx) {
+    for (Held held : drill.held()) {
+      String id = drillPrefix(drill.cluster()) + held.streamId().substring(0, 8);
+      if (tx.get(PlaintextCopy.TABLE, id) == null && catalogue.plaintext(held, tx)) {
+        String description =
+            "cluster %s, a drill of backup %s, with fields of '%s' that have since become personal"
+                .formatted(drill.cluster(), drill.backup(), held.stream());
+        tx.put(
+            PlaintextCopy.TABLE,
+            id,
+            new PlaintextCopy(id, DRILL, description, held.stream(), null, null, null, 0, null));
+      }
+    }
+  }
+
+  private static void listBackups(Catalogue catalogue, Transaction tx) {
     for (Begun backup : catalogue.all(Begun.class)) {
       for (Held held : backup.held()) {
         String id = KIND + "-" + backup.backup() + "-" + held.streamId().substring(0, 8);

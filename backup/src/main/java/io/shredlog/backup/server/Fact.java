@@ -3,13 +3,14 @@ package io.shredlog.backup.server;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.StoredFormat;
 import java.util.List;
 
 /**
  * What the ledger notes about backups, so that it outlives any cluster. Each fact has a note of its
- * own and is never edited, so writers can't undo each other.
+ * own and only one writer, so none can undo another.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface Fact {
@@ -77,6 +78,25 @@ sealed interface Fact {
     @Override
     public String name() {
       return BACKUPS + "policy/" + streamId + "/" + generation;
+    }
+  }
+
+  /**
+   * What a drill holds that was not plaintext when it was restored, and a later policy may make so.
+   * Written before it loads anything, and emptied when it takes over.
+   */
+  record Drill(String cluster, String backup, int epoch, List<Held> held) implements Fact {
+    @Override
+    public String name() {
+      return Ledger.RESTORE_NOTES + cluster;
+    }
+  }
+
+  /** A backup has people's keys under their ids in lower case. Written before it begins. */
+  record CaseIgnored(String streamId) implements Fact {
+    @Override
+    public String name() {
+      return BACKUPS + "ignored-case/" + streamId;
     }
   }
 

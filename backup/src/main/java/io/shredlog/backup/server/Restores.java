@@ -38,12 +38,17 @@ final class Restores {
     this.copies = copies;
   }
 
-  /** Says whether there is anything to load: not if this backup was restored here before. */
-  CompletableFuture<Boolean> begin(RestoreRoutes.Begin request) {
+  CompletableFuture<RestoreRoutes.Begun> begin(RestoreRoutes.Begin request) {
     return Catalogue.read(ledger)
         .thenCombine(
             tables.identity(), (catalogue, identity) -> begin(request, catalogue, identity))
-        .thenCompose(begun -> begun);
+        .thenCompose(loading -> loading)
+        .thenCompose(
+            loading ->
+                node.metadata()
+                    .latest()
+                    .thenApply(image -> image.all(StreamInfo.TABLE).stream().map(StreamInfo::id))
+                    .thenApply(ids -> new RestoreRoutes.Begun(loading, ids.toList())));
   }
 
   private CompletableFuture<Boolean> begin(
@@ -56,7 +61,7 @@ final class Restores {
         .thenCompose(
             loading ->
                 loading
-                    ? prepare(request, backup, held).thenApply(_ -> true)
+                    ? prepare(request, backup, identity, held).thenApply(_ -> true)
                     : CompletableFuture.completedFuture(false));
   }
 
@@ -71,11 +76,32 @@ final class Restores {
    * Erasures can finish as soon as this cluster owns the keepers, so the copies are listed first.
    */
   CompletableFuture<Void> fence(RestoreRoutes.Fence request) {
+    return Catalogue.read(ledger)
+        .thenAcceptBoth(tables.identity(), this::requireNoTakeoverSince)
+        .thenCompose(_ -> listAndFence(request));
+  }
+
+  /**
+   * Another takeover may have destroyed rows that this drill has, and put others in their place.
+   */
+  private void requireNoTakeoverSince(Catalogue catalogue, Identity identity) {
+    boolean overtaken =
+        catalogue.all(Fact.Drill.class).stream()
+            .filter(drill -> drill.cluster().equals(node.settings().clusterId()))
+            .anyMatch(drill -> drill.epoch() < identity.epoch());
+    if (overtaken && !identity.owner()) {
+      throw Refusal.conflict(
+          "Another cluster has taken over since this drill was restored. Restore into a new cluster.");
+    }
+  }
+
+  private CompletableFuture<Void> listAndFence(RestoreRoutes.Fence request) {
     return node.metadata()
         .update(
             tx -> {
               requireLoaded(tx);
               request.copies().forEach(copy -> inherit(copy, tx));
+              inherit(unknownPlaintext(), tx);
             })
         .thenCompose(_ -> copies.settle())
         .thenCompose(_ -> ledger.takeOver())
@@ -123,6 +149,7 @@ final class Restores {
                         .toList()))
         // An owner lists its own disks.
         .thenCompose(_ -> declare(""))
+        .thenCompose(_ -> Catalogue.write(ledger, drill("", identity, List.of())))
         .thenCompose(_ -> node.metadata().update(tx -> tx.delete(Restoring.TABLE, Restoring.KEY)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
@@ -182,7 +209,7 @@ final class Restores {
 
   /** Plaintext is declared before any secret is asked for, so a revocation can't miss this copy. */
   private CompletableFuture<Void> prepare(
-      RestoreRoutes.Begin request, BackupInfo backup, List<Fact.Held> held) {
+      RestoreRoutes.Begin request, BackupInfo backup, Identity identity, List<Fact.Held> held) {
     List<String> plaintext =
         request.streams().stream()
             .map(StreamInfo::name)
@@ -191,7 +218,13 @@ final class Restores {
     String description =
         "cluster %s, a drill with plaintext of %s from backup %s"
             .formatted(node.settings().clusterId(), String.join(", ", plaintext), backup.id());
+    List<String> names = request.streams().stream().map(StreamInfo::name).toList();
+    List<Fact.Held> others =
+        held.stream()
+            .filter(one -> names.contains(one.stream()) && !plaintext.contains(one.stream()))
+            .toList();
     return declare(plaintext.isEmpty() ? "" : description)
+        .thenCompose(_ -> Catalogue.write(ledger, drill(backup.id(), identity, others)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(
             _ -> Repeat.forEach(node.env().threads().live(), request.streams(), this::create))
@@ -205,6 +238,24 @@ final class Restores {
                             tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0));
                           }
                         }));
+  }
+
+  private Fact.Drill drill(String backup, Identity identity, List<Fact.Held> held) {
+    return new Fact.Drill(node.settings().clusterId(), backup, identity.epoch(), held);
+  }
+
+  /** No backup can tell what the old cluster stored after it. */
+  private PlaintextCopy unknownPlaintext() {
+    return new PlaintextCopy(
+        "disks-" + node.settings().clusterId(),
+        PlaintextCopy.LOST_DISK,
+        "any plaintext stored after the newest backup, on any disk",
+        null,
+        null,
+        null,
+        null,
+        0,
+        null);
   }
 
   private CompletableFuture<Void> declare(String plaintext) {
@@ -229,9 +280,13 @@ final class Restores {
   }
 
   /** The old cluster's disks are out of this one's reach, so only an operator can clear them. */
-  private static void inherit(PlaintextCopy copy, Transaction tx) {
+  private void inherit(PlaintextCopy copy, Transaction tx) {
+    if (copy.id().startsWith(CopyAccount.drillPrefix(node.settings().clusterId()))) {
+      return;
+    }
     boolean disk = copy.disk() != null;
-    boolean kept = List.of(CopyAccount.KIND, Quarantines.KIND).contains(copy.kind());
+    boolean kept =
+        List.of(CopyAccount.KIND, CopyAccount.DRILL, Quarantines.KIND).contains(copy.kind());
     String id = kept ? copy.id() : "old-" + copy.id();
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
       tx.put(

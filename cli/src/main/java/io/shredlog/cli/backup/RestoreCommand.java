@@ -111,6 +111,10 @@ abstract class RestoreCommand extends ClusterCommand {
             "This drill holds plaintext of %s, so erasures wait for it. Delete it when you are done, then see `shredlog copy list`."
                 .formatted(Text.word(plaintext)));
       }
+      if (takeover) {
+        say(
+            "The old cluster's disks may hold plaintext, so erasures wait for them. Destroy or check them, then see `shredlog copy list`.");
+      }
       var restored =
           new Restored(
               manifest.id(),

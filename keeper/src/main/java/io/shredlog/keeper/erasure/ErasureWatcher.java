@@ -33,11 +33,13 @@ public final class ErasureWatcher implements Timer {
   private final Loop loop;
   private final Timer alarms;
   private boolean cancelled;
+  private boolean owner;
 
   private ErasureWatcher(NodeContext node, LedgerClient ledger, Loop loop) {
     this.node = node;
     this.ledger = ledger;
     this.loop = loop;
+    this.owner = node.settings().borrowedKeepers().isEmpty();
     this.alarms = loop.every(ALARM_EVERY, this::checkAlarms);
   }
 
@@ -48,7 +50,7 @@ public final class ErasureWatcher implements Timer {
             loop,
             () -> {
               var watcher = new ErasureWatcher(node, ledger, loop);
-              watcher.follow(0);
+              watcher.awaitOwnership();
               return watcher;
             });
   }
@@ -57,6 +59,22 @@ public final class ErasureWatcher implements Timer {
   public void cancel() {
     cancelled = true;
     alarms.cancel();
+  }
+
+  // A drill makes no claim: one that was delayed past its takeover would have missed the old
+  // cluster's copies.
+  private void awaitOwnership() {
+    if (owner) {
+      follow(0);
+    } else if (!cancelled) {
+      loop.when(
+          ledger.identity(),
+          identity -> {
+            owner = identity.owner();
+            loop.after(RETRY_AFTER, this::awaitOwnership);
+          },
+          _ -> loop.after(RETRY_AFTER, this::awaitOwnership));
+    }
   }
 
   private void follow(long erased) {
@@ -69,7 +87,7 @@ public final class ErasureWatcher implements Timer {
             .thenCompose(this::advance),
         this::follow,
         error -> {
-          // A drill, or a cluster that has been taken over, has no say.
+          // A cluster that has been taken over has no say.
           if (Refusal.of(error).kind() == Refusal.Kind.DENIED) {
             cancel();
           }
@@ -98,6 +116,9 @@ public final class ErasureWatcher implements Timer {
   }
 
   private void checkAlarms() {
+    if (!owner) {
+      return;
+    }
     ledger
         .progress()
         .thenAccept(

@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.IgnoredCase;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
@@ -124,9 +125,10 @@ public final class People {
   }
 
   static boolean anyIgnoresCase(Rows rows) {
-    return rows.all(StreamInfo.TABLE).stream()
-        .flatMap(stream -> Stream.ofNullable(stream.policy()))
-        .filter(policy -> policy.contains("ignore-case"))
-        .anyMatch(policy -> Policy.parse(policy).ignoresCase());
+    return !rows.all(IgnoredCase.TABLE).isEmpty()
+        || rows.all(StreamInfo.TABLE).stream()
+            .flatMap(stream -> Stream.ofNullable(stream.policy()))
+            .filter(policy -> policy.contains("ignore-case"))
+            .anyMatch(policy -> Policy.parse(policy).ignoresCase());
   }
 }

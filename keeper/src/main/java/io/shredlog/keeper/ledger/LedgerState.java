@@ -231,7 +231,9 @@ public final class LedgerState {
 
   private static boolean openToDrills(Command.Request request) {
     return request instanceof Command.TakeOver
-        || (request instanceof Command.Note note && note.name().startsWith(Ledger.DRILL_NOTES));
+        || (request instanceof Command.Note note
+            && Stream.of(Ledger.DRILL_NOTES, Ledger.RESTORE_NOTES)
+                .anyMatch(note.name()::startsWith));
   }
 
   private Secret name(String name) {
