@@ -58,3 +58,9 @@ smaller rounds, which takes back part of the gain.
 
 Three planted faults each fail `JournalTest`: no check of truncations, no sync of the journal, and no
 sync of the files at a checkpoint.
+
+## Loops and rounds
+
+Running the partitions on 2 Raft loops rather than 8 made no difference beyond the noise: 4.4-4.8 cores
+against 6.7-7.2 in one pair of runs, and 7.0-7.7 against 6.4-7.3 in the next. The servers' CPU followed
+the machine's load instead: the quieter it was, the smaller the rounds, and the more they cost.

@@ -162,6 +162,23 @@ class GenerationsTest {
   }
 
   @Test
+  void aNewlyPersonalFieldIsHiddenEvenWhenItsOwnersIdWentWithTheirKey() {
+    String first = POLICY.replace("$.buyer, $.city]", "$.city]");
+    var log = LogWorld.sealedBy(first);
+    log.declare("archive", SEALED, 1);
+    log.append(order("ada"), order("ben"));
+    log.attach(2, first.replace(", $.city]", "]").replace("[$.name]", "[$.name, $.city]"));
+    log.erase("ada");
+
+    for (String consumer : List.of("reader", "archive")) {
+      assertThat(log.values(consumer))
+          .as(consumer)
+          .map(value -> value.contains("Oslo"))
+          .containsExactly(false, true);
+    }
+  }
+
+  @Test
   void aSecondPolicyMasksWhatTheFirstLeftClearAndSealsItFromItsMarker() {
     var log = LogWorld.sealed(5);
     log.append(order("ada"), order("ben"));
