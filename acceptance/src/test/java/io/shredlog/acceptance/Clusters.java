@@ -1,5 +1,6 @@
 package io.shredlog.acceptance;
 
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,9 +10,14 @@ import java.util.List;
  * and the servers' logs.
  */
 public final class Clusters {
-  /** The package's launcher. The repository's might start a build under another test's feet. */
-  public static final Path LAUNCHER =
-      Path.of(System.getProperty("shredlog.root"), "distribution/target/shredlog/bin/shredlog");
+  /** The repository's launcher. */
+  public static final Path LAUNCHER = Path.of(System.getProperty("shredlog.root"), "shredlog");
+
+  // Maven has just made the package. Without its stamp, the launcher would build it again under the
+  // feet of the tests that run beside this one.
+  static {
+    Folders.write(LAUNCHER.resolveSibling("distribution/target/shredlog/built"), "built\n");
+  }
 
   private Clusters() {}
 
