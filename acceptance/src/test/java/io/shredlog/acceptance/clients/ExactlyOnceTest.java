@@ -2,7 +2,6 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
@@ -69,7 +68,7 @@ class ExactlyOnceTest extends SharedCluster {
   @Test
   void theDocumentedConsumerKeepsEachEventOnceHoweverOftenItIsKilled() {
     create("ledger");
-    Path example = Clusters.LAUNCHER.resolveSibling("docs/examples/exactly_once.py");
+    Path example = Program.ROOT.resolve("docs/examples/exactly_once.py");
     String database = cluster.scratch().resolve("ledger.db").toString();
     var command = List.of(PYTHON, example.toString(), cluster.bootstrap(), "ledger", database);
     try (var producer = Account.on(cluster, "w").producer()) {

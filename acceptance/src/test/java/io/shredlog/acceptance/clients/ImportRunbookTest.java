@@ -26,7 +26,7 @@ class ImportRunbookTest {
   @Test
   void aTopicIsImportedMigratedAndPromotedAndThenAPersonIsErased() throws Exception {
     List<String> runbook =
-        Files.readAllLines(Clusters.LAUNCHER.resolveSibling("docs/import.md")).stream()
+        Files.readAllLines(Program.ROOT.resolve("docs/import.md")).stream()
             .filter(line -> line.startsWith("shredlog "))
             .toList();
     assertThat(runbook).hasSize(5);

@@ -2,7 +2,6 @@ package io.shredlog.acceptance.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.acceptance.Clusters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,8 +15,11 @@ import java.util.function.Supplier;
 
 /** A process that a test started, with its output in files. Closing it kills it. */
 final class Program implements AutoCloseable {
+  /** The repository. */
+  static final Path ROOT = Path.of(System.getProperty("shredlog.root"));
+
   /** Where {@code acceptance/install-clients} puts things. */
-  static final Path CLIENTS = Clusters.LAUNCHER.resolveSibling("acceptance/clients");
+  static final Path CLIENTS = ROOT.resolve("acceptance/clients");
 
   private static final boolean MEASURING = Boolean.getBoolean("shredlog.measure");
   private static final Duration PATIENCE = Duration.ofMinutes(3);
