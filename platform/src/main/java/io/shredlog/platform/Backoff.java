@@ -13,10 +13,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Backoff {
   private static final Duration PROBE_EVERY = Duration.ofMillis(50);
-  private static final long TOLERATED_NANOS = 3_000_000;
+  private static final long TOLERATED_NANOS = 4_000_000;
 
   /** Each further delay of this much makes a worker rest once more for as long as it worked. */
-  private static final long STEP_NANOS = 750_000;
+  private static final long STEP_NANOS = 500_000;
 
   private static final long MOST_RESTS_A_TASK = 30;
   private static final long LONGEST_REST_NANOS = 1_000_000_000;
