@@ -5,8 +5,10 @@ import io.shredlog.cluster.Role;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.Partitions;
+import io.shredlog.migration.backfill.DiskForecast;
 import io.shredlog.migration.control.Coordinator;
 import io.shredlog.migration.control.MigrationAdmin;
+import io.shredlog.migration.control.RouteCheck;
 import io.shredlog.migration.export.PersonSearch;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
@@ -47,7 +49,9 @@ public final class MigrationService {
 
   /** For a controller that is not also a log node. */
   public static void coordinate(NodeContext node) {
-    new Coordinator(node, node.env().threads().sharedLoop()).start();
+    Loop loop = node.env().threads().sharedLoop();
+    new Coordinator(node, loop).start();
+    new RouteCheck(node, loop).start();
   }
 
   /** Makes each replica's history. */
@@ -71,6 +75,7 @@ public final class MigrationService {
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
     new PersonSearch(node, keys, histories).start();
+    DiskForecast.serve(node, histories);
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);

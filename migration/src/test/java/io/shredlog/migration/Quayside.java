@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Consumers;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
@@ -14,6 +17,7 @@ import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.streams.ConsumerRouter;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.keeper.ErasureService;
 import io.shredlog.keeper.ErasureState;
@@ -35,6 +39,8 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Loop;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.simulator.SimMachine;
@@ -44,7 +50,9 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -69,6 +77,12 @@ final class Quayside {
   /** Changes what the key shards are heard to say when retirement asks them. */
   UnaryOperator<byte[]> hearsay = UnaryOperator.identity();
 
+  /** Changes what every node's router decides. */
+  UnaryOperator<Consumers.View> misrouting = UnaryOperator.identity();
+
+  /** The routers of nodes that have stopped hearing of changes. */
+  private final Map<NodeId, Consumers> frozenRouters = new HashMap<>();
+
   Quayside(long seed, int partitions) {
     this(
         seed, new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
@@ -89,9 +103,59 @@ final class Quayside {
     Keys keys = KeyService.start(node);
     ErasureService.start(node, keys.inspector());
     MigrationService migration = MigrationService.create(node, withHearsay(keys));
-    Partitions partitions = LogService.start(node, keys, migration.histories(), SEGMENT_BYTES);
+    Partitions partitions =
+        LogService.start(withRoutingFaults(node), keys, migration.histories(), SEGMENT_BYTES);
     migration.start(partitions);
     return Optional.of(partitions);
+  }
+
+  /** From now on the node routes consumers by the metadata of this moment. */
+  void freezeRouting(int id) {
+    NodeContext node = cluster.context(id);
+    Image image = node.metadata().image();
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("image") ? image : method.invoke(node.metadata(), arguments);
+    var stale =
+        (Metadata)
+            Proxy.newProxyInstance(
+                Metadata.class.getClassLoader(), new Class<?>[] {Metadata.class}, handler);
+    Loop loop = node.env().threads().sharedLoop();
+    frozenRouters.put(
+        node.self().id(), new ConsumerRouter(loop, stale, node.alarms(), node.access(), false));
+  }
+
+  private NodeContext withRoutingFaults(NodeContext node) {
+    var router =
+        new Consumers() {
+          @Override
+          public Consumers.Route route(String consumer, StreamInfo stream) {
+            Consumers.Route route =
+                frozenRouters
+                    .getOrDefault(node.self().id(), node.consumers())
+                    .route(consumer, stream);
+            return route instanceof View view ? misrouting.apply(view) : route;
+          }
+
+          @Override
+          public void seen(String consumer, StreamInfo stream) {
+            node.consumers().seen(consumer, stream);
+          }
+        };
+    return new NodeContext(
+        node.env(),
+        node.self(),
+        node.settings(),
+        node.memoryBytes(),
+        node.groups(),
+        node.metadata(),
+        node.hosting(),
+        node.leaders(),
+        node.alarms(),
+        node.access(),
+        node.streams(),
+        router,
+        node.admin());
   }
 
   private Keys withHearsay(Keys keys) {

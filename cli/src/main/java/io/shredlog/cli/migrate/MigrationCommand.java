@@ -3,6 +3,7 @@ package io.shredlog.cli.migrate;
 import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
+import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
@@ -25,6 +26,17 @@ abstract class MigrationCommand extends ClusterCommand {
 
   final MigrationStatus status() {
     return client().callPatiently(MigrationRoutes.STATUS, of());
+  }
+
+  final DiskNeeds diskNeeds() {
+    return client().callPatiently(MigrationRoutes.DISK_NEEDS, of());
+  }
+
+  /** Says what the backfill needs, if it is about to begin. Changing its rate is not held up. */
+  final void forecastBackfill() {
+    if (status().step() == Step.WRITERS) {
+      say(DiskNeedsText.of(diskNeeds()));
+    }
   }
 
   /** A policy file's text. A wrong one is refused here, before anything is asked or changed. */

@@ -41,6 +41,9 @@ final class RunCommand extends MigrationCommand {
     Step step = Step.NONE;
     do {
       step = step.next();
+      if (step == Step.BACKFILL) {
+        forecastBackfill();
+      }
       begin(step, text);
       await(step);
       say(step.word() + ": done");

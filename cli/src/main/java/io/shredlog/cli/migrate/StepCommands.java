@@ -2,6 +2,7 @@ package io.shredlog.cli.migrate;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
@@ -74,8 +75,17 @@ final class StepCommands {
         description = "Seal and audit again every range that has a mismatch.")
     boolean redo;
 
+    @Option(names = "--dry-run", description = "Only estimate the disk space that it needs.")
+    boolean dryRun;
+
     @Override
     protected void run() {
+      if (dryRun) {
+        DiskNeeds needs = diskNeeds();
+        print(needs, () -> DiskNeedsText.of(needs));
+        return;
+      }
+      forecastBackfill();
       take(
           Step.BACKFILL,
           MigrationRoutes.BACKFILL,

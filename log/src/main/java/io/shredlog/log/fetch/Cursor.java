@@ -158,6 +158,12 @@ final class Cursor {
     return new View(generation, !route.stored(), route.quarantine());
   }
 
+  /** From the newest marker on, one page serves both generations, so there the route tells. */
+  private Source sourceOf(Cut cut, PartitionState state) {
+    boolean shared = cut.afterLastEvent() > state.marker(state.generation());
+    return new Source(shared ? view(state).generation() : cut.generation(), route.stored());
+  }
+
   boolean stillValid(boolean refusedNow) {
     return released == 0
         || (!refusedNow
@@ -181,6 +187,7 @@ final class Cursor {
         Cut cut = cuts.get(valid++);
         batches.add(cut.batch().duplicate());
         meter.delivered(BatchHeader.count(cut.batch()), cut.bytes());
+        progress.sentFrom(sourceOf(cut, state), feed.nanos());
         covered = cut.endOffset();
         afterLastEvent = cut.afterLastEvent();
       }

@@ -63,6 +63,10 @@ final class Feed {
     noteEnd();
   }
 
+  long nanos() {
+    return path.node.env().clock().nanos();
+  }
+
   /** Called with each sweep. */
   synchronized void noteEnd() {
     recentEnds.addLast(partition.state().endOffset());
@@ -141,7 +145,7 @@ final class Feed {
             () -> partition.read(view, key.offset(), end, PAGE_STORED_BYTES, budget.priority))
         .thenApply(
             read -> {
-              var page = new Page(read);
+              var page = new Page(read, view.generation());
               pages.put(key, page);
               offsetBytes = 1 + page.bytes() / (page.endOffset - page.baseOffset);
               pageBytes = Math.max(USUAL_PAGE_BYTES, page.bytes());

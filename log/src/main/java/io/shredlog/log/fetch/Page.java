@@ -28,6 +28,7 @@ final class Page {
   /** Null if no erasure can overtake the page. */
   private final @Nullable KeyTicket ticket;
 
+  private final int generation;
   private final byte[] batch;
   private final long[] offsets;
 
@@ -39,7 +40,8 @@ final class Page {
   private final Map<List<String>, Cut> cuts = new ConcurrentHashMap<>();
   private final AtomicInteger copiedBytes = new AtomicInteger();
 
-  Page(ViewPage page) {
+  Page(ViewPage page, int generation) {
+    this.generation = generation;
     baseOffset = page.baseOffset();
     endOffset = page.endOffset();
     ticket = page.ticket();
@@ -130,13 +132,13 @@ final class Page {
       }
     }
     if (count == 0) {
-      return new Cut(ByteBuffer.allocate(0), from, end, Map.of(), ticket);
+      return new Cut(ByteBuffer.allocate(0), from, end, Map.of(), generation, ticket);
     }
     ByteBuffer picked =
         count == offsets.length
             ? ByteBuffer.wrap(batch)
             : WireBatches.finish(copy(first, last, takes, size), count, end);
-    return new Cut(picked, offsets[last] + 1, end, byName(counts), ticket);
+    return new Cut(picked, offsets[last] + 1, end, byName(counts), generation, ticket);
   }
 
   private int sizeOf(int event) {

@@ -1,6 +1,7 @@
 package io.shredlog.log.fetch;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ public final class Progress {
   private final String consumer;
 
   private final Map<String, Sent> delivered = new HashMap<>();
+  private final Map<Source, Long> lastSentNanos = new LinkedHashMap<>(2);
   private Unwanted unwanted = new Unwanted(List.of(), 0, 0, 0);
   private long position = -1;
 
@@ -59,6 +61,15 @@ public final class Progress {
         sent.before = Math.max(sent.before, cut.afterLastEvent());
       }
     }
+  }
+
+  synchronized void sentFrom(Source source, long nanos) {
+    lastSentNanos.put(source, nanos);
+  }
+
+  /** When the consumer was last sent events from each source. */
+  public synchronized Map<Source, Long> lastSentNanos() {
+    return new LinkedHashMap<>(lastSentNanos);
   }
 
   /** Whether the consumer has read past an event, and was sent none of its type from there on. */

@@ -83,6 +83,7 @@ public final class ConsumerWatch {
 
   public void start() {
     node.env().rpc().serve(POSITIONS, (_, positions) -> loop.submit(() -> adopt(positions)));
+    Served.serve(node.env(), replicas, fetches);
     scheduleRound();
   }
 

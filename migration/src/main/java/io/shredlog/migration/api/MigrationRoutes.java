@@ -83,6 +83,14 @@ public final class MigrationRoutes {
           Of.class,
           MigrationStatus.class);
 
+  public static final Route<Of, DiskNeeds> DISK_NEEDS =
+      Route.query(
+          "migrate/disk-needs",
+          "Estimate the disk space that the backfill needs on each node.",
+          Grant.ADMIN,
+          Of.class,
+          DiskNeeds.class);
+
   public static final Route<Of, MigrationReport> REPORT =
       Route.query(
           "migrate/report",

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sealer {
   /** Small enough to stay in a core's cache from decoding to scanning, and again from sealing. */
-  private static final int PART_BYTES = 128 << 10;
+  static final int PART_BYTES = 128 << 10;
 
   private static final int STEP_BYTES = 2 << 20;
   private static final int MAX_PARTS = 32;

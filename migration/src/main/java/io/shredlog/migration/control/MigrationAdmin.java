@@ -5,9 +5,11 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.backfill.DiskForecast;
 import io.shredlog.migration.flow.Repeat;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
@@ -50,6 +52,7 @@ public final class MigrationAdmin {
     admin.serve(MigrationRoutes.ROLLBACK, this::rollback);
     admin.serve(MigrationRoutes.AMEND, this::amend);
     admin.serve(MigrationRoutes.STATUS, (_, of) -> latest(of.stream(), this::status));
+    admin.serve(MigrationRoutes.DISK_NEEDS, (_, of) -> latest(of.stream(), this::diskNeeds));
     admin.serve(MigrationRoutes.REPORT, (_, of) -> whole(of.stream()).thenApply(Reports::of));
     admin.serve(MigrationRoutes.FINDINGS, (_, of) -> findings(of.stream()));
   }
@@ -73,6 +76,11 @@ public final class MigrationAdmin {
               redo ? Steps.after(rows, stream, Stage.MARKED).orders().round() + 1 : null;
           return take(by, stream.name(), steps -> steps.backfill(maxRate, round));
         });
+  }
+
+  private CompletableFuture<DiskNeeds> diskNeeds(Rows rows, StreamInfo stream) {
+    Steps.after(rows, stream, Stage.ATTACHED);
+    return DiskForecast.ask(node, rows, stream);
   }
 
   private CompletableFuture<MigrationStatus> cutover(String by, MigrationRoutes.Cutover request) {

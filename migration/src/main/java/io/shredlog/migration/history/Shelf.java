@@ -56,12 +56,17 @@ public final class Shelf {
     this.draftPrefix = "draft-" + env.entropy().hex(6) + "-";
   }
 
+  /** The free space below which no file is started. */
+  public static long reserveOn(Disk disk) {
+    return Math.min(MAX_RESERVE_BYTES, disk.totalBytes() / RESERVE_ONE_PART_IN);
+  }
+
   /** Starts a temporary file. One that a crash leaves behind goes in the next sweep. */
   public Draft draft() {
     if (closed) {
       throw Refusal.unavailable("The replica is closing. Try another.");
     }
-    if (disk.freeBytes() < Math.min(MAX_RESERVE_BYTES, disk.totalBytes() / RESERVE_ONE_PART_IN)) {
+    if (disk.freeBytes() < reserveOn(disk)) {
       throw new DiskFullException(folder);
     }
     return new Draft(disk, path(draftPrefix + drafts.incrementAndGet() + ".tmp"));

@@ -1,0 +1,115 @@
+package io.shredlog.migration.backfill;
+
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.StoredPage;
+import io.shredlog.migration.flow.Repeat;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import io.shredlog.runtime.Env;
+import io.shredlog.sealing.Finding;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Plan;
+import io.shredlog.sealing.StreamRules;
+import java.util.BitSet;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Measures how much the old stream grows when it is sealed. It seals samples in memory under
+ * throwaway keys, so it stores nothing and makes nobody a key. Takes one sample at a time.
+ */
+final class TrialSeal {
+  private static final int SAMPLE_STORED_BYTES = 64 << 10;
+
+  private final Env env;
+  private final EventBatch events = new EventBatch();
+  private final EventBatch spare = new EventBatch();
+  private final KeyBatch people = new KeyBatch();
+  private final Plan plan = new Plan();
+  private final BatchWriter writer = new BatchWriter(Compression.ZSTD);
+
+  private double growthSum;
+  private int samples;
+
+  // Of the sample under way.
+  private long seenEvents;
+  private long sealedEvents;
+  private long sealedBytes;
+
+  TrialSeal(Env env) {
+    this.env = env;
+  }
+
+  /** New bytes for each old byte, over the samples that had something to seal. */
+  OptionalDouble growth() {
+    return samples == 0 ? OptionalDouble.empty() : OptionalDouble.of(growthSum / samples);
+  }
+
+  /** Samples the events around an offset, for the generation that the policy seals. */
+  CompletableFuture<Void> sample(Partition partition, AttachedPolicy policy, long offset) {
+    return partition
+        .readStored(policy.generation() - 1, offset, SAMPLE_STORED_BYTES)
+        .thenCompose(page -> measure(partition, policy, page));
+  }
+
+  private CompletableFuture<Void> measure(
+      Partition partition, AttachedPolicy policy, StoredPage page) {
+    long oldBytes = page.batches().stream().mapToLong(batch -> batch.bytes().remaining()).sum();
+    long from =
+        page.batches().isEmpty() ? page.endOffset() : page.batches().getFirst().baseOffset();
+    var source =
+        new OldEvents(
+            partition,
+            policy.generation() - 1,
+            Math.max(from, partition.state().startOffset()),
+            page.endOffset());
+    StreamRules rules = partition.rules(policy);
+    seenEvents = 0;
+    sealedEvents = 0;
+    sealedBytes = 0;
+    return Repeat.on(
+            env.threads().bulk(), () -> source.hasBatch() ? seal(source, rules) : source.readMore())
+        .thenRun(
+            () -> {
+              if (sealedEvents > 0) {
+                growthSum += (double) sealedBytes * seenEvents / sealedEvents / oldBytes;
+                samples++;
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> seal(OldEvents source, StreamRules rules) {
+    Form form = source.decode(events.clear(), Sealer.PART_BYTES, spare);
+    seenEvents += events.count();
+    plan.scan(rules, events, form, people.clear());
+    if (!plan.sealable()) {
+      plan.scan(rules, withoutFindings(), form, people.clear());
+    }
+    byte[] throwaway = new byte[KeyBatch.KEY_SIZE];
+    for (int entry = 0; entry < people.size(); entry++) {
+      env.entropy().nextBytes(throwaway);
+      people.setLive(entry, throwaway, 0);
+    }
+    plan.seal(env.entropy(), spare.clear());
+    writer.clear();
+    sealedEvents += spare.count();
+    sealedBytes += writer.addAll(spare).buffer().remaining() + (long) people.size() * KeyId.SIZE;
+    return Repeat.AGAIN;
+  }
+
+  private EventBatch withoutFindings() {
+    var found = new BitSet();
+    plan.findings().stream().mapToInt(Finding::event).forEach(found::set);
+    var rest = new EventBatch();
+    for (int event = 0; event < events.count(); event++) {
+      if (!found.get(event)) {
+        rest.add(events, event);
+      }
+    }
+    return rest;
+  }
+}
