@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.placement.NodeRoutes;
@@ -236,6 +237,22 @@ class PlacementTest {
         .allSatisfy(
             (path, bytes) ->
                 assertThat(path.contains(stream.id()) && bytes.length > 0).as(path).isFalse());
+  }
+
+  @Test
+  void leadersReportTheSizeOfTheirGroups() {
+    GroupId group = stream.group(0);
+    int leader =
+        world.await(cluster.context(1).leaders().locate(List.of(group))).get(group).node().value();
+    cluster.machine(leader).disk().overwrite(group.folder() + "/a/b", new byte[5 << 20]);
+    world.runFor(ofSeconds(65));
+
+    var asker = cluster.context(1);
+    var overview = world.await(((HealthReporter) asker.alarms()).overview());
+    assertThat(overview.nodes().stream().flatMap(node -> node.report().led().stream()))
+        .filteredOn(size -> size.bytes() > 5 << 20)
+        .extracting(size -> size.group())
+        .containsExactly(group);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
@@ -27,7 +28,7 @@ public final class HealthBoard {
   /** A new leader has heard from every working node by then. */
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
-  private static final Report NO_REPORT = new Report(List.of(), 0, 0, 0);
+  private static final Report NO_REPORT = new Report(List.of(), 0, 0, 0, List.of());
 
   private record Heard(Report report, long atNanos) {}
 
@@ -61,6 +62,15 @@ public final class HealthBoard {
         .map(NodeInfo::id)
         .filter(id -> now - lastHeard(id).atNanos() >= time.toNanos())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The size of each group, as a leader last measured it. */
+  public Map<GroupId, Long> sizes() {
+    var sizes = new HashMap<GroupId, Long>();
+    heard
+        .values()
+        .forEach(h -> h.report().led().forEach(s -> sizes.merge(s.group(), s.bytes(), Math::max)));
+    return sizes;
   }
 
   private Heard lastHeard(NodeId node) {

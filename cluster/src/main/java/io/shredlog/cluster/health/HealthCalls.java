@@ -1,6 +1,7 @@
 package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
@@ -9,7 +10,11 @@ import java.util.List;
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
 public final class HealthCalls {
   /** One node's word. A group that it leads is {@code lagging} if a member is not in sync. */
-  public record Report(List<Alarm> alarms, long freeBytes, long totalBytes, int lagging) {}
+  public record Report(
+      List<Alarm> alarms, long freeBytes, long totalBytes, int lagging, List<GroupSize> led) {}
+
+  /** The bytes of one replica. */
+  public record GroupSize(GroupId group, long bytes) {}
 
   /** A node's last report, and whether it is recent. */
   public record NodeHealth(NodeId node, boolean up, Report report) {}

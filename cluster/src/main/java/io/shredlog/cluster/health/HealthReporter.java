@@ -38,12 +38,14 @@ public final class HealthReporter implements Alarms {
 
   private final Env env;
   private final GroupHost groups;
+  private final GroupSizes sizes;
   private final Metadata metadata;
   private final Leaders leaders;
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
   public HealthReporter(Env env, GroupHost groups, Metadata metadata, Leaders leaders) {
     this.groups = groups;
+    this.sizes = new GroupSizes(env, groups);
     this.env = env;
     this.metadata = metadata;
     this.leaders = leaders;
@@ -110,7 +112,9 @@ public final class HealthReporter implements Alarms {
         groups.replicas().stream()
             .filter(replica -> replica.status().peers().stream().anyMatch(peer -> !peer.inSync()))
             .count();
-    var report = new Report(own(), env.disk().freeBytes(), env.disk().totalBytes(), (int) lagging);
+    var report =
+        new Report(
+            own(), env.disk().freeBytes(), env.disk().totalBytes(), (int) lagging, sizes.latest());
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
   }
 }

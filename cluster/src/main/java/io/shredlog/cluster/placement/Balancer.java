@@ -5,11 +5,13 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.health.HealthBoard;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -39,17 +41,20 @@ public final class Balancer {
   private void tick(Loop loop) {
     Set<NodeId> silent = health.silentFor(HealthBoard.DOWN_AFTER);
     Set<NodeId> lost = health.silentFor(LOST_AFTER);
-    if (!busy && !moves(metadata.image(), silent, lost).isEmpty()) {
+    Map<GroupId, Long> sizes = health.sizes();
+    if (!busy && !moves(metadata.image(), silent, lost, sizes).isEmpty()) {
       busy = true;
       loop.when(
-          metadata.update(tx -> moves(tx, silent, lost).forEach(move -> Placements.put(tx, move))),
+          metadata.update(
+              tx -> moves(tx, silent, lost, sizes).forEach(move -> Placements.put(tx, move))),
           _ -> busy = false,
           _ -> busy = false);
     }
   }
 
   /** The placements to change now. */
-  static List<Placement> moves(Rows rows, Set<NodeId> silent, Set<NodeId> lost) {
+  private static List<Placement> moves(
+      Rows rows, Set<NodeId> silent, Set<NodeId> lost, Map<GroupId, Long> sizes) {
     var moves = new ArrayList<Placement>();
     for (GroupKind kind : KINDS) {
       var planner = new Planner(rows, kind, silent);
@@ -57,6 +62,6 @@ public final class Balancer {
           .filter(placement -> placement.kind() == kind)
           .forEach(placement -> planner.improve(placement, lost).ifPresent(moves::add));
     }
-    return moves;
+    return moves.isEmpty() ? ByteEvener.exchange(rows, silent, sizes) : moves;
   }
 }
