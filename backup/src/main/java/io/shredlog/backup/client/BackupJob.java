@@ -58,7 +58,7 @@ public final class BackupJob {
    * @param full whether to share nothing with earlier backups
    */
   public Result run(List<String> skipStreams, boolean full) {
-    List<String> earlier = repository.ids();
+    List<String> earlier = full ? idsIfListable() : repository.ids();
     if (!full && !earlier.isEmpty()) {
       parent = newestThere();
       present.addAll(repository.chunks());
@@ -82,6 +82,15 @@ public final class BackupJob {
       return new Result(admin.call(BackupRoutes.FINISH, finish), newBytes.get());
     } catch (Refusal failure) {
       throw abandon(id, failure);
+    }
+  }
+
+  /** A full backup needs only to write, so it goes by the clock where it can't list. */
+  private List<String> idsIfListable() {
+    try {
+      return repository.ids();
+    } catch (Refusal _) {
+      return List.of();
     }
   }
 
