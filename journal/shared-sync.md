@@ -64,3 +64,8 @@ sync of the files at a checkpoint.
 Running the partitions on 2 Raft loops rather than 8 made no difference beyond the noise: 4.4-4.8 cores
 against 6.7-7.2 in one pair of runs, and 7.0-7.7 against 6.4-7.3 in the next. The servers' CPU followed
 the machine's load instead: the quieter it was, the smaller the rounds, and the more they cost.
+
+So a busy node now holds proposals for rounds up to 4 ms apart, on one loop for each 16 cores (commit
+bae1e4e; its parent is the other design). **The gain is unproven.** Two runs of each, with `linger.ms=2`,
+gave 2.1-4.0 cores with rounds and 3.0-4.1 without, at load averages of 100-200, where the scheduler
+makes rounds of its own. The two commits still need comparing on a quiet machine.
