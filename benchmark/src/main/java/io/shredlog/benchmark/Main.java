@@ -19,7 +19,8 @@ public final class Main {
         MainJobCommand.class,
         PromisesCommand.class,
         PeerCommand.class,
-        ScanCommand.class
+        ScanCommand.class,
+        FailoverCommand.class
       })
   static final class Bench {}
 

@@ -79,6 +79,26 @@ public final class Reader implements AutoCloseable {
     return new Reader(connection, truth, audience, offsets, TAIL, null);
   }
 
+  /** Reads and checks every event below these offsets, with several consumers side by side. */
+  public static void readBack(
+      Connection connection, Truth truth, Audience audience, long[] ends, Duration patience) {
+    int lanes = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, ends.length);
+    var readers = new ArrayList<Reader>();
+    try {
+      for (int lane = 0; lane < lanes; lane++) {
+        readers.add(
+            replaying(
+                connection,
+                truth,
+                audience,
+                IntStream.iterate(lane, p -> p < ends.length, p -> p + lanes)));
+      }
+      awaitAll(readers, ends, patience);
+    } finally {
+      finishAll(readers, ends);
+    }
+  }
+
   private void run(Connection connection, Map<String, Object> config, Map<Integer, Long> offsets) {
     var consumer = connection.consumer(audience.name(), config);
     try {

@@ -9,10 +9,12 @@ import io.shredlog.benchmark.traffic.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,6 +32,7 @@ public final class Writers implements AutoCloseable {
   private final Connection connection;
   private final Truth truth;
   private final Layout layout;
+  private final IntConsumer onAcknowledged;
   private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
   private final List<Background> senders = new ArrayList<>();
   private final AtomicLongArray sentEnds;
@@ -40,7 +43,13 @@ public final class Writers implements AutoCloseable {
   private volatile long endNumber;
   private volatile boolean closed;
 
-  private Writers(Connection connection, Truth truth, long firstNumber, long endNumber) {
+  private Writers(
+      Connection connection,
+      Truth truth,
+      long firstNumber,
+      long endNumber,
+      IntConsumer onAcknowledged) {
+    this.onAcknowledged = onAcknowledged;
     this.connection = connection;
     this.truth = truth;
     this.layout = truth.traffic().layout();
@@ -51,16 +60,30 @@ public final class Writers implements AutoCloseable {
 
   /** Starts sending all of history, as fast as the cluster takes it. */
   public static Writers history(Connection connection, Truth truth, int producers) {
-    var writers = new Writers(connection, truth, 0, truth.traffic().historyEvents());
+    var writers = new Writers(connection, truth, 0, truth.traffic().historyEvents(), _ -> {});
     writers.connect(producers, BULK);
     return writers.startFrom(0);
   }
 
   /** Starts the timetable and the live load, which goes on until {@link #stopSending}. */
   public static Writers live(Connection connection, Truth truth, int producers) {
+    return live(connection, truth, producers, Map.of(), _ -> {});
+  }
+
+  /**
+   * The same with further producer settings, telling a listener each acknowledgement's partition.
+   */
+  public static Writers live(
+      Connection connection,
+      Truth truth,
+      int producers,
+      Map<String, Object> settings,
+      IntConsumer onAcknowledged) {
     long first = truth.traffic().historyEvents();
-    var writers = new Writers(connection, truth, first, Long.MAX_VALUE);
-    writers.connect(producers, LIVE);
+    var writers = new Writers(connection, truth, first, Long.MAX_VALUE, onAcknowledged);
+    var config = new HashMap<>(LIVE);
+    config.putAll(settings);
+    writers.connect(producers, config);
     truth.timetable().start();
     return writers.startFrom(first);
   }
@@ -118,6 +141,7 @@ public final class Writers implements AutoCloseable {
       acknowledgedEnds.set(partition, offset + 1);
       latestAcknowledgedDue.accumulate(due);
       latencies.record(due, 1);
+      onAcknowledged.accept(partition);
     } else if (!closed) {
       truth
           .violations()

@@ -225,26 +225,12 @@ public final class Quayside implements AutoCloseable {
     awaitConsumers();
     Reader.finishAll(readers, ends);
     say("Checked %,d records that %d consumers received", recordsDelivered(), readers.size());
-    readBack(ends);
+    Reader.readBack(connection, truth, replayer, ends, PATIENCE);
+    say("Read all %,d events back and compared every byte", Arrays.stream(ends).sum());
     say("Checked that %,d people are erased and have no key", eraser.checkEveryoneIsErased());
     say(
         "Scanned %d disks: %d files hold readable personal data",
         disks.count(), disks.requireNoPlaintext());
-  }
-
-  private void readBack(long[] ends) {
-    int lanes = Math.clamp(CORES / 2, 1, ends.length);
-    var backReaders = new ArrayList<Reader>();
-    try {
-      for (int lane = 0; lane < lanes; lane++) {
-        var partitions = IntStream.iterate(lane, p -> p < ends.length, p -> p + lanes);
-        backReaders.add(Reader.replaying(connection, truth, replayer, partitions));
-      }
-      Reader.awaitAll(backReaders, ends, PATIENCE);
-    } finally {
-      Reader.finishAll(backReaders, ends);
-    }
-    say("Read all %,d events back and compared every byte", Arrays.stream(ends).sum());
   }
 
   private List<Audience> audiences() {
