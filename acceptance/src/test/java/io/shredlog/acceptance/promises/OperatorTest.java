@@ -58,7 +58,8 @@ class OperatorTest {
     shredlog.run("migrate", "writers", "steps", "--yes");
     shop.append(plain);
     assertRefused("backfill", "migrate", "cutover", "steps", "--all");
-    shredlog.run("migrate", "backfill", "steps");
+    assertThat(shredlog.json("migrate", "backfill", "steps").get("state").asString())
+        .isEqualTo("done");
     assertThat(shop.values("archive", 2)).containsOnly(plain);
 
     shredlog.run("migrate", "cutover", "steps", "--consumer", "archive");

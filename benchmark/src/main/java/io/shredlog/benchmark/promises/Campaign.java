@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A whole migration under load, with a fault during each step and rounds of faults during the
@@ -24,6 +25,8 @@ import java.util.function.Consumer;
  */
 public final class Campaign implements PromiseCheck.Ordeal {
   private static final int LONGEST_HEAD_START_MILLIS = 300;
+  private static final Set<String> WRONG_ANSWER_ALARMS =
+      Set.of("mismatch", "unreadable", "erased-key-lives", "consumer-wrong-stream");
 
   private final LocalCluster cluster;
   private final Quayside quayside;
@@ -89,7 +92,21 @@ public final class Campaign implements PromiseCheck.Ordeal {
     quayside.disks().requireNothingNewInTheClear();
     withACrash(quayside::cutOver);
     withACrash(quayside::retire);
+    requireNoAlarmOfAWrongAnswer();
     rounds(roundsAfter);
+    requireNoAlarmOfAWrongAnswer();
+  }
+
+  // Of the faults here, none excuses these: no node is cut off for long while a consumer is moved.
+  private void requireNoAlarmOfAWrongAnswer() {
+    for (JsonNode alarm : quayside.admin().alarms()) {
+      quayside
+          .violations()
+          .require(
+              !WRONG_ANSWER_ALARMS.contains(alarm.required("kind").asString()),
+              Rule.STREAMS_MATCH,
+              "an alarm stands: " + alarm);
+    }
   }
 
   private void plantMismatch() {

@@ -1,6 +1,8 @@
 package io.shredlog.benchmark.traffic;
 
+import java.util.Collections;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The kinds of event in Quayside's log. */
 public enum EntityType {
@@ -14,7 +16,13 @@ public enum EntityType {
   FRAUD_CASE(5);
 
   static final int TOTAL_WEIGHT = 100_000;
-  private static final EntityType[] ALL = values();
+  // Every weight is a multiple of this.
+  private static final int FINEST_WEIGHT = 5;
+  // A table, because filtered consumers ask for the type of every event that they skip.
+  private static final EntityType[] BY_DRAW =
+      Stream.of(values())
+          .flatMap(type -> Collections.nCopies(type.weight / FINEST_WEIGHT, type).stream())
+          .toArray(EntityType[]::new);
 
   private final int weight;
   private final String label = name().toLowerCase(Locale.ROOT);
@@ -34,11 +42,6 @@ public enum EntityType {
   }
 
   static EntityType drawn(int belowTotalWeight) {
-    int left = belowTotalWeight;
-    int type = 0;
-    while (left >= ALL[type].weight) {
-      left -= ALL[type++].weight;
-    }
-    return ALL[type];
+    return BY_DRAW[belowTotalWeight / FINEST_WEIGHT];
   }
 }

@@ -121,11 +121,11 @@ public final class Event {
     spanEnd[spans++] = length;
   }
 
+  // Deprecated because it garbles all but ASCII. For that, it is one copy with no garbage.
+  @SuppressWarnings("deprecation")
   Event ascii(String text) {
     reserve(text.length());
-    for (int i = 0; i < text.length(); i++) {
-      buffer[length + i] = (byte) text.charAt(i);
-    }
+    text.getBytes(0, text.length(), buffer, length);
     length += text.length();
     return this;
   }
