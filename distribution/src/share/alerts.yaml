@@ -26,7 +26,7 @@ groups:
         labels: {severity: ticket, promise: P3}
         annotations: {summary: "Plaintext has held an erasure up for a day. See `shredlog copy list`."}
       - alert: ShredlogStreamsDiverge
-        expr: max by (kind) (shredlog_alarms{kind=~"mismatch|import-mismatch|consumer-stalled|erased-key-lives"}) > 0
+        expr: max by (kind) (shredlog_alarms{kind=~"mismatch|import-mismatch|consumer-stalled|consumer-wrong-stream|consumer-missed-type|erased-key-lives"}) > 0
         labels: {severity: page, promise: P4}
         annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
       - alert: ShredlogRegistryUnreachable

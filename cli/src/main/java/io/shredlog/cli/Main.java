@@ -35,6 +35,9 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
   public static void main(String[] args) {
     // The JVM puts this for bytes that it can't decode, which would make one id of many.
     if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
@@ -47,6 +50,7 @@ public final class Main {
   /** Every command. */
   public static CommandLine commandLine() {
     var root = new CommandLine(new Main());
+    root.getCommandSpec().version("Shredlog " + Main.class.getPackage().getImplementationVersion());
     var tree = new CommandTree(root);
     ClusterCommands.addTo(tree);
     StreamCommands.addTo(tree);
