@@ -21,10 +21,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.time.Duration;
 
 /** Runs a keeper: a replica of the erasure ledger, and a share of the master key. */
 public final class KeeperService {
   public static final GroupId LEDGER = GroupKind.LEDGER.group(0);
+
+  private static final Duration ALARM_LASTS = Duration.ofSeconds(5);
 
   private KeeperService() {}
 
@@ -42,7 +45,7 @@ public final class KeeperService {
                 node.settings().keyShards(),
                 () -> intended(node.metadata().image()),
                 custodian,
-                alarm -> node.alarms().raise(alarm)));
+                alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();
     machine.serve();
     Recovery.serve(node.env(), machine::replica, custodian.vault());

@@ -29,6 +29,7 @@ class KeeperFaultsTest {
   private final List<String> destroyed = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private SimRegistry registry;
+  private int diskLostAtPerson = Integer.MAX_VALUE;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("keeper.seeds", 10));
@@ -39,6 +40,14 @@ class KeeperFaultsTest {
   void theLivingAlwaysOpenTheErasedNeverDoAndErasuresFinish(long seed) {
     registry =
         seed % 3 == 0 ? new SimRegistry(seed, "a", "a", "b", "b", "c", "c") : new SimRegistry(seed);
+    run();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameHoldsWhenOneKeeperAlsoLosesItsDiskToAThief(long seed) {
+    registry = new SimRegistry(seed);
+    diskLostAtPerson = registry.world.random().nextInt(ERASED);
     run();
   }
 
@@ -80,10 +89,13 @@ class KeeperFaultsTest {
       if (random.nextInt(3) == 0) {
         fault(random);
       }
+      if (person == diskLostAtPerson) {
+        registry.emptyDisk(registry.keepers().get(random.nextInt(4)));
+      }
       erase("p" + person);
       registry.world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 2500)));
       checkHolders();
-      if (person % 8 == 0) {
+      if (person % 8 == 0 && person < diskLostAtPerson) {
         checkAnyZoneCanBeLost();
       }
       assertThat(violations).isEmpty();

@@ -141,28 +141,7 @@ class RootChangeTest {
     registry.enrol(SimRegistry.names(0, 60), 200);
     registry.erase(ERASED, SimRegistry.names(0, 30));
 
-    for (int old = 1; old <= 4; old++) {
-      var spare = SimRegistry.keeper(old + 4, "zone " + old);
-      registry.world.await(
-          registry
-              .cluster
-              .context(1)
-              .metadata()
-              .update(tx -> tx.put(NodeInfo.TABLE, spare.id().toString(), spare)));
-      registry.cluster.add(spare);
-      registry.cluster.awaitJoined();
-      if (old % 2 == 0) {
-        registry.cluster.machine(100 + old).kill();
-      }
-      registry.call(KeeperDesk.REPLACE, new KeeperDesk.Replace("keeper-" + old, spare.name()));
-      registry.until(
-          "the old keeper has left",
-          () ->
-              Placement.find(registry.cluster.context(1).metadata().image(), KeeperService.LEDGER)
-                  .leaving()
-                  .isEmpty());
-      registry.cluster.machine(100 + old).kill();
-    }
+    replaceEveryKeeper(registry);
     assertThat(registry.erase(ERASED, "p30").state()).isEqualTo(ERASED);
 
     assertThat(registry.living()).isEqualTo(SimRegistry.names(31, 60));
@@ -218,6 +197,45 @@ class RootChangeTest {
                 registry.world.await(
                     rpc.call(new NodeId(101), CustodyCalls.SHARE, root, Duration.ofSeconds(1))))
         .hasMessageContaining("Only keepers");
+  }
+
+  @Test
+  void keepersThatReplacedTheFoundersRestartWithOneOfThemDown() {
+    var registry = new SimRegistry(1);
+    registry.enrol("ada", "ben");
+    replaceEveryKeeper(registry);
+    registry.world.runFor(Duration.ofSeconds(5));
+
+    List.of(105, 106, 107, 108).forEach(id -> registry.cluster.machine(id).cutPower());
+    List.of(105, 106, 107).forEach(registry.cluster::start);
+
+    assertThat(registry.erase(ERASED, "ada").state()).isEqualTo(ERASED);
+    assertThat(registry.living()).containsExactly("ben");
+  }
+
+  private static void replaceEveryKeeper(SimRegistry registry) {
+    for (int old = 1; old <= 4; old++) {
+      var spare = SimRegistry.keeper(old + 4, "zone " + old);
+      registry.world.await(
+          registry
+              .cluster
+              .context(1)
+              .metadata()
+              .update(tx -> tx.put(NodeInfo.TABLE, spare.id().toString(), spare)));
+      registry.cluster.add(spare);
+      registry.cluster.awaitJoined();
+      if (old % 2 == 0) {
+        registry.cluster.machine(100 + old).kill();
+      }
+      registry.call(KeeperDesk.REPLACE, new KeeperDesk.Replace("keeper-" + old, spare.name()));
+      registry.until(
+          "the old keeper has left",
+          () ->
+              Placement.find(registry.cluster.context(1).metadata().image(), KeeperService.LEDGER)
+                  .leaving()
+                  .isEmpty());
+      registry.cluster.machine(100 + old).kill();
+    }
   }
 
   static void awaitSettled(SimRegistry registry) {

@@ -29,6 +29,8 @@ import picocli.CommandLine.Option;
     description = "Erase people, for ever. Exits with 0 only once they reach the state asked for.")
 final class EraseCommand extends ClusterCommand {
   private static final long WAIT_MILLIS = 1000;
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** What the ids were before, and where they are now. */
   record Result(
@@ -84,6 +86,8 @@ final class EraseCommand extends ClusterCommand {
   private boolean exactCase;
 
   private long startedAtNanos;
+  private long toldAtNanos;
+  private String toldReason = "";
 
   @Override
   protected void run() throws IOException {
@@ -114,7 +118,7 @@ final class EraseCommand extends ClusterCommand {
     int held =
         AdminClient.poll(
             () -> {
-              progress("Waiting for a legal hold to be released.");
+              tellWhy("Waiting for a legal hold to be released.");
               return preview(batches, "The request is kept.").held();
             },
             left -> left == 0 || nanosLeft() < TimeUnit.SECONDS.toNanos(1));
@@ -122,7 +126,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Preview preview(List<List<String>> batches, String otherwise) {
-    var sum = new Preview(0, 0, 0, 0, false, List.of());
+    var sum = new Preview(0, 0, 0, 0, 0, false, List.of());
     for (List<String> batch : batches) {
       Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
       sum =
@@ -131,6 +135,7 @@ final class EraseCommand extends ClusterCommand {
               sum.neverSeen() + one.neverSeen(),
               sum.held() + one.held(),
               sum.alreadyErased() + one.alreadyErased(),
+sum.beingErased() + one.beingErased(),
               one.historyUnsealed(),
               Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList());
     }
@@ -177,8 +182,7 @@ final class EraseCommand extends ClusterCommand {
             inTime(
                 ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
         if (!reached.state().reached(until)) {
-          progress(
-              reached.state().word()
+          tellWhy(reached.state().word()
                   + ", and waiting for: "
                   + String.join("; ", reached.waitingFor()));
         }
@@ -186,7 +190,7 @@ final class EraseCommand extends ClusterCommand {
         if (!refusal.retriable()) {
           throw refusal;
         }
-        progress(refusal.getMessage());
+        tellWhy(refusal.getMessage());
       }
     }
     return reached;
@@ -244,19 +248,30 @@ final class EraseCommand extends ClusterCommand {
     }
   }
 
+  // A wait can last hours, so its reason is repeated only now and then.
+  private void tellWhy(String reason) {
+    long now = System.nanoTime();
+    if (now - startedAtNanos > QUIET_NANOS && (!reason.equals(toldReason) || now - toldAtNanos > REPEAT_NANOS)) {
+      toldReason = reason;
+      toldAtNanos = now;
+      say(reason);
+    }
+  }
+
   private long nanosLeft() {
     return (timeout == null ? Long.MAX_VALUE : timeout.toNanos())
         - (System.nanoTime() - startedAtNanos);
   }
 
   private static String describe(Preview preview) {
-    return "%,d known, %,d never seen%s, %,d held, %,d already erased."
+    return "%,d known, %,d never seen%s, %,d held, %,d already erased%s."
         .formatted(
             preview.known(),
             preview.neverSeen(),
             preview.historyUnsealed() ? " (or not yet: some history is unsealed)" : "",
             preview.held(),
-            preview.alreadyErased());
+            preview.alreadyErased(),
+preview.beingErased() == 0 ? "" : ", %,d asked for and unfinished".formatted(preview.beingErased()));
   }
 
   static String count(long people) {

@@ -179,12 +179,15 @@ public final class ErasureDesk {
               int known = 0;
               int held = 0;
               int erased = 0;
+              int unfinished = 0;
               var unseen = new ArrayList<String>();
               for (Person person : shown.people()) {
                 if (person.held()) {
                   held++;
-                } else if (person.state().reached(ErasureState.ACCEPTED)) {
+                } else if (person.state() == ErasureState.ERASED) {
                   erased++;
+                } else if (person.state().reached(ErasureState.ACCEPTED)) {
+                  unfinished++;
                 } else if (person.hasKey()) {
                   known++;
                 } else {
@@ -197,6 +200,7 @@ public final class ErasureDesk {
                       unseen.size(),
                       held,
                       erased,
+unfinished,
                       notices.unsealedHistory(),
                       new ArrayList<>());
               return inOtherCases(unseen)

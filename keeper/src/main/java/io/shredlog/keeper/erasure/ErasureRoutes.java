@@ -75,6 +75,7 @@ public final class ErasureRoutes {
       int neverSeen,
       int held,
       int alreadyErased,
+      int beingErased,
       boolean historyUnsealed,
       List<OtherCase> otherCase) {}
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration POLL_EVERY = Duration.ofMillis(500);
-  private static final Duration ALARM_EVERY = Duration.ofSeconds(5);
+  private static final Duration ALARM_EVERY = Duration.ofSeconds(2);
 
   final Term term;
   final LeaseTable leases;
