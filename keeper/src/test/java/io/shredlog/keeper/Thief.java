@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import io.shredlog.keeper.keyring.Cover;
 
 /**
  * Someone who has files from keepers' disks and heeds neither the ledger nor any tombstone. It
@@ -68,10 +69,20 @@ public final class Thief {
   public byte[] leaf(Root root, int shard, long slot) {
     byte[] secret = Share.combine(new ArrayList<>(shares.get(root).values()));
     try (var keyring = Keyring.open(this::page, new PageKey(root.top(), secret))) {
-      return keyring.leaf(Address.leafOf(shard, slot));
+      return derive(keyring, Address.leafOf(shard, slot));
     } catch (PageLacking e) {
       return null;
     }
+  }
+
+  // Unlike the product, it uses a seed at any level, even where a page below says otherwise.
+  private static byte[] derive(Keyring keyring, long leaf) {
+    byte[] seed = null;
+    for (Address at = Address.TOP; at.level() >= 0; at = at.child(at.branchTo(leaf))) {
+      Cover cover = seed != null ? Cover.below(seed) : Cover.read(ByteBuffer.wrap(keyring.export(at).cover()));
+      seed = cover.take(at.branchTo(leaf));
+    }
+    return seed;
   }
 
   private static final class PageLacking extends RuntimeException {}

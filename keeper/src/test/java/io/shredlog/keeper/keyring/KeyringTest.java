@@ -132,6 +132,24 @@ class KeyringTest {
   }
 
   @Test
+  void noKeyThatTheNewRootReachesOpensASupersededPage() {
+    LongStream.of(0, 1, 300, 70_000, 2).forEach(slot -> puncture(slot, slot + 1));
+    var reached = new ArrayList<>(List.of(top));
+    for (int next = 0; next < reached.size(); next++) {
+      PageKey key = reached.get(next);
+      reached.addAll(Page.decrypt(pages.get(key.id()), key.secret()).children().values());
+    }
+    reached.forEach(key -> pages.remove(key.id()));
+
+    assertThat(pages).isNotEmpty();
+    for (byte[] superseded : pages.values()) {
+      for (PageKey key : reached) {
+        assertThatThrownBy(() -> Page.decrypt(superseded, key.secret())).isInstanceOf(IllegalArgumentException.class);
+      }
+    }
+  }
+
+  @Test
   void anyThreeOfSixSharesGiveTheRootAndNoTwoDo() {
     byte[] root = entropy.bytes(32);
     List<Share> shares = Share.split(root, 3, 6, entropy);
