@@ -38,3 +38,9 @@ These were compared by reasoning; none but the last was built.
 In simulation, all keepers lose power at each of 24 disk operations of a change. A seeded test adds crashes, pauses, cuts, lost and repeated messages and clock drift, with
 four keepers and with six. At each `key-destroyed` it checks that no set of disks derives the key and that no valid lease lacks the tombstone, and at intervals that any one zone
 could be lost. It passed 400 seeds (`-Dkeeper.seeds=400`), and it catches two planted faults: slots that aren't punctured, and a holder's clock at a fifth of the rate.
+
+We then broke the code on purpose in seven ways. Two went unnoticed at first: a seed left in a parent page, because the thief derived leaves just as the product does, and a
+lease counted from its grant. The thief now uses every seed that it can read, and each of the seven fails a test, as does a reused page key.
+
+A test that replaced every keeper and then cut the power found that the ledger needed all of the new ones to restart, because disks were vouched for only by the
+founding keepers. The present keepers now do that.

@@ -17,11 +17,11 @@ import io.shredlog.keeper.leader.KeeperSetup;
 import io.shredlog.keeper.leader.LedgerMachine;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.time.Duration;
 
 /** Runs a keeper: a replica of the erasure ledger, and a share of the master key. */
 public final class KeeperService {

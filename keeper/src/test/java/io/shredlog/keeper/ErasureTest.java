@@ -79,7 +79,8 @@ class ErasureTest {
                 1,
                 2,
                 1,
-                1, 0,
+                1,
+                0,
                 false,
                 List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy"))));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
@@ -128,7 +129,7 @@ class ErasureTest {
         .hasSize(3)
         .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of("ada"))))
-.isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of()));
+        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of()));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyDesk.LIST, new CopyDesk.Filter(null))[0].id();
     assertThatThrownBy(() -> registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(disk, null)))

@@ -41,8 +41,12 @@ class LeaseTest {
   @Test
   void aNewLeaderWaitsEvenForAHolderThatItCannotHearAtAll() {
     int leader = registry.leader();
-    registry.world.network().intercept(
-        (from, _, method, _) -> from.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (from, _, method, _) ->
+                from.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
     registry.cluster.machine(leader).kill();
 
     assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
@@ -52,13 +56,23 @@ class LeaseTest {
 
   @Test
   void aLeaseCountsFromItsRequestAndNotFromItsGrant() {
-    registry.world.network().intercept(
-        (_, to, method, _) -> to.value() == 3 && method.equals("ledger.renew") ? Duration.ofMillis(650) : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && method.equals("ledger.renew")
+                    ? Duration.ofMillis(650)
+                    : Duration.ZERO);
     registry.world.runFor(Duration.ofSeconds(6));
     assertThat(third.lease.valid()).isTrue();
 
-    registry.world.network().intercept(
-        (from, _, method, _) -> from.value() == 3 && method.equals("ledger.renew") ? null : Duration.ZERO);
+    registry
+        .world
+        .network()
+        .intercept(
+            (from, _, method, _) ->
+                from.value() == 3 && method.equals("ledger.renew") ? null : Duration.ZERO);
     registry.world.runFor(Duration.ofSeconds(5));
 
     assertThat(third.lease.valid()).isFalse();

@@ -2,6 +2,7 @@ package io.shredlog.keeper;
 
 import io.shredlog.keeper.custody.Vault;
 import io.shredlog.keeper.keyring.Address;
+import io.shredlog.keeper.keyring.Cover;
 import io.shredlog.keeper.keyring.Keyring;
 import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.keyring.PageKey;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.shredlog.keeper.keyring.Cover;
 
 /**
  * Someone who has files from keepers' disks and heeds neither the ledger nor any tombstone. It
@@ -79,7 +79,10 @@ public final class Thief {
   private static byte[] derive(Keyring keyring, long leaf) {
     byte[] seed = null;
     for (Address at = Address.TOP; at.level() >= 0; at = at.child(at.branchTo(leaf))) {
-      Cover cover = seed != null ? Cover.below(seed) : Cover.read(ByteBuffer.wrap(keyring.export(at).cover()));
+      Cover cover =
+          seed != null
+              ? Cover.below(seed)
+              : Cover.read(ByteBuffer.wrap(keyring.export(at).cover()));
       seed = cover.take(at.branchTo(leaf));
     }
     return seed;

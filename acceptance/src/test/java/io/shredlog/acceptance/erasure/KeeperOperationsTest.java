@@ -21,7 +21,13 @@ class KeeperOperationsTest {
       Shredlog shredlog = cluster.shredlog();
       Auctions.create(cluster, 100);
       shredlog.run("erase", "1", "--yes", "--timeout", 60);
-      Time.within(PATIENCE, () -> !shredlog.json("keeper", "status").findValuesAsString("holds_root").contains("false"));
+      Time.within(
+          PATIENCE,
+          () ->
+              !shredlog
+                  .json("keeper", "status")
+                  .findValuesAsString("holds_root")
+                  .contains("false"));
       assertThat(shredlog.attempt("keeper", "recover", "--yes").text()).contains("has a leader");
 
       List<Server> lost = cluster.keepers().subList(0, 2);
@@ -31,9 +37,14 @@ class KeeperOperationsTest {
       shredlog.run("erase", "2", "--yes", "--until", "accepted");
       cluster.restart();
       Time.within(PATIENCE, () -> shredlog.run("alarms").text().contains("lost-shares"));
-      assertThat(shredlog.json("erasure", "show", "2").get("state").asString()).isEqualTo("accepted");
+      assertThat(shredlog.json("erasure", "show", "2").get("state").asString())
+          .isEqualTo("accepted");
 
-      Time.within(PATIENCE, () -> shredlog.attempt("keeper", "write-off", "--reason", "burnt", "--yes").exitCode() == 0);
+      Time.within(
+          PATIENCE,
+          () ->
+              shredlog.attempt("keeper", "write-off", "--reason", "burnt", "--yes").exitCode()
+                  == 0);
       shredlog.run("erase", "2", "--yes", "--timeout", 60);
       assertThat(shredlog.json("erasure", "receipts", "2").toString()).contains("burnt");
 

@@ -135,7 +135,7 @@ final class EraseCommand extends ClusterCommand {
               sum.neverSeen() + one.neverSeen(),
               sum.held() + one.held(),
               sum.alreadyErased() + one.alreadyErased(),
-sum.beingErased() + one.beingErased(),
+              sum.beingErased() + one.beingErased(),
               one.historyUnsealed(),
               Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList());
     }
@@ -182,7 +182,8 @@ sum.beingErased() + one.beingErased(),
             inTime(
                 ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
         if (!reached.state().reached(until)) {
-          tellWhy(reached.state().word()
+          tellWhy(
+              reached.state().word()
                   + ", and waiting for: "
                   + String.join("; ", reached.waitingFor()));
         }
@@ -251,7 +252,8 @@ sum.beingErased() + one.beingErased(),
   // A wait can last hours, so its reason is repeated only now and then.
   private void tellWhy(String reason) {
     long now = System.nanoTime();
-    if (now - startedAtNanos > QUIET_NANOS && (!reason.equals(toldReason) || now - toldAtNanos > REPEAT_NANOS)) {
+    if (now - startedAtNanos > QUIET_NANOS
+        && (!reason.equals(toldReason) || now - toldAtNanos > REPEAT_NANOS)) {
       toldReason = reason;
       toldAtNanos = now;
       say(reason);
@@ -271,7 +273,9 @@ sum.beingErased() + one.beingErased(),
             preview.historyUnsealed() ? " (or not yet: some history is unsealed)" : "",
             preview.held(),
             preview.alreadyErased(),
-preview.beingErased() == 0 ? "" : ", %,d asked for and unfinished".formatted(preview.beingErased()));
+            preview.beingErased() == 0
+                ? ""
+                : ", %,d asked for and unfinished".formatted(preview.beingErased()));
   }
 
   static String count(long people) {

@@ -200,7 +200,7 @@ public final class ErasureDesk {
                       unseen.size(),
                       held,
                       erased,
-unfinished,
+                      unfinished,
                       notices.unsealedHistory(),
                       new ArrayList<>());
               return inOtherCases(unseen)

@@ -144,7 +144,8 @@ class KeyringTest {
     assertThat(pages).isNotEmpty();
     for (byte[] superseded : pages.values()) {
       for (PageKey key : reached) {
-        assertThatThrownBy(() -> Page.decrypt(superseded, key.secret())).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> Page.decrypt(superseded, key.secret()))
+            .isInstanceOf(IllegalArgumentException.class);
       }
     }
   }
