@@ -63,6 +63,18 @@ class WrongStreamTest {
   }
 
   @Test
+  void aRunOfOtherCutoversHidesNothing() {
+    var quayside = backfilled(64);
+    quayside.freezeRouting(quayside.leader(0));
+    quayside.cutover("billing");
+    for (int n = 0; n < 30; n++) {
+      quayside.declare("app-" + n, Reads.OPEN).cutover("app-" + n);
+      readFor(quayside, Duration.ofSeconds(1), 0);
+    }
+    assertEquals(List.of("billing"), wronged(quayside));
+  }
+
+  @Test
   void oneMisroutedReadIsReportedAndTheAlarmThenEnds() {
     var quayside = backfilled(62).cutover("archive", "billing");
     readFor(quayside, Duration.ofSeconds(20), 0);
