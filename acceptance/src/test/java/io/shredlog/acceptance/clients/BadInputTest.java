@@ -170,7 +170,7 @@ class BadInputTest extends SharedCluster {
   }
 
   @Test
-  void hundredsOfReadersThatAskForEverythingAndReadNothingStopNobody() throws Exception {
+  void aClientThatReadsNothingAndStallsItsUploadsHurtsNobodyElse() throws Exception {
     cluster.shredlog().run("stream", "create", "bulky", "--partitions", 1, "--no-personal-data");
     int events = 40_000;
     try (var producer = Account.on(cluster, "w").producer("compression.type=lz4")) {
@@ -192,8 +192,23 @@ class BadInputTest extends SharedCluster {
         Program.await(() -> hogs.stream().allMatch(Wire::hasReply), () -> hogs.size() + " readers");
       }
 
+      // Each of these claims 60 MiB for an append that never comes.
+      for (int i = 0; i < 10; i++) {
+        hogs.add(connect(leader));
+        assertThat(Requests.offered(hogs.getLast())).isNotEmpty();
+        hogs.getLast().sendRaw(ByteBuffer.allocate(100).putInt(60 << 20).array());
+      }
+
+      // A stalled upload is dropped after 30 s, so an append that waited for one would time out.
+      String large = "y".repeat(500_000);
+      try (var producer =
+          Account.on(cluster, "w")
+              .producer("request.timeout.ms=20000", "delivery.timeout.ms=25000")) {
+        assertThat(producer.send(new ProducerRecord<>("bulky", large)).get().offset())
+            .isEqualTo(events);
+      }
       consumer.assign(List.of(new TopicPartition("bulky", 0)));
-      assertThat(Polls.records(consumer, events).getLast().offset()).isEqualTo(events - 1);
+      assertThat(Polls.records(consumer, events + 1).getLast().value()).hasSameSizeAs(large);
     } finally {
       for (Wire hog : hogs) {
         hog.close();

@@ -56,10 +56,12 @@ final class Wire implements AutoCloseable {
         .map(frame -> AbstractResponse.parseResponse(frame, header(request, version)));
   }
 
+  void sendRaw(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+  }
+
   void send(byte[] frame) throws IOException {
-    socket
-        .getOutputStream()
-        .write(ByteBuffer.allocate(4 + frame.length).putInt(frame.length).put(frame).array());
+    sendRaw(ByteBuffer.allocate(4 + frame.length).putInt(frame.length).put(frame).array());
   }
 
   /** Whether a reply has begun to arrive. */

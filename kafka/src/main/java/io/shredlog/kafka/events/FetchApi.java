@@ -100,7 +100,9 @@ public final class FetchApi {
       return completedFuture(Reply.of(reply(data, List.of(), otherwise)));
     }
     boolean takesEmptyBatches = request.requestVersion() >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES;
-    int maxBytes = Math.clamp(data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes()));
+    int maxBytes =
+        Math.clamp(
+            data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes(request.consumer())));
     var fetch =
         new Fetch(
             new Fetch.Reader(request.consumer(), takesEmptyBatches),
@@ -113,21 +115,22 @@ public final class FetchApi {
         .thenApply(
             answer ->
                 new Reply.Perishable(
-                    () -> reply(data, fit(answer.release()), otherwise), answer::stillValid));
+                    () -> reply(data, fit(answer.release(), request.consumer()), otherwise),
+                    answer::stillValid));
   }
 
   /**
    * Drops the batches for which there is no longer room, as when many fetches end together. Only a
    * partition's last batches go, so the client just asks for them again.
    */
-  private List<Fetch.Part> fit(List<Fetch.Part> parts) {
-    long room = replies.roomBytes();
+  private List<Fetch.Part> fit(List<Fetch.Part> parts, String consumer) {
+    long room = replies.roomBytes(consumer);
     boolean first = true;
     List<Fetch.Part> fitted = new ArrayList<>(parts.size());
     for (Fetch.Part part : parts) {
       int kept = 0;
       for (ByteBuffer batch : part.batches()) {
-        if (batch.remaining() > room && !(first && replies.hasSpare())) {
+        if (batch.remaining() > room && !(first && replies.hasSpare(consumer))) {
           break;
         }
         room -= batch.remaining();

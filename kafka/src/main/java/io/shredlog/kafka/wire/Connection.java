@@ -52,6 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Conversation conversation;
   private final Limits limits;
+  private final Seats seats;
   private final ReplyMemory replies;
   private final FrameReader frames;
   private final long connectedAtNanos = System.nanoTime();
@@ -65,20 +66,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long leavingSinceNanos;
   private long quietSinceNanos = connectedAtNanos;
   private @Nullable Future<?> watch;
+  private @Nullable Object seatedAs;
   private boolean advancing;
   private boolean closed;
 
-  Connection(
-      Channel channel,
-      Conversation conversation,
-      Limits limits,
-      RequestMemory requests,
-      ReplyMemory replies) {
+  Connection(Channel channel, Conversation conversation, Commons commons) {
     this.channel = channel;
     this.conversation = conversation;
-    this.limits = limits;
-    this.replies = replies;
-    this.frames = new FrameReader(requests, this::advanceLater);
+    this.limits = commons.limits();
+    this.seats = commons.seats();
+    this.replies = commons.replies();
+    this.frames = new FrameReader(commons.requests(), this::advanceLater);
   }
 
   @Override
@@ -88,6 +86,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .eventLoop()
             .scheduleWithFixedDelay(
                 this::enforceDeadlines, WATCH_PERIOD_MILLIS, WATCH_PERIOD_MILLIS, MILLISECONDS);
+    advance();
   }
 
   @Override
@@ -132,6 +131,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       boolean moved = true;
       while (moved && !closed) {
+        takeSeat();
         moved = answerFirst() || startLast() || readNext();
       }
       channel.config().setAutoRead(frames.hungry());
@@ -144,6 +144,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
       refuse(cause.getClass().getName() + (trace.length == 0 ? "" : " at " + trace[0]));
     } finally {
       advancing = false;
+    }
+  }
+
+  /** Counts the connection against its owner, who changes when the client says who it is. */
+  private void takeSeat() {
+    Object owner = conversation.owner();
+    if (!owner.equals(seatedAs)) {
+      if (!seats.take(owner)) {
+        throw new BadRequestException("its principal or address has too many connections");
+      }
+      leaveSeat();
+      seatedAs = owner;
+    }
+  }
+
+  private void leaveSeat() {
+    if (seatedAs != null) {
+      seats.leave(seatedAs);
+      seatedAs = null;
     }
   }
 
@@ -223,14 +242,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void send(ByteBuf frame, BooleanSupplier valid) {
     int bytes = frame.readableBytes();
-    replies.hold(bytes);
+    Object owner = conversation.owner();
+    replies.add(owner, bytes);
     leaving = valid;
     leavingSinceNanos = System.nanoTime();
     channel
         .writeAndFlush(frame)
         .addListener(
             sent -> {
-              replies.release(bytes);
+              replies.add(owner, -bytes);
               leaving = null;
               if (sent.isSuccess()) {
                 advance();
@@ -277,6 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (watch != null) {
       watch.cancel(false);
     }
+    leaveSeat();
     frames.close();
     for (Turn turn : turns) {
       // A request's bytes stay in use until its handler has finished, whoever is listening.

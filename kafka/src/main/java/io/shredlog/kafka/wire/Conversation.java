@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ final class Conversation {
   private final Map<ApiKeys, Api<?>> apis = new EnumMap<>(ApiKeys.class);
   private final InetAddress address;
   private final @Nullable ScramLogin login;
+  private @Nullable String clientId;
 
   Conversation(List<Api<?>> served, InetAddress address, @Nullable Passwords passwords) {
     served.forEach(api -> apis.put(api.key(), api));
@@ -47,10 +49,16 @@ final class Conversation {
     return login == null || login.proven() != null;
   }
 
-  /** Whose share of memory its requests count against: its user's, or with none its own. */
+  /**
+   * Whose share of the node this connection uses: its principal, as {@link Request#consumer} names
+   * it, or its address until that is known.
+   */
   Object owner() {
-    Peer.Login proven = login == null ? null : login.proven();
-    return proven == null ? this : proven.user();
+    if (login == null) {
+      return Objects.requireNonNullElse(clientId, address);
+    }
+    Peer.Login proven = login.proven();
+    return proven == null ? address : proven.user();
   }
 
   /** The answer to a frame that is a bare SASL token, or nothing if the frame is a request. */
@@ -65,6 +73,7 @@ final class Conversation {
   /** Throws if the frame is malformed, or is not a request that this client may send now. */
   Call decode(ByteBuffer frame) {
     RequestHeader header = RequestHeader.parse(frame);
+    clientId = Objects.requireNonNullElse(header.clientId(), "");
     ApiKeys key = header.apiKey();
     short version = header.apiVersion();
     if (key == ApiKeys.API_VERSIONS) {

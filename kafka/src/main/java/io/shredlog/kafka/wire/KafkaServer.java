@@ -34,8 +34,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Function<ReplyMemory, List<Api<?>>> apis;
   private final @Nullable Security security;
   private final Limits limits;
-  private final RequestMemory requests;
-  private final ReplyMemory replies;
+  private final Commons commons;
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoopGroup threads;
   private final Channel listener;
@@ -57,8 +56,7 @@ public final class KafkaServer implements AutoCloseable {
     this.apis = apis;
     this.security = security;
     this.limits = limits;
-    this.requests = new RequestMemory(limits.memoryBytes());
-    this.replies = new ReplyMemory(limits.memoryBytes());
+    this.commons = new Commons(limits);
     this.threads =
         new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
@@ -108,10 +106,10 @@ public final class KafkaServer implements AutoCloseable {
     }
     var conversation =
         new Conversation(
-            apis.apply(replies),
+            apis.apply(commons.replies()),
             channel.remoteAddress().getAddress(),
             security == null ? null : security.passwords());
-    channel.pipeline().addLast(new Connection(channel, conversation, limits, requests, replies));
+    channel.pipeline().addLast(new Connection(channel, conversation, commons));
   }
 
   /** Closes the listener and every connection. */

@@ -32,6 +32,11 @@ public record Limits(
   /** A connection stops reading while its unanswered requests hold this many bytes. */
   static final int PIPELINED_BYTES = 8 << 20;
 
+  /** How many of the connections one principal may have, or one address before login. */
+  int connectionsEach() {
+    return Math.ceilDiv(connections, 5);
+  }
+
   /** The limits for this JVM's heap. */
   public static Limits standard() {
     return new Limits(

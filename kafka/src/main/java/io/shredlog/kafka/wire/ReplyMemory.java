@@ -1,35 +1,46 @@
 package io.shredlog.kafka.wire;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Counts the bytes of replies that clients have yet to read. As they near the budget, fetches get
- * smaller, so that slow readers cost the others speed but never stop them. Thread-safe.
+ * Counts the bytes of replies that clients have yet to read. A principal's fetches get smaller as
+ * its unread replies near half of the budget, and everyone's as the total nears all of it. So one
+ * principal that reads nothing slows only itself, and several never stop anyone. Thread-safe.
  */
 public final class ReplyMemory {
   private static final int LEAST_ROOM_BYTES = 64 << 10;
 
-  private final AtomicLong freeBytes;
+  private final Map<Object, Long> heldByOwner = new HashMap<>();
+  private final long shareBytes;
 
-  public ReplyMemory(long budgetBytes) {
-    freeBytes = new AtomicLong(budgetBytes);
+  // What an owner holds beyond its share isn't taken from this: its connection limit bounds that.
+  private long freeBytes;
+
+  ReplyMemory(long budgetBytes) {
+    freeBytes = budgetBytes;
+    shareBytes = budgetBytes / 2;
   }
 
-  /** How many bytes of events one more reply may hold now. */
-  public int roomBytes() {
-    return Math.clamp(freeBytes.get() / 4, LEAST_ROOM_BYTES, Integer.MAX_VALUE);
+  /** How many bytes of events one more reply to this principal may hold now. */
+  public int roomBytes(String principal) {
+    return Math.clamp(freeFor(principal) / 4, LEAST_ROOM_BYTES, Integer.MAX_VALUE);
   }
 
   /** Whether an event that is larger than {@link #roomBytes} may go now. */
-  public boolean hasSpare() {
-    return freeBytes.get() > 0;
+  public boolean hasSpare(String principal) {
+    return freeFor(principal) > 0;
   }
 
-  void hold(int bytes) {
-    freeBytes.addAndGet(-bytes);
+  private synchronized long freeFor(Object owner) {
+    return Math.min(freeBytes, shareBytes - heldByOwner.getOrDefault(owner, 0L));
   }
 
-  void release(int bytes) {
-    freeBytes.addAndGet(bytes);
+  /** Counts more bytes as unread or, if negative, fewer. */
+  synchronized void add(Object owner, int bytes) {
+    long before = heldByOwner.getOrDefault(owner, 0L);
+    long after = before + bytes;
+    freeBytes -= Math.min(after, shareBytes) - Math.min(before, shareBytes);
+    heldByOwner.compute(owner, (_, _) -> after == 0 ? null : after);
   }
 }

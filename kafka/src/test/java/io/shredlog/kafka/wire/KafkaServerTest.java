@@ -233,6 +233,38 @@ class KafkaServerTest {
   }
 
   @Test
+  void onePrincipalGetsAFifthOfTheConnections() throws Exception {
+    assertServes(start(new Limits(10, MEGABYTE, LONG, LONG, LONG)));
+    RawClient first = connect("greedy");
+    assertServes(first);
+    assertServes(connect("greedy"));
+    RawClient third = connect("greedy");
+
+    third.send(new ApiVersionsRequestData(), 2);
+
+    assertThat(third.bytesUntilClosed()).isZero();
+    assertServes(connect("modest"));
+    first.sendBytes(ByteBuffer.allocate(6).putInt(-1).array());
+    assertThat(first.bytesUntilClosed()).isZero();
+    assertServes(connect("greedy"));
+  }
+
+  @Test
+  void aPrincipalWhoseUploadsStallLeavesMemoryForOthers() throws Exception {
+    assertServes(start(new Limits(100, 100_000, LONG, LONG, LONG)));
+    for (int i = 0; i < 10; i++) {
+      RawClient greedy = connect("greedy");
+      assertServes(greedy);
+      greedy.sendBytes(ByteBuffer.allocate(100).putInt(45_000).array());
+    }
+    assertNothingStarts();
+
+    connect("modest").send(produce(40_000), 9);
+
+    assertThat(next()).isNotDone();
+  }
+
+  @Test
   void withoutTlsOnlyLoopbackIsServed() {
     var beyond = InetSocketAddress.createUnresolved("node.invalid", 0);
 
@@ -262,7 +294,11 @@ class KafkaServerTest {
   }
 
   private RawClient connect() throws IOException {
-    var client = new RawClient(server.address());
+    return connect("client-" + open.size());
+  }
+
+  private RawClient connect(String clientId) throws IOException {
+    var client = new RawClient(server.address(), clientId);
     open.add(client);
     return client;
   }

@@ -17,9 +17,11 @@ import org.apache.kafka.common.utils.Utils;
 /** A socket that sends exactly what a test tells it to. */
 final class RawClient implements AutoCloseable {
   private final Socket socket = new Socket();
+  private final String clientId;
   private int correlationId;
 
-  RawClient(InetSocketAddress address) throws IOException {
+  RawClient(InetSocketAddress address, String clientId) throws IOException {
+    this.clientId = clientId;
     socket.setReceiveBufferSize(16 << 10);
     socket.setSoTimeout(20_000);
     socket.connect(address);
@@ -32,7 +34,7 @@ final class RawClient implements AutoCloseable {
 
   RequestHeader send(ApiMessage body, int version) throws IOException {
     var header =
-        new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, "raw", ++correlationId);
+        new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, clientId, ++correlationId);
     sendFrame(encode(header, body));
     return header;
   }

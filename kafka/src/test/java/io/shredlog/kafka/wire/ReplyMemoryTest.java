@@ -1,0 +1,33 @@
+package io.shredlog.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReplyMemoryTest {
+  private static final int MEGABYTE = 1 << 20;
+
+  private final ReplyMemory memory = new ReplyMemory(128 * MEGABYTE);
+
+  @Test
+  void aPrincipalThatReadsNothingShrinksOnlyItsOwnFetches() {
+    int whenIdle = memory.roomBytes("modest");
+
+    memory.add("hog", 200 * MEGABYTE);
+
+    assertThat(memory.roomBytes("hog")).isEqualTo(64 << 10);
+    assertThat(memory.hasSpare("hog")).isFalse();
+    assertThat(memory.roomBytes("modest")).isEqualTo(whenIdle);
+
+    memory.add("hog", -200 * MEGABYTE);
+    assertThat(memory.roomBytes("hog")).isEqualTo(whenIdle);
+  }
+
+  @Test
+  void severalShrinkEveryonesFetchesButNeverToNothing() {
+    memory.add("one", 64 * MEGABYTE);
+    memory.add("two", 64 * MEGABYTE);
+
+    assertThat(memory.roomBytes("modest")).isEqualTo(64 << 10);
+  }
+}
