@@ -16,7 +16,7 @@ whole VM's disk interrupts, which took 10 to 40% of it. Like runs differ by a th
 | The same, with the optimising compiler for per-event code only | 55, 0.5 s | 62, 4.5 s |
 | That, resting steeply from 3 ms | 82, 0.7 s | 68, 1.0 s (just passing) |
 | That, steeply from 6 ms | 69, 0.6 s | 57, 2.6 s |
-| **That, steeply from 4 ms** | 92, 0.9 s | 89, 1.5 s |
+| **That, steeply from 4 ms** | 92, 0.9 s; 73, 0.9 s | 89, 1.5 s; 60, 4.8 s |
 
 **What the scheduler's counters showed.** In the worst runs a node's Raft loop was runnable 80% of the time and ran for 4%, while three bulk threads at nice 10 had 60% of a core between them. Our reading is
 that Linux left them a core while the threads that sleep and wake queued on the other. So priority alone does not protect appends, and `Backoff` makes bulk work sleep.
@@ -29,7 +29,7 @@ that Linux left them a core while the threads that sleep and wake queued on the 
 
 Other nodes are unchanged, since over a long run the full JIT repays its cost. The demo then takes 56 s on the plain pair and 73 s on the harsh one, 18 s of it in starting the servers.
 
-**What is still missed.** The harsh pair usually misses the lag gate, in the first 20 s, while the per-event code is being compiled. The live path costs over a core at 5,000 appends a second, because it spends
+**What is still missed.** The plain pair passes with little to spare. The harsh pair misses the lag gate, in the first 20 s, while the per-event code is being compiled. The live path costs over a core at 5,000 appends a second, because it spends
 any slack on smaller batches, and that is also why the migration takes so long here.
 
 **Wrong guesses.** We suspected collection pauses, and niced threads holding up safepoints. Pauses reached 0.6 s, and a smaller young generation only made them more frequent. Neither explains lags of 8 s.
