@@ -13,6 +13,7 @@ Each was found by `simulation/run`. Seeds belong to the commit that found them, 
 | A node back on an old image led before its scrub had run, and sent an erased person's plaintext to a new replica. | 1 of 150, once drains were added | Entries are scrubbed as they leave a node. |
 | The auditor reported a false mismatch: a node can keep its lease for over 6 s without a tombstone that the sealer had. | 1 of 12,000 | A difference is believed only after catching up with the ledger's end. |
 | Backups were ordered by ids made from wall time, so after a clock stepped back a restore chose an older or unfinished one. | 3 of 12,000 | A destination's backups are ordered whatever the clocks say. |
+| A follower that had to truncate just after a damaged frame header could not find the place, and stopped. | 3 of 100,000 `raft` seeds | It searches for the next intact header. |
 
 ## Faults in the checks themselves
 

@@ -94,6 +94,21 @@ final class Frames {
       return size < 0 ? null : take(size, Entry.Kind.TERM_START);
     }
 
+    /** The same for a frame whose header is damaged: it ends where the next header is found. */
+    @Nullable Entry nextPlaceBySearch(long term) {
+      long start = position;
+      index++;
+      while (fill(HEADER_BYTES)) {
+        if (position - start >= HEADER_BYTES && headerIntact()) {
+          byte[] payload = new byte[Math.toIntExact(position - start - HEADER_BYTES)];
+          return new Entry(term, index - 1, Entry.Kind.TERM_START, payload);
+        }
+        block.position(block.position() + 1);
+        position++;
+      }
+      return null;
+    }
+
     /** Passes a frame without checking its payload; false if its header is bad. */
     boolean skip() {
       int size = load();

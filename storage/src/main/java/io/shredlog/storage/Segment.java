@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** One file of consecutive entries. One thread at a time may change it; any may read it. */
 final class Segment {
@@ -206,11 +207,16 @@ final class Segment {
   void truncateFrom(long from) {
     forgetIndexFile();
     if (from < nextIndex()) {
-      index.rewindTo(index.lastWhere(point -> point.nextIndex() <= from));
+      Point start = index.lastWhere(point -> point.nextIndex() <= from);
+      long[] terms = LongStream.range(start.nextIndex(), from).map(index::term).toArray();
+      index.rewindTo(start);
       Frames.Reader reader = readerAtEnd();
       while (reader.index() < from) {
         Entry entry = reader.next();
         entry = entry != null ? entry : reader.nextPlace();
+        if (entry == null) {
+          entry = reader.nextPlaceBySearch(terms[(int) (reader.index() - start.nextIndex())]);
+        }
         if (entry == null) {
           throw new DamagedException(path);
         }

@@ -161,6 +161,24 @@ class SegmentLogTest {
   }
 
   @Test
+  void truncationFindsItsPlacePastADamagedHeader() {
+    SegmentLog log = open();
+    fill(log, 1, 5);
+    int second = Segment.HEADER_BYTES + Frames.sizeOf(entry(1, 1, "old1"));
+    machine.disk().flipBit(file(0), 8L * second);
+
+    log.truncateFrom(4);
+    log.append(List.of(entry(2, 4, "new4")));
+
+    assertThat(LongStream.rangeClosed(1, 4).map(log::term)).containsExactly(1L, 1L, 1L, 2L);
+    assertThat(machine.disk().contents().get(file(0)))
+        .hasSize(second + 3 * Frames.sizeOf(entry(2, 4, "new4")));
+    assertThat(onDisk("old3")).isTrue();
+    assertThat(onDisk("old4")).isFalse();
+    assertThatThrownBy(() -> log.read(2, 2, 1)).isInstanceOf(StoredFormat.DamagedException.class);
+  }
+
+  @Test
   void damageInTheSyncedTailIsNotTakenForATornWrite() {
     fill(open(), 1, 10);
     machine.kill();
