@@ -190,6 +190,33 @@ class OperatorTest {
   }
 
   @Test
+  void aFieldThatBecomesPersonalIsTakenFromThoseAlreadyErasedThoughTheirIdIsGone()
+      throws Exception {
+    String policy =
+        "type: $.type\nentities:\n  move:\n    clear: [%s]\n    people: [{id: $.who, owns: [%s]}]\n";
+    var first =
+        Folders.write(cluster.scratch().resolve("first.yaml"), policy.formatted("$.city", "$.who"));
+    var second =
+        Folders.write(
+            cluster.scratch().resolve("second.yaml"), policy.formatted("key", "$.who, $.city"));
+    shredlog.run("stream", "create", "again", "--partitions", 1, "--policy", first);
+    var shop = new Shop(cluster, "again");
+    String living = "{\"type\":\"move\",\"who\":\"a2\",\"city\":\"AgainKept\"}";
+    shop.append("{\"type\":\"move\",\"who\":\"a1\",\"city\":\"AgainGone\"}");
+    shop.append(living);
+    shredlog.run("erase", "a1", "--yes", "--until", "key-destroyed");
+    assertThat(shop.values("reader", 2).getFirst()).contains("AgainGone");
+
+    for (String step : List.of("readers", "retire")) {
+      shredlog.run("migrate", "run", "again", "--policy", second, "--yes", "--until", step);
+      assertThat(shop.values("reader", 2))
+          .containsExactly("{\"type\":\"move\",\"who\":null,\"city\":null}", living);
+    }
+    assertOnNoDisk("AgainGone");
+    assertOnNoDisk("AgainKept");
+  }
+
+  @Test
   void aMalformedEventIsRefusedAndItsValueGoesNowhere() throws Exception {
     var shop = Shop.sealed(cluster, "refusal");
     assertThatThrownBy(() -> shop.append("{\"type\":\"order\",\"buyer\":{\"name\":\"BrokenCanary"))
