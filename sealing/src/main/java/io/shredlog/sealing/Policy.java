@@ -4,6 +4,7 @@ import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.PolicyParser;
+import io.shredlog.sealing.policy.Succession;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -56,6 +57,11 @@ public final class Policy {
    */
   public void checkAmends(Policy earlier) {
     Amendment.check(earlier.compiled, compiled);
+  }
+
+  /** Checks that a stream sealed under the earlier policy can be migrated to this one. */
+  public void checkSucceeds(Policy earlier) {
+    Succession.check(earlier.compiled, compiled);
   }
 
   /** The resolved rules, for tools that explain a policy. */

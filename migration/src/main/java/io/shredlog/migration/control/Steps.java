@@ -59,6 +59,9 @@ final class Steps {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
     consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
+    if (stream.policy() != null) {
+      policy.checkSucceeds(Policy.parse(stream.policy()));
+    }
     StreamInfo migrating = stream.migratingTo(policy.text());
     order(migrating, policy.text(), policy.text());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
