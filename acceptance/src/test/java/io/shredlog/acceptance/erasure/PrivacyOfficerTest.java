@@ -60,6 +60,8 @@ class PrivacyOfficerTest {
     assertThat(shredlog.json("erasure", "show", "2").get("has_key").asBoolean()).isFalse();
 
     String key = shredlog.json("erasure", "public-key").get("public_key").asString();
+    assertThat(shredlog.attempt("erasure", "receipts", "--ref", "no-such-ticket").exitCode())
+        .isOne();
     JsonNode receipts = shredlog.json("erasure", "receipts", "1");
     assertThat(receipts.get(0).get("statement").get("keys_destroyed").asInt()).isEqualTo(2);
     assertThat(verify(receipts.toString(), key).exitCode()).isZero();

@@ -61,7 +61,14 @@ final class ReceiptCommands {
       }
       print(receipts, () -> table(receipts));
       if (unfinished > 0) {
-        say("Some are not erased, and have no receipt. See `shredlog erasure list --unfinished`.");
+        String message =
+            "Some are not erased, and have no receipt. See `shredlog erasure list --unfinished`.";
+        if (ref != null || people.given()) {
+          throw Refusal.conflict(message);
+        }
+        say(message);
+      } else if (receipts.isEmpty() && ref != null) {
+        throw Refusal.notFound("No erasure has that reference. See `shredlog erasure list`.");
       } else if (out == null && !json() && !receipts.isEmpty()) {
         say("Add --json or --out DIR for the signed documents.");
       }
