@@ -1,0 +1,123 @@
+package io.shredlog.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.platform.NodeTls;
+import io.shredlog.platform.PeerIdentity;
+import io.shredlog.platform.PeerNetwork;
+import io.shredlog.platform.PrivateFiles;
+import io.shredlog.platform.SystemEntropy;
+import io.shredlog.platform.SystemThreads;
+import io.shredlog.runtime.Codec;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Callers that know the cluster's secret, and differ only in their certificates. */
+class CertificatesTest {
+  private static final Method<byte[], byte[]> ECHO =
+      new Method<>("echo", Method.Lane.LIVE, Codec.BYTES, Codec.BYTES);
+  private static final List<NodeInfo> NODES =
+      ClusterSettings.local("c", 3, 4, 9092, true).founders();
+  private static final NodeInfo SERVER = NODES.get(0);
+  private static final NodeInfo CALLER = NODES.get(1);
+  private static final SystemThreads THREADS = new SystemThreads(2, AssertionError::new);
+
+  @TempDir Path folder;
+  private final List<PeerNetwork> networks = new ArrayList<>();
+  private final AtomicInteger handled = new AtomicInteger();
+  private Authority ours;
+  private InetSocketAddress address;
+
+  private NodeTls tls(String identity) throws IOException {
+    Path own = Files.createTempDirectory(folder, "node");
+    PrivateFiles.write(own.resolve("authority"), ours.certificate());
+    PrivateFiles.write(own.resolve("identity"), identity);
+    return new NodeTls(own.resolve("authority"), own.resolve("identity"));
+  }
+
+  private PeerNetwork network(NodeId id, NodeTls tls) {
+    var identity = new PeerIdentity(id, "secret", tls);
+    networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+    return networks.getLast();
+  }
+
+  private byte[] call(NodeTls tls) {
+    return network(CALLER.id(), tls)
+        .rpc()
+        .call(SERVER.id(), ECHO, new byte[1], Duration.ofMinutes(1))
+        .join();
+  }
+
+  private void assertRefused(NodeTls tls) {
+    assertThatThrownBy(() -> call(tls))
+        .cause()
+        .isInstanceOf(Refusal.class)
+        .hasMessageNotContaining("in time");
+    assertThat(handled).hasValue(0);
+  }
+
+  @BeforeEach
+  void listen() throws IOException {
+    ours = Authority.create("ours");
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) free.getLocalSocketAddress();
+    }
+    PeerNetwork server = network(SERVER.id(), tls(ours.issue(SERVER, Authority.NODE_LIFE)));
+    server
+        .rpc()
+        .serve(
+            ECHO,
+            (_, bytes) -> {
+              handled.incrementAndGet();
+              return CompletableFuture.completedFuture(bytes);
+            });
+    server.listen(address);
+  }
+
+  @AfterEach
+  void close() {
+    networks.forEach(PeerNetwork::close);
+  }
+
+  @Test
+  void aNodesOwnCertificateIsAccepted() throws IOException {
+    assertThat(call(tls(ours.issue(CALLER, Authority.NODE_LIFE)))).hasSize(1);
+  }
+
+  @Test
+  void noneOrAnotherNodesOrAnotherClustersIsRefused() throws IOException {
+    assertRefused(null);
+    assertRefused(tls(ours.issue(NODES.get(2), Authority.NODE_LIFE)));
+    assertRefused(tls(Authority.create("ours").issue(CALLER, Authority.NODE_LIFE)));
+  }
+
+  @Test
+  void oneThatHasExpiredIsRefusedByPeersAndAtStart() throws IOException, InterruptedException {
+    String shortLived = ours.issue(CALLER, Duration.ofSeconds(10));
+    NodeTls tls = tls(shortLived);
+    Thread.sleep(Duration.between(Instant.now(), tls.expires()).plusSeconds(2));
+
+    assertRefused(tls);
+    assertThatThrownBy(() -> tls(shortLived)).hasMessageContainingAll("Expired", "cluster renew");
+  }
+}
