@@ -61,14 +61,23 @@ class RebalanceTest extends SharedCluster {
         upheaval.run();
         Program.await(() -> pollAll() && read == written, () -> read + " of " + written);
         if (members.size() > 2) {
-          members.removeFirst().close();
+          leave(members.removeFirst());
         }
       }
+      members.forEach(KafkaConsumer::unsubscribe);
     } finally {
       members.forEach(KafkaConsumer::close);
     }
 
     assertThat(nextOffsets.values()).hasSize(PARTITIONS).containsOnly((long) written / PARTITIONS);
+  }
+
+  /**
+   * A consumer that is closing won't look for a coordinator that has moved, so it commits first.
+   */
+  private static void leave(KafkaConsumer<String, String> member) {
+    member.unsubscribe();
+    member.close();
   }
 
   private static void killAndRestart(int node) {
