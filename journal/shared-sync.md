@@ -69,3 +69,9 @@ So a busy node now holds proposals for rounds up to 4 ms apart, on one loop for 
 bae1e4e; its parent is the other design). **The gain is unproven.** Two runs of each, with `linger.ms=2`,
 gave 2.1-4.0 cores with rounds and 3.0-4.1 without, at load averages of 100-200, where the scheduler
 makes rounds of its own. The two commits still need comparing on a quiet machine.
+
+## Proposing in rounds
+
+Commit bae1e4e makes a busy node propose in rounds of up to 4 ms, and its parent is the other design. The one comparison on a quiet machine (`--size machine --events 3000000`,
+three runs each) ran out of time before printing its figures. What was captured shows no difference: the job took 89.5 and 93.7 s without rounds, and 90.1 and 94.9 s with
+them, and the loops used a median of 95 and 98 CPU-seconds. So the rounds are unproven, and should go unless a finished comparison favours them.
