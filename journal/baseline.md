@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `3b51c12`, tagged `baseline`, does the whole main job, and is the earliest that we measure: at `8e20132` the job ran, but the benchmark
+Commit `1074746`, tagged `baseline`, does the whole main job, and is the earliest that we measure: at `e92517c` the job ran, but the benchmark
 could not find the servers to count their CPU. Later versions are measured against it.
 
 ## On one large machine
@@ -8,7 +8,7 @@ could not find the servers to count their CPU. Later versions are measured again
 `./shredlog bench main-job --size machine`: 20 million events of history, servers on 16 cores and clients on the other 16 of an otherwise idle
 AMD EPYC virtual machine, without TLS. Three runs of each commit, in turn, each with a new seed. Figures are the median and the range.
 
-| | `3b51c12` | `50fc6da`, a later commit |
+| | `1074746` | `590fa48`, a later commit |
 |---|---|---|
 | Events a second | 99,700 (89,200 to 119,800) | 118,600 (104,800 to 123,800) |
 | Events a second for each server core | 6,230 | 7,410 |
@@ -31,7 +31,7 @@ for it, and for each commit the runs that waited longer were slower.
 CPU-seconds by thread, median of three runs, over the 200 to 255 s in which the nodes' background threads were busy. That is longer than the timed job, so the
 sums exceed its figures.
 
-| threads | `3b51c12` | `50fc6da` |
+| threads | `1074746` | `590fa48` |
 |---|---|---|
 | Clients: consumers | 2,251 | 1,733 |
 | Clients: the replaying consumer | 257 | 231 |

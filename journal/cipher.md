@@ -9,7 +9,7 @@
 | The JDK's AES-GCM (commit cc9054a) | 1,509 ns | 1,387 ns | 5.8 KB |
 | libsodium 1.0.20, in critical downcalls on heap arrays | 759 ns | 581 ns | 0.4 KB |
 
-The third option was a kernel of our own in C, for one short message under a new key, with 512-bit AES and carry-less multiplication (commit 70db42c). It matched libsodium on 1,000 random messages.
+The third option was a kernel of our own in C, for one short message under a new key, with 512-bit AES and carry-less multiplication (commit 1b15a81). It matched libsodium on 1,000 random messages.
 Measured here from C, it encrypted an envelope in 112 ns, against libsodium's 268.
 
 From earlier measurements, for 120 bytes: OpenSSL 3 took 0.6-0.9 µs, Conscrypt 0.8, Corretto 0.9, Tink 1.2-1.8, and libsodium 0.5-0.6.

@@ -47,6 +47,6 @@ Look-ups wait for memory, so we tried reading a group of 64 ahead. These were me
 | Table | 156-272 ns | 113-131 ns |
 | A whole confirmation, which takes a lock between look-ups | 571-814 ns | 253-531 ns |
 
-The table reads ahead. The cache doesn't, since it would lose on a warm key about what it gains on a cold one; that code is in commit b3b524d. A first version that computed each place
+The table reads ahead. The cache doesn't, since it would lose on a warm key about what it gains on a cold one; that code is in commit 5a6f1c7. A first version that computed each place
 and read it in one loop gained almost nothing, because the loop was too long for the processor to overlap its reads. Huge pages for off-heap
 memory (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) took a cold hit from 225-319 ns to 126-156 ns with no code.

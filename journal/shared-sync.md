@@ -33,7 +33,7 @@ once for all. A checkpoint syncs the partitions' files every 5 s or 32 MiB, and 
 A partition still syncs its own file for more than 256 KiB at once, for a new file, and for plaintext.
 Keeping plaintext out means that a scrub has no second place to reach.
 
-Commit 73a709f added the journal; its parent is the other design. Opening a partition's log with no
+Commit 9d161fd added the journal; its parent is the other design. Opening a partition's log with no
 journal gives that design on today's code.
 
 ## Measured here
@@ -66,12 +66,12 @@ against 6.7-7.2 in one pair of runs, and 7.0-7.7 against 6.4-7.3 in the next. Th
 the machine's load instead: the quieter it was, the smaller the rounds, and the more they cost.
 
 So a busy node now holds proposals for rounds up to 4 ms apart, on one loop for each 16 cores (commit
-bae1e4e; its parent is the other design). **The gain is unproven.** Two runs of each, with `linger.ms=2`,
+a7636e9; its parent is the other design). **The gain is unproven.** Two runs of each, with `linger.ms=2`,
 gave 2.1-4.0 cores with rounds and 3.0-4.1 without, at load averages of 100-200, where the scheduler
 makes rounds of its own. The two commits still need comparing on a quiet machine.
 
 ## Proposing in rounds
 
-Commit bae1e4e makes a busy node propose in rounds of up to 4 ms, and its parent is the other design. The one comparison on a quiet machine (`--size machine --events 3000000`,
+Commit a7636e9 makes a busy node propose in rounds of up to 4 ms, and its parent is the other design. The one comparison on a quiet machine (`--size machine --events 3000000`,
 three runs each) ran out of time before printing its figures. What was captured shows no difference: the job took 89.5 and 93.7 s without rounds, and 90.1 and 94.9 s with
 them, and the loops used a median of 95 and 98 CPU-seconds. So the rounds are unproven, and should go unless a finished comparison favours them.
