@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -22,6 +24,7 @@ class RebalanceTest extends SharedCluster {
 
   private final ArrayDeque<KafkaConsumer<String, String>> members = new ArrayDeque<>();
   private final Map<Integer, Long> nextOffsets = new HashMap<>();
+  private final List<RuntimeException> failedCommits = new ArrayList<>();
   private int written;
   private int read;
 
@@ -65,10 +68,17 @@ class RebalanceTest extends SharedCluster {
         }
       }
       members.forEach(KafkaConsumer::unsubscribe);
+      nextOffsets.forEach(
+          (number, next) -> {
+            var partition = new TopicPartition(stream, number);
+            var committed = members.getFirst().committed(Set.of(partition), PATIENCE);
+            assertThat(committed.get(partition).offset()).isEqualTo(next);
+          });
     } finally {
       members.forEach(KafkaConsumer::close);
     }
 
+    assertThat(failedCommits).isEmpty();
     assertThat(nextOffsets.values()).hasSize(PARTITIONS).containsOnly((long) written / PARTITIONS);
   }
 
@@ -92,7 +102,13 @@ class RebalanceTest extends SharedCluster {
         new ConsumerRebalanceListener() {
           @Override
           public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-            member.commitSync(PATIENCE);
+            try {
+              member.commitSync(PATIENCE);
+            } catch (RuntimeException e) {
+              // Noted here, because unsubscribe() only logs a time-out.
+              failedCommits.add(e);
+              throw e;
+            }
           }
 
           @Override
