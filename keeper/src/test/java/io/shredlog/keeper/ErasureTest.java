@@ -89,7 +89,8 @@ class ErasureTest {
                 1,
                 0,
                 false,
-                List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy"))));
+                List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy")),
+                List.of("courier:cy", "eve")));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 
@@ -101,6 +102,51 @@ class ErasureTest {
 
     assertThat(registry.call(ErasureRoutes.DRY_RUN, ids).otherCase())
         .containsExactly(new ErasureRoutes.OtherCase("Zoe\u0308", "Zo\u00eb"));
+  }
+
+  @Test
+  void aDryRunNamesEveryOtherFormThatIsKnownEvenOfAKnownId() {
+    registry.enrol(
+        "ab12",
+        "AB12",
+        "aB12",
+        "John.Smithson@Example.org",
+        "4711",
+        "0x00000011",
+        "courier:0x0000000000000012",
+        "00112233-4455-6677-8899-aabbccddeeff");
+
+    assertThat(otherForms("ab12")).containsExactlyInAnyOrder("AB12", "aB12");
+    assertThat(otherForms("ab12", "AB12", "aB12")).isEmpty();
+    assertThat(otherForms("john.smithson@example.org"))
+        .containsExactly("John.Smithson@Example.org");
+    assertThat(otherForms("0x00001267")).containsExactly("4711");
+    assertThat(otherForms("17", "courier:18"))
+        .containsExactly("0x00000011", "courier:0x0000000000000012");
+    assertThat(otherForms("0x00112233445566778899AABBCCDDEEFF"))
+        .containsExactly("00112233-4455-6677-8899-aabbccddeeff");
+    assertThat(otherForms("00112233-4455-6677-8899-AABBCCDDEEFF", "4711", "99")).isEmpty();
+  }
+
+  @Test
+  void aHexadecimalIdThatSpellsTextIsNeitherErasedNorHeldAloneUnasked() {
+    List<String> hex = List.of("0x41424344");
+    assertThat(otherForms("0x41424344")).containsExactly("ABCD");
+    assertThatThrownBy(
+            () -> registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(hex, null, null)))
+        .hasMessageContaining("spell text");
+    assertThatThrownBy(() -> hold("case-1", "0x41424344")).hasMessageContaining("spell text");
+    assertThat(registry.stateOf("0x41424344")).isEqualTo(NONE);
+
+    registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(hex, null, ERASED, true));
+    assertThat(registry.stateOf("ABCD")).isEqualTo(NONE);
+    registry.erase(ERASED, "ABCD");
+    assertThat(otherForms("0x41424344")).isEmpty();
+  }
+
+  private List<String> otherForms(String... ids) {
+    var preview = registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of(ids)));
+    return preview.otherCase().stream().map(ErasureRoutes.OtherCase::knownAs).toList();
   }
 
   @Test
@@ -146,7 +192,7 @@ class ErasureTest {
         .hasSize(3)
         .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of("ada"))))
-        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of()));
+        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of()));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyDesk.LIST, new CopyDesk.Filter(null))[0].id();
     assertThatThrownBy(() -> registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff(disk, null)))

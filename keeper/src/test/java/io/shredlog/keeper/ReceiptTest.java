@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keeper.erasure.CopyDesk;
 import io.shredlog.keeper.erasure.Receipt;
@@ -28,7 +29,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 class ReceiptTest {
   private static final ObjectMapper JSON =
-      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .changeDefaultPropertyInclusion(i -> i.withValueInclusion(JsonInclude.Include.NON_NULL))
+          .build();
   private static final String ED25519_KEY_PREFIX = "302a300506032b6570032100";
 
   private final SimRegistry registry = new SimRegistry(4);
@@ -59,6 +63,15 @@ class ReceiptTest {
     registry.erase(KEY_DESTROYED, "ada");
     assertThat(issue().receipts()).isEmpty();
     assertThat(issue().unfinished()).isOne();
+
+    var wanted = new ReceiptDesk.Wanted(null, null, null, true);
+    Receipt interim = registry.call(ReceiptDesk.RECEIPTS, wanted).receipts().getFirst();
+    assertThat(interim.statement().erasedAt()).isNull();
+    assertThat(interim.statement().destroyed()).isEmpty();
+    assertThat(interim.statement().mayStillHoldPlaintext()).containsExactly("disk 7 (lost-disk x)");
+    String text = JSON.writeValueAsString(interim);
+    assertThat(parse(text).signedBy(key)).isTrue();
+    assertThat(parse(text.replace("\"interim\":true,", "")).signedBy(key)).isFalse();
 
     registry.call(CopyDesk.WRITE_OFF, new CopyDesk.WriteOff("x", "stolen"));
     registry.erase(ERASED, "ada");
@@ -122,7 +135,7 @@ class ReceiptTest {
     Receipt receipt = Receipt.parse(stored.getBytes(UTF_8)).getFirst();
     assertThat(receipt.signedBy(receipt.publicKey())).isTrue();
 
-    String later = stored.replace("\"version\" : 1", "\"version\" : 2, \"more\" : 0");
+    String later = stored.replace("\"version\" : 1", "\"version\" : 3, \"more\" : 0");
     assertThatThrownBy(() -> Receipt.parse(later.getBytes(UTF_8)))
         .hasMessageContaining("later format");
   }

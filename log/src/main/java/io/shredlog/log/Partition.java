@@ -66,6 +66,9 @@ public interface Partition {
   /** Whether this disk has durably deleted all of its log below the generation's marker. */
   boolean hasDeletedBefore(int generation);
 
+  /** Whether no file of this disk's log has an event, committed or not. */
+  boolean holdsNoEvents();
+
   /**
    * The log's files on this disk that hold committed offsets below the one given, oldest first.
    *

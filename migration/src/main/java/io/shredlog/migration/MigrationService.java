@@ -19,6 +19,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.retire.Deletions;
 import io.shredlog.migration.retire.Readiness;
+import io.shredlog.migration.scrub.EmptyCopies;
 import io.shredlog.migration.scrub.Scrubber;
 import io.shredlog.migration.work.Crew;
 import io.shredlog.migration.work.Foreman;
@@ -74,6 +75,7 @@ public final class MigrationService {
     new Foreman(node, loop, histories).start();
     new Patrol(node.env(), loop, histories, shipping, this::isRetiring).start();
     new Scrubber(node, loop, keys, histories).start();
+    new EmptyCopies(node, loop, keys, histories).start();
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
     new PersonSearch(node, keys, histories).start();

@@ -49,6 +49,23 @@ class ErasureTest {
   }
 
   @Test
+  void anEmptyPlaintextStreamHoldsNoErasureUpUntilItHasAnEvent() {
+    var quayside = new Quayside(29, 2);
+    quayside.erase(ERASED, "7");
+
+    quayside.append(1, Orders.history(0, 20, 10));
+    quayside.erase(KEY_DESTROYED, "8");
+    quayside.world.runFor(A_WHILE);
+    assertEquals(KEY_DESTROYED, quayside.erasure("8").state());
+    assertTrue(quayside.copies().stream().allMatch(copy -> copy.cleanThrough() == 0));
+    var wait = new ErasureRoutes.Wait(quayside.erasure("8").position(), KEY_DESTROYED, 0L);
+    assertEquals(List.of("orders"), quayside.call(ErasureRoutes.WAIT, wait).readableIn());
+
+    quayside.readers(Orders.POLICY).writers().awaitErasure("8", ERASED);
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+  }
+
+  @Test
   void theScrubErasesAPersonWhileAConsumerStillReadsTheOldStream() {
     var quayside = new Quayside(22, 2).declare("app", Reads.OPEN);
     List<Event> events = quayside.append(0, Orders.history(0, 1000, 50));

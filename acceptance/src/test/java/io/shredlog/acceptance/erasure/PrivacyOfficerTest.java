@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.acceptance.Clusters;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,42 @@ class PrivacyOfficerTest {
     var forged = verify(receipts.toString().replace("GDPR-7", "GDPR-8"), key);
     assertThat(forged.exitCode()).isNotZero();
     assertThat(forged.text()).contains("NOT valid");
+  }
+
+  @Test
+  void anIdWithAnotherFormIsErasedOnlyOnceTheOfficerSaysWhichIsMeant() {
+    var stopped = shredlog.attempt("erase", "0x00000028", "0x41424344", "--yes");
+    assertThat(stopped.exitCode()).isNotZero();
+    assertThat(stopped.text()).contains("'40'", "'ABCD'", "--other-forms");
+
+    var skipped = shredlog.attempt("erase", "0x00000028", "--yes", "--other-forms", "skip");
+    assertThat(skipped.text()).contains("1 id matched nobody");
+    assertThat(stateOf("40")).isEqualTo("none");
+
+    shredlog.run("erase", "0x00000029", "--yes", "--other-forms", "include");
+    assertThat(stateOf("41")).isEqualTo("erased");
+  }
+
+  @Test
+  void aStreamWithNoPolicyIsNamedInAnInterimReceiptOnceItHasAnEvent() {
+    shredlog.run("stream", "create", "notes", "--plaintext");
+    try (var producer = new Connection(cluster.bootstrap(), "notes").producer(Map.of())) {
+      shredlog.run("erase", "50", "--yes", "--timeout", 60);
+      producer.send(new ProducerRecord<>("notes", "about 51".getBytes(UTF_8)));
+      producer.flush();
+
+      var erased = shredlog.attempt("erase", "51", "--yes", "--until", "key-destroyed");
+      assertThat(erased.text()).contains("Still readable in streams with no policy: notes");
+      assertThat(shredlog.attempt("erasure", "receipts", "51").text()).contains("--interim");
+      JsonNode receipts = shredlog.json("erasure", "receipts", "51", "--interim");
+      assertThat(receipts.at("/0/statement/may_still_hold_plaintext/0").asString())
+          .contains("notes");
+      String key = shredlog.json("erasure", "public-key").get("public_key").asString();
+      assertThat(verify(receipts.toString(), key).text()).contains("Valid", "plaintext may remain");
+    } finally {
+      shredlog.run("stream", "delete", "notes", "--yes");
+    }
+    awaitErased("51");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keeper.erasure.ErasureRoutes.Accepted;
+import io.shredlog.keeper.erasure.ErasureRoutes.OtherCase;
 import io.shredlog.keeper.erasure.ErasureRoutes.Preview;
 import io.shredlog.keeper.erasure.ErasureRoutes.Reached;
 import io.shredlog.runtime.Refusal;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +44,14 @@ final class EraseCommand extends ClusterCommand {
       int known,
       int neverSeen,
       int alreadyErased,
-      List<String> waitingFor) {}
+      List<String> waitingFor,
+      List<String> readableIn,
+      List<String> neverSeenIds) {}
+
+  enum OtherForms {
+    INCLUDE,
+    SKIP
+  }
 
   static final class Goal implements ITypeConverter<ErasureState> {
     @Override
@@ -81,8 +90,13 @@ final class EraseCommand extends ClusterCommand {
   private boolean dryRun;
 
   @Option(
-      names = "--exact-case",
-      description = "Go on even if a never-seen id is known in another letter case.")
+      names = "--other-forms",
+      paramLabel = "include|skip",
+      description =
+          "Whether to erase, too, the other forms that an id is known in, such as AB12 for ab12 or ABCD for 0x41424344.")
+  private @Nullable OtherForms otherForms;
+
+  @Option(names = "--exact-case", description = "The same as --other-forms skip.")
   private boolean exactCase;
 
   private long startedAtNanos;
@@ -92,16 +106,25 @@ final class EraseCommand extends ClusterCommand {
   @Override
   protected void run() throws IOException {
     List<String> ids = people.read(this::say);
-    List<List<String>> batches = IdOptions.batches(ids);
     startedAtNanos = System.nanoTime();
-    Preview preview = preview(batches, "Nobody was erased.");
+    Preview preview = preview(IdOptions.batches(ids), "Nobody was erased.");
+    List<OtherCase> others = unlisted(preview.otherCase(), ids);
+    if (otherForms == OtherForms.INCLUDE && !others.isEmpty()) {
+      others.forEach(
+          other -> say("Including '%s' for '%s'.".formatted(other.knownAs(), other.id())));
+      ids =
+          Stream.concat(ids.stream(), others.stream().map(OtherCase::knownAs)).distinct().toList();
+      preview = preview(IdOptions.batches(ids), "Nobody was erased.");
+    }
+    String counts = describe(preview);
     if (dryRun) {
-      print(preview, () -> describe(preview));
-      refuseOtherCase(preview);
+      print(preview, () -> counts);
+      refuseUnsettled(others);
       return;
     }
-    say(describe(preview));
-    refuseOtherCase(preview);
+    say(counts);
+    refuseUnsettled(others);
+    List<List<String>> batches = IdOptions.batches(ids);
     long askedAtNanos = System.nanoTime();
     confirmation.require("Erasing " + count(ids.size()) + " can't be undone.");
     startedAtNanos += System.nanoTime() - askedAtNanos;
@@ -126,7 +149,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Preview preview(List<List<String>> batches, String otherwise) {
-    var sum = new Preview(0, 0, 0, 0, 0, false, List.of());
+    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of());
     for (List<String> batch : batches) {
       Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
       sum =
@@ -137,30 +160,34 @@ final class EraseCommand extends ClusterCommand {
               sum.alreadyErased() + one.alreadyErased(),
               sum.beingErased() + one.beingErased(),
               one.historyUnsealed(),
-              Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList());
+              Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList(),
+              Stream.concat(sum.neverSeenIds().stream(), one.neverSeenIds().stream())
+                  .limit(ErasureRoutes.MOST_NAMED)
+                  .toList());
     }
     return sum;
   }
 
-  private void refuseOtherCase(Preview preview) {
-    if (!exactCase && !preview.otherCase().isEmpty()) {
-      preview
-          .otherCase()
-          .forEach(
-              id ->
-                  say("'%s' was never seen, but '%s' is known.".formatted(id.id(), id.knownAs())));
+  private static List<OtherCase> unlisted(List<OtherCase> forms, List<String> ids) {
+    Set<String> listed = Set.copyOf(ids);
+    return forms.stream().filter(form -> !listed.contains(form.knownAs())).toList();
+  }
+
+  private void refuseUnsettled(List<OtherCase> others) {
+    if (!exactCase && otherForms == null && !others.isEmpty()) {
+      others.forEach(id -> say("'%s' has another form, '%s'.".formatted(id.id(), id.knownAs())));
       throw Refusal.invalid(
-          "Letter case and the encoding of accents count in ids, so nobody was erased. Correct them, or add --exact-case.");
+          "Each form may be the same person or someone else, so nobody was erased. Correct the list, or add --other-forms include or --other-forms skip.");
     }
   }
 
   private Accepted submit(List<List<String>> batches) {
-    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of());
+    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of());
     for (List<String> batch : batches) {
       Accepted one =
           inTime(
               ErasureRoutes.ERASE,
-              new ErasureRoutes.Erase(batch, ref, ErasureState.ACCEPTED),
+              new ErasureRoutes.Erase(batch, ref, ErasureState.ACCEPTED, true),
               "The request may or may not have been accepted: run it again.");
       sum =
           new Accepted(
@@ -168,13 +195,14 @@ final class EraseCommand extends ClusterCommand {
               Math.max(sum.position(), one.position()),
               sum.accepted() + one.accepted(),
               sum.held() + one.held(),
-              List.of());
+              List.of(),
+              one.readableIn());
     }
     return sum;
   }
 
   private Reached await(Accepted accepted) {
-    var reached = new Reached(ErasureState.ACCEPTED, List.of());
+    var reached = new Reached(ErasureState.ACCEPTED, List.of(), accepted.readableIn());
     while (accepted.position() > 0 && !reached.state().reached(until) && nanosLeft() > 0) {
       try {
         long millis = reached.waitingFor().isEmpty() ? 0 : WAIT_MILLIS;
@@ -214,13 +242,23 @@ final class EraseCommand extends ClusterCommand {
             before.known(),
             before.neverSeen(),
             before.alreadyErased(),
-            waitingFor);
+            waitingFor,
+            reached.readableIn(),
+            before.neverSeenIds());
     print(
         result,
         () ->
             accepted.accepted() == 0
                 ? "Held: " + count(accepted.held()) + "."
                 : reached.state().word() + ": " + count(accepted.accepted()) + ".");
+    if (!reached.readableIn().isEmpty()) {
+      say(
+          "Still readable in streams with no policy: %s. See `shredlog migrate run`."
+              .formatted(String.join(", ", reached.readableIn())));
+    }
+    if (before.neverSeen() > 0) {
+      say(unmatched(before));
+    }
     if (accepted.held() > 0) {
       throw Refusal.conflict(
           "A legal hold covers %s. The request is kept, and runs on `shredlog hold release`."
@@ -266,6 +304,17 @@ final class EraseCommand extends ClusterCommand {
   private long nanosLeft() {
     return (timeout == null ? Long.MAX_VALUE : timeout.toNanos())
         - (System.nanoTime() - startedAtNanos);
+  }
+
+  private static String unmatched(Preview preview) {
+    int unnamed = preview.neverSeen() - preview.neverSeenIds().size();
+    return "%s matched nobody%s: '%s'%s. Check %s spelling and kind."
+        .formatted(
+            preview.neverSeen() == 1 ? "1 id" : "%,d ids".formatted(preview.neverSeen()),
+            preview.historyUnsealed() ? " in what is sealed so far" : "",
+            String.join("', '", preview.neverSeenIds()),
+            unnamed > 0 ? " and %,d more".formatted(unnamed) : "",
+            preview.neverSeen() == 1 ? "its" : "their");
   }
 
   private static String describe(Preview preview) {

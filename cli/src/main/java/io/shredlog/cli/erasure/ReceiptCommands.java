@@ -40,6 +40,12 @@ final class ReceiptCommands {
     @Option(names = "--out", paramLabel = "DIR", description = "Write each receipt to a file here.")
     private @Nullable Path out;
 
+    @Option(
+        names = "--interim",
+        description =
+            "Give an interim receipt for a request whose keys are destroyed while plaintext may remain.")
+    private boolean interim;
+
     private final TreeMap<Long, Receipt> byLastPosition = new TreeMap<>();
     private int unfinished;
 
@@ -54,7 +60,8 @@ final class ReceiptCommands {
       if (out != null) {
         Files.createDirectories(out);
         for (Receipt receipt : receipts) {
-          Path file = out.resolve("receipt-" + receipt.statement().firstPosition() + ".json");
+          String name = receipt.statement().interim() == null ? "receipt-" : "interim-receipt-";
+          Path file = out.resolve(name + receipt.statement().firstPosition() + ".json");
           Files.writeString(
               file, Documents.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(receipt));
         }
@@ -62,7 +69,8 @@ final class ReceiptCommands {
       print(receipts, () -> table(receipts));
       if (unfinished > 0) {
         String message =
-            "Some are not erased, and have no receipt. See `shredlog erasure list --unfinished`.";
+            "Some are not %s, and have no receipt. See `shredlog erasure list --unfinished`%s."
+                .formatted(needed().word(), interim ? "" : ", or add --interim");
         if (ref != null || people.given()) {
           throw Refusal.conflict(message);
         }
@@ -74,12 +82,16 @@ final class ReceiptCommands {
       }
     }
 
+    private ErasureState needed() {
+      return interim ? ErasureState.KEY_DESTROYED : ErasureState.ERASED;
+    }
+
     private void fetchFor(List<String> ids) {
       for (List<String> batch : IdOptions.batches(ids)) {
         for (var person :
             client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(batch)).people()) {
           var next = byLastPosition.ceilingEntry(person.position());
-          if (person.state() != ErasureState.ERASED) {
+          if (!person.state().reached(needed())) {
             unfinished++;
           } else if (next == null
               || next.getValue().statement().firstPosition() > person.position()) {
@@ -91,7 +103,9 @@ final class ReceiptCommands {
 
     private void fetch(long start, long through) {
       for (Long after = start; after != null; ) {
-        var page = client().call(ReceiptDesk.RECEIPTS, new ReceiptDesk.Wanted(after, through, ref));
+        var page =
+            client()
+                .call(ReceiptDesk.RECEIPTS, new ReceiptDesk.Wanted(after, through, ref, interim));
         page.receipts()
             .forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
         unfinished += page.unfinished();
@@ -105,7 +119,7 @@ final class ReceiptCommands {
       name = "verify",
       description = "Check a file of receipts. With --public-key it needs no cluster.")
   static final class Verify extends ClusterCommand {
-    record Verified(boolean valid, int receipts, String publicKey) {}
+    record Verified(boolean valid, int receipts, long interim, String publicKey) {}
 
     @Parameters(paramLabel = "RECEIPT", description = "One receipt, or a list of them.")
     private Path file = Path.of("");
@@ -127,9 +141,14 @@ final class ReceiptCommands {
                   .formatted(i + 1, receipts.size()));
         }
       }
+      long interim = receipts.stream().filter(r -> r.statement().interim() != null).count();
+      String caution =
+          interim == 0
+              ? ""
+              : " An interim receipt says only that the keys are destroyed: plaintext may remain.";
       print(
-          new Verified(true, receipts.size(), key),
-          () -> table(receipts) + "Valid, and signed by " + key + ".");
+          new Verified(true, receipts.size(), interim, key),
+          () -> table(receipts) + "Valid, and signed by " + key + "." + caution);
     }
 
     private List<Receipt> read() throws IOException {
@@ -178,7 +197,7 @@ final class ReceiptCommands {
             Arrays.asList(
                 s.ref(),
                 s.people(),
-                s.erasedAt(),
+                s.interim() == null ? s.erasedAt() : "not yet (interim)",
                 s.eventsMatched(),
                 s.writtenOff().size(),
                 s.consumersUnconfirmed().size()));

@@ -63,6 +63,25 @@ final class Copies {
         : reasons;
   }
 
+  /** Everything that may still hold plaintext of anyone through a position, in words. */
+  static List<String> outstanding(Rows rows, Progress progress, long position) {
+    return all(rows, progress).stream()
+        .filter(copy -> copy.holdsUp(position))
+        .map(copy -> reason(rows, copy))
+        .toList();
+  }
+
+  /** The streams that may hold such plaintext, and have no policy by which to mask it. */
+  static List<String> streamsWithNoPolicy(Rows rows, long position) {
+    return rows.all(PlaintextCopy.TABLE).stream()
+        .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && copy.holdsUp(position))
+        .filter(copy -> lacksPolicy(rows, copy))
+        .map(PlaintextCopy::stream)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Whether only a scrub in its ordinary course stands between this copy and being clean. */
   static boolean awaitsScrub(Rows rows, PlaintextCopy copy) {
     return copy.kind().equals(PlaintextCopy.DISK) && !lacksPolicy(rows, copy);

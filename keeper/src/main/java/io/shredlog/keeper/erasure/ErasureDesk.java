@@ -58,6 +58,9 @@ public final class ErasureDesk {
 
   private CompletableFuture<Accepted> erase(String principal, ErasureRoutes.Erase request) {
     ErasureRoutes.checkRef(request.ref());
+    if (!Boolean.TRUE.equals(request.skipOtherForms())) {
+      OtherForms.requireTextForms(request.ids(), ", or set `skip_other_forms`");
+    }
     ErasureState until =
         checkGoal(Objects.requireNonNullElse(request.until(), ErasureState.ACCEPTED));
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
@@ -81,7 +84,10 @@ public final class ErasureDesk {
             ? CompletableFuture.completedFuture(0)
             : people.find(named).thenApply(found -> named.count(p -> named.held(p, found)));
     var unknown =
-        new Reached(ErasureState.ACCEPTED, List.of("the keepers, which are out of reach"));
+        new Reached(
+            ErasureState.ACCEPTED,
+            List.of("the keepers, which are out of reach"),
+            readableIn(outcome.position()));
     return await(outcome.position(), until, deadline)
         .exceptionally(_ -> unknown)
         .thenCombine(
@@ -92,7 +98,8 @@ public final class ErasureDesk {
                     outcome.position(),
                     named.count() - held,
                     held,
-                    withHolds(reached.waitingFor(), held > 0)));
+                    withHolds(reached.waitingFor(), held > 0),
+                    reached.readableIn()));
   }
 
   private CompletableFuture<Reached> await(ErasureRoutes.Wait request) {
@@ -107,7 +114,8 @@ public final class ErasureDesk {
 
   private CompletableFuture<Reached> await(long position, ErasureState until, long deadline) {
     if (position == 0) {
-      return CompletableFuture.completedFuture(new Reached(ErasureState.HELD, List.of()));
+      return CompletableFuture.completedFuture(
+          new Reached(ErasureState.HELD, List.of(), List.of()));
     }
     var awaited = new Awaited(position, until);
     return ledger
@@ -120,7 +128,10 @@ public final class ErasureDesk {
               ErasureState state = progress.stateOf(position);
               return state.reached(until) || node.env().clock().nanos() - deadline >= 0
                   ? CompletableFuture.completedFuture(
-                      new Reached(state, waitingFor(position, progress)))
+                      new Reached(
+                          state,
+                          waitingFor(position, progress),
+                          state == ErasureState.ERASED ? List.of() : readableIn(position)))
                   : await(position, until, deadline);
             });
   }
@@ -194,6 +205,10 @@ public final class ErasureDesk {
 
   private List<String> waitingFor(long position, Progress progress) {
     return Copies.waitingFor(node.metadata().image(), progress, position);
+  }
+
+  private List<String> readableIn(long position) {
+    return Copies.streamsWithNoPolicy(node.metadata().image(), position);
   }
 
   private static List<String> withHolds(List<String> reasons, boolean held) {

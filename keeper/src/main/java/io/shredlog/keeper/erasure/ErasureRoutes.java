@@ -15,6 +15,9 @@ public final class ErasureRoutes {
   /** The most ids in one release, since each request that it frees keeps a copy of them all. */
   public static final int MOST_RELEASED = 1000;
 
+  /** The most never-seen ids that a preview names. */
+  public static final int MOST_NAMED = 20;
+
   public static final Route<Erase, Accepted> ERASE =
       Route.action("erase", "Erase people.", Grant.ERASE, Erase.class, Accepted.class);
   public static final Route<Ids, Preview> DRY_RUN =
@@ -62,24 +65,44 @@ public final class ErasureRoutes {
 
   public record Ids(List<String> ids) {}
 
-  /** The reply waits up to 20 s for {@code until}, which is {@code accepted} by default. */
-  public record Erase(List<String> ids, @Nullable String ref, @Nullable ErasureState until) {}
+  /**
+   * The reply waits up to 20 s for {@code until}, which is {@code accepted} by default.
+   *
+   * @param skipOtherForms erase a hexadecimal id though the text that its bytes spell isn't listed
+   */
+  public record Erase(
+      List<String> ids,
+      @Nullable String ref,
+      @Nullable ErasureState until,
+      @Nullable Boolean skipOtherForms) {
+    public Erase(List<String> ids, @Nullable String ref, @Nullable ErasureState until) {
+      this(ids, ref, until, null);
+    }
+  }
 
   /**
    * The outcome of a request.
    *
    * @param state the least among its people
    * @param position the last of its tombstones, to wait for; 0 if everyone is held
+   * @param readableIn as in {@link Reached}
    */
   public record Accepted(
-      ErasureState state, long position, int accepted, int held, List<String> waitingFor) {}
+      ErasureState state,
+      long position,
+      int accepted,
+      int held,
+      List<String> waitingFor,
+      List<String> readableIn) {}
 
   /**
    * Each distinct id is counted once.
    *
    * @param known people who have a key
    * @param historyUnsealed an id that was never seen may yet be in history that isn't sealed
-   * @param otherCase never-seen ids that are known in another letter case
+   * @param otherCase other forms of the ids, such as in another letter case, which may be the same
+   *     people or someone else
+   * @param neverSeenIds the first few
    */
   public record Preview(
       int known,
@@ -88,14 +111,21 @@ public final class ErasureRoutes {
       int alreadyErased,
       int beingErased,
       boolean historyUnsealed,
-      List<OtherCase> otherCase) {}
+      List<OtherCase> otherCase,
+      List<String> neverSeenIds) {}
 
   public record OtherCase(String id, String knownAs) {}
 
   /** The reply waits up to {@code waitMillis}, and 20 s at most. */
   public record Wait(long position, ErasureState until, @Nullable Long waitMillis) {}
 
-  public record Reached(ErasureState state, List<String> waitingFor) {}
+  /**
+   * How far an erasure has got.
+   *
+   * @param readableIn the streams with no policy, which still serve whatever they hold of the
+   *     people
+   */
+  public record Reached(ErasureState state, List<String> waitingFor, List<String> readableIn) {}
 
   /** The people in the order asked, and what the least advanced of their erasures waits for. */
   public record Shown(List<Person> people, List<String> waitingFor) {}

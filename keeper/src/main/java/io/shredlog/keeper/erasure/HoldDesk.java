@@ -37,6 +37,7 @@ public final class HoldDesk {
 
   private CompletableFuture<HoldsChanged> add(String principal, ErasureRoutes.AddHold request) {
     ErasureRoutes.checkRef(request.ref());
+    OtherForms.requireTextForms(request.ids(), "");
     return people
         .name(request.ids())
         .thenCompose(

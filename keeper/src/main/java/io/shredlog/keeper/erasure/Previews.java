@@ -1,5 +1,7 @@
 package io.shredlog.keeper.erasure;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
@@ -7,16 +9,19 @@ import io.shredlog.keeper.erasure.ErasureRoutes.OtherCase;
 import io.shredlog.keeper.erasure.ErasureRoutes.Person;
 import io.shredlog.keeper.erasure.ErasureRoutes.Preview;
 import io.shredlog.sealing.PersonId;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Says what erasing some people would do, and which of their ids may be misspelt. */
 record Previews(NodeContext node, People people, KeyInspector keys) {
+  private static final int MOST_CASES = 100_000;
+  private static final int MOST_CASES_OF_ONE = 4096;
+
   CompletableFuture<Preview> of(List<Person> shown) {
     int known = 0;
     int held = 0;
@@ -38,16 +43,39 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
     }
     boolean unsealed = Copies.anyOutstanding(node.metadata().image());
     var counts =
-        new Preview(known, unseen.size(), held, erased, unfinished, unsealed, new ArrayList<>());
-    return inOtherCases(unseen).thenApply(counts.otherCase()::addAll).thenApply(_ -> counts);
+        new Preview(
+            known,
+            unseen.size(),
+            held,
+            erased,
+            unfinished,
+            unsealed,
+            new ArrayList<>(),
+            unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList());
+    List<String> ids = shown.stream().map(Person::id).toList();
+    return otherForms(ids).thenApply(counts.otherCase()::addAll).thenApply(_ -> counts);
   }
 
-  // The registry has only hashes, so the usual spellings are all that can be tried.
-  private CompletableFuture<List<OtherCase>> inOtherCases(List<String> unseen) {
-    List<OtherCase> guesses =
-        unseen.stream()
-            .flatMap(id -> otherSpellings(id).map(other -> new OtherCase(id, other)))
-            .toList();
+  private CompletableFuture<List<OtherCase>> otherForms(List<String> ids) {
+    Set<String> listed = ids.stream().map(id -> new PersonId(id).text()).collect(toSet());
+    int mostCases = Math.min(MOST_CASES_OF_ONE, MOST_CASES / ids.size());
+    var guesses = new ArrayList<OtherCase>();
+    var texts = new ArrayList<OtherCase>();
+    for (String id : ids) {
+      OtherForms.of(id, mostCases).stream()
+          .filter(other -> !listed.contains(new PersonId(other).text()))
+          .forEach(other -> guesses.add(new OtherCase(id, other)));
+      OtherForms.asText(id)
+          .filter(text -> !listed.contains(text))
+          .ifPresent(text -> texts.add(new OtherCase(id, text)));
+    }
+    return withKeys(guesses)
+        .thenCombine(
+            notAskedFor(texts),
+            (a, b) -> Stream.concat(a.stream(), b.stream()).distinct().toList());
+  }
+
+  private CompletableFuture<List<OtherCase>> withKeys(List<OtherCase> guesses) {
     if (guesses.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -58,31 +86,28 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
         .thenComposeAsync(
             h -> keys.inspect(People.pack(spellings.stream().map(h::hash).toList())),
             node.env().threads().live())
-        .thenApply(
-            has ->
-                IntStream.range(0, has.length)
-                    .filter(guess -> has[guess] == KeyInspector.HAS_KEY)
-                    .mapToObj(guesses::get)
-                    .toList());
+        .thenApply(has -> those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY));
   }
 
-  private static Stream<String> otherSpellings(String id) {
-    int start = id.lastIndexOf(':') + 1;
-    String lower = id.toLowerCase(Locale.ROOT);
-    String kind = id.substring(0, start).toLowerCase(Locale.ROOT);
-    String own = id.substring(start);
-    int initial = Math.min(1, own.length());
-    String capitalised =
-        own.substring(0, initial).toUpperCase(Locale.ROOT)
-            + own.substring(initial).toLowerCase(Locale.ROOT);
-    return Stream.of(
-            lower,
-            kind + own,
-            kind + own.toUpperCase(Locale.ROOT),
-            kind + capitalised,
-            Normalizer.normalize(id, Normalizer.Form.NFC),
-            Normalizer.normalize(id, Normalizer.Form.NFD))
-        .distinct()
-        .filter(other -> !other.equals(id));
+  // No binary key is ever named by these ids, so their text counts before it has a key.
+  private CompletableFuture<List<OtherCase>> notAskedFor(List<OtherCase> texts) {
+    if (texts.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return people
+        .name(texts.stream().map(OtherCase::knownAs).toList())
+        .thenCompose(
+            named ->
+                people
+                    .find(named)
+                    .thenApply(
+                        found ->
+                            those(
+                                texts,
+                                t -> !named.state(t, found).reached(ErasureState.ACCEPTED))));
+  }
+
+  private static List<OtherCase> those(List<OtherCase> forms, IntPredicate wanted) {
+    return IntStream.range(0, forms.size()).filter(wanted).mapToObj(forms::get).toList();
   }
 }

@@ -17,12 +17,16 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A signed statement that the people of one request are erased. It names nobody.
+ * A signed statement that the people of one request are erased or, in an interim one, that their
+ * keys are destroyed. It names nobody.
  *
  * @param signature Ed25519, in hexadecimal, over the statement as compact JSON with sorted members
  */
 public record Receipt(Statement statement, String publicKey, String signature) {
   static final int VERSION = 1;
+
+  /** A checker that knows only final receipts refuses this version, and so can't mistake one. */
+  static final int INTERIM_VERSION = 2;
 
   private static final ObjectMapper CANONICAL =
       JsonMapper.builder()
@@ -42,6 +46,8 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    *     otherwise {@code unknown}
    * @param writtenOff copies that may still hold their data, which an operator gave up on
    * @param consumersConfirmed those who have committed past these people on the erasure topic
+   * @param interim true if the people are not erased yet, and otherwise absent
+   * @param mayStillHoldPlaintext in an interim receipt, the copies that the erasure waits for
    */
   public record Statement(
       int version,
@@ -53,20 +59,22 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       long lastPosition,
       String acceptedAt,
       String keyDestroyedAt,
-      String erasedAt,
+      @Nullable String erasedAt,
       String issuedAt,
       long keysDestroyed,
       String eventsMatched,
       List<String> destroyed,
       List<String> writtenOff,
       List<String> consumersConfirmed,
-      List<String> consumersUnconfirmed) {}
+      List<String> consumersUnconfirmed,
+      @Nullable Boolean interim,
+      @Nullable List<String> mayStillHoldPlaintext) {}
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */
   public static List<Receipt> parse(byte[] json) {
     // Asked first, or a later release's new members would make its receipts look forged.
     if (CANONICAL.readTree(json).findValues("version").stream()
-        .anyMatch(version -> version.asInt(0) > VERSION)) {
+        .anyMatch(version -> version.asInt(0) > INTERIM_VERSION)) {
       throw Refusal.invalid(
           "The receipt has a later format than this release reads. Check it with a later release.");
     }

@@ -1,6 +1,7 @@
 package io.shredlog.keeper.erasure;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.keeper.Identity;
@@ -39,19 +40,34 @@ public final class ReceiptDesk {
   private static final String SIGNING_SECRET = "receipts";
   private static final int PAGE_SIZE = 200;
 
-  /** Requests with tombstones after a position and through another, perhaps of one reference. */
-  public record Wanted(@Nullable Long after, @Nullable Long through, @Nullable String ref) {}
+  /**
+   * Requests with tombstones after a position and through another, perhaps of one reference.
+   *
+   * @param interim whether a request that is only key-destroyed gets an interim receipt
+   */
+  public record Wanted(
+      @Nullable Long after,
+      @Nullable Long through,
+      @Nullable String ref,
+      @Nullable Boolean interim) {
+    public Wanted(@Nullable Long after, @Nullable Long through, @Nullable String ref) {
+      this(after, through, ref, null);
+    }
+  }
 
   /**
    * Ask again after {@code next}, if it is there.
    *
-   * @param unfinished how many requests have no receipt because they aren't erased yet
+   * @param unfinished how many requests have no receipt because they haven't got that far
    */
   public record Issued(List<Receipt> receipts, int unfinished, @Nullable Long next) {}
 
   public record PublicKey(String publicKey) {}
 
-  private record Issuer(String registry, byte[] seed, Purges purges) {}
+  private record Issuer(String registry, byte[] seed, Purges purges, Standing copies) {}
+
+  /** What lists the plaintext copies, read after the requests were seen to be key-destroyed. */
+  private record Standing(Image image, LedgerQueries.Progress progress) {}
 
   private final NodeContext node;
   private final LedgerClient ledger;
@@ -87,31 +103,39 @@ public final class ReceiptDesk {
                       .filter(
                           story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
                       .toList();
-              List<Story> erased = asked.stream().filter(story -> story.erased() != null).toList();
+              boolean interim = Boolean.TRUE.equals(wanted.interim());
+              List<Story> due =
+                  asked.stream()
+                      .filter(story -> (interim ? story.keyDestroyed() : story.erased()) != null)
+                      .toList();
               Long next = page.next() != null && page.next() < through ? page.next() : null;
-              return receipts(erased)
-                  .thenApply(receipts -> new Issued(receipts, asked.size() - erased.size(), next));
+              return receipts(due)
+                  .thenApply(receipts -> new Issued(receipts, asked.size() - due.size(), next));
             });
   }
 
-  private CompletableFuture<List<Receipt>> receipts(List<Story> erased) {
-    if (erased.isEmpty()) {
+  private CompletableFuture<List<Receipt>> receipts(List<Story> due) {
+    if (due.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     return ledger
         .identity()
         .thenCompose(this::issuer)
-        .thenCompose(issuer -> Futures.all(erased.stream().map(s -> receipt(issuer, s)).toList()));
+        .thenCompose(issuer -> Futures.all(due.stream().map(s -> receipt(issuer, s)).toList()));
   }
 
   private CompletableFuture<Issuer> issuer(Identity identity) {
     if (!identity.owner()) {
       throw Refusal.denied("A drill issues no receipts. Ask the cluster that owns the registry.");
     }
+    var purges = Purges.read(node);
+    var copies = node.metadata().latest().thenCombine(ledger.progress(), Standing::new);
     return ledger
         .secret(SIGNING_SECRET)
-        .thenCombine(
-            Purges.read(node), (seed, purges) -> new Issuer(identity.registryId(), seed, purges));
+        .thenCompose(
+            seed ->
+                purges.thenCombine(
+                    copies, (p, c) -> new Issuer(identity.registryId(), seed, p, c)));
   }
 
   private CompletableFuture<Receipt> receipt(Issuer issuer, Story story) {
@@ -160,17 +184,18 @@ public final class ReceiptDesk {
 
   private Receipt.Statement statement(Issuer issuer, Story story, long keysDestroyed) {
     Erasures.Run run = story.run();
-    Erasures.Mark erased = Objects.requireNonNull(story.erased());
+    Erasures.Mark erased = story.erased();
+    Image image = issuer.copies.image;
     boolean unsealed = run.context().unsealedHistory();
     var destroyed = new ArrayList<String>();
     if (keysDestroyed > 0) {
       destroyed.add("their data keys, in every replica, cache, snapshot and backup");
     }
-    if (unsealed) {
+    if (unsealed && erased != null) {
       destroyed.add("their plaintext, in every copy that is not written off");
     }
     return new Receipt.Statement(
-        Receipt.VERSION,
+        erased == null ? Receipt.INTERIM_VERSION : Receipt.VERSION,
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -179,13 +204,15 @@ public final class ReceiptDesk {
         run.through(),
         Words.time(run.atMillis()),
         Words.time(Objects.requireNonNull(story.keyDestroyed()).atMillis()),
-        Words.time(erased.atMillis()),
+        erased == null ? null : Words.time(erased.atMillis()),
         Words.time(node.env().clock().epochMillis()),
         keysDestroyed,
         keysDestroyed > 0 ? "yes" : unsealed ? "unknown" : "no",
         destroyed,
-        erased.writtenOff(),
+        erased == null ? Copies.writtenOff(image, run.through()) : erased.writtenOff(),
         issuer.purges.confirmed(run.through()),
-        issuer.purges.unconfirmed(run.through()));
+        issuer.purges.unconfirmed(run.through()),
+        erased == null ? true : null,
+        erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null);
   }
 }

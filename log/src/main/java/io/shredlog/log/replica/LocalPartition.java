@@ -349,6 +349,12 @@ public final class LocalPartition implements Partition {
   }
 
   @Override
+  public boolean holdsNoEvents() {
+    return log.spans().stream().allMatch(file -> file.endOffset() == Layout.NONE)
+        && (log.firstIndex() == 1 || log.deletedBefore() >= log.firstIndex());
+  }
+
+  @Override
   public List<Segment> segmentsBelow(long offset) {
     Applied applied = machine.applied();
     if (log.lastIndex() < applied.index()) {
