@@ -154,7 +154,8 @@ final class LendingDesk {
     return new KeyReply(
         outcomes,
         Arrays.copyOf(batch.secretKeys(), batch.size() * KeyBatch.KEY_SIZE),
-        ticket.position());
+        ticket.position(),
+        batch.keysWereLost() ? true : null);
   }
 
   private void withhold(

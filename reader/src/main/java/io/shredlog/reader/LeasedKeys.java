@@ -91,13 +91,18 @@ final class LeasedKeys {
     held.clear();
   }
 
-  /** Begins a call: settles the entries that it can, and makes the rest pending. */
-  synchronized void beginCall(KeyBatch batch) {
+  /**
+   * Begins a call: settles the entries that it can, and makes the rest pending.
+   *
+   * @param afresh whether to settle none, since a key held here may have been lost and replaced
+   */
+  synchronized void beginCall(KeyBatch batch, boolean afresh) {
+    batch.setKeysWereLost(false);
     erasedDuringCall.clear();
     callIsTracked = true;
     callPosition = position;
     for (int entry = 0; entry < batch.size(); entry++) {
-      byte[] key = held.get(batch.id(entry));
+      byte[] key = afresh ? null : held.get(batch.id(entry));
       if (key == null) {
         batch.setPending(entry);
       } else if (key.length == 0) {
@@ -114,6 +119,7 @@ final class LeasedKeys {
    */
   synchronized boolean accept(KeyReply reply, List<Integer> entries, KeyBatch batch) {
     boolean current = callIsTracked && reply.position() >= callPosition;
+    batch.setKeysWereLost(Boolean.TRUE.equals(reply.keysWereLost()));
     for (int i = 0; current && i < entries.size(); i++) {
       int entry = entries.get(i);
       switch (erasedDuringCall.contains(batch.id(entry))

@@ -115,14 +115,24 @@ public final class SealedReader implements AutoCloseable {
     }
   }
 
+  /** Only keys that have just been borrowed can show that a value is lost, or a record damaged. */
   private EventBatch openOnce() {
+    try {
+      EventBatch opened = openWithKeys(false);
+      return opening.metLostKey() ? openWithKeys(true) : opened;
+    } catch (UnopenableException _) {
+      return openWithKeys(true);
+    }
+  }
+
+  private EventBatch openWithKeys(boolean afresh) {
     if (renewer.isClosed()) {
       throw new ReaderException("The reader is closed.", false, null);
     }
     if (!keys.leased()) {
       throw renewer.failure();
     }
-    keys.beginCall(people);
+    keys.beginCall(people, afresh);
     for (List<Integer> missing = missing(); !missing.isEmpty(); missing = missing()) {
       var ids = ByteBuffer.allocate(missing.size() * KeyId.SIZE);
       missing.forEach(entry -> people.id(entry).write(ids));

@@ -7,6 +7,7 @@ import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Rewrites one event with some of its holes replaced, and marks what was erased. Sealing, masking
@@ -26,6 +27,7 @@ final class Editor {
 
   private final IntRows edits = new IntRows(2);
   private final BitSet erased = new BitSet();
+  private final BitSet lost = new BitSet();
   private final JsonTape tape = new JsonTape();
   private final Holes holes;
   private EventBatch events = new EventBatch();
@@ -45,6 +47,7 @@ final class Editor {
     this.firstHole = firstHole;
     edits.truncate(0);
     erased.clear();
+    lost.clear();
     fills.clear();
     fills.put(NULL);
   }
@@ -84,6 +87,11 @@ final class Editor {
     erased.set(edits.size() - 1);
   }
 
+  /** Says that the hole just dealt with was sealed under a key that is lost. */
+  void markLost() {
+    lost.set(edits.size() - 1);
+  }
+
   boolean erasedAny() {
     return !erased.isEmpty();
   }
@@ -104,15 +112,26 @@ final class Editor {
 
     int earlierPaths = Marks.find(events, event, headers, Marks.ERASED);
     boolean marksErased = earlierPaths >= 0 || erasedAny();
+    int earlierLost = Marks.find(events, event, headers, Marks.LOST);
+    boolean marksLost = earlierLost >= 0 || !lost.isEmpty();
     boolean marksType =
-        marksErased && (Marks.find(events, event, headers, Marks.TYPE) >= 0 || erasedValue());
-    out.putVarint(headers + (marksType ? 1L : 0L) + (marksErased ? 1 : 0) + moreHeaders);
+        (marksErased || marksLost)
+            && (Marks.find(events, event, headers, Marks.TYPE) >= 0 || valueIsGone());
+    out.putVarint(
+        headers
+            + (marksType ? 1L : 0L)
+            + (marksLost ? 1 : 0)
+            + (marksErased ? 1 : 0)
+            + moreHeaders);
     writeProducerHeaders(edit, out);
     if (marksType) {
       putHeader(Marks.TYPE, type, out);
     }
+    if (marksLost) {
+      putHeader(Marks.LOST, paths(earlierLost, lost), out);
+    }
     if (marksErased) {
-      putHeader(Marks.ERASED, erasedPaths(earlierPaths), out);
+      putHeader(Marks.ERASED, paths(earlierPaths, erased), out);
     }
   }
 
@@ -135,8 +154,8 @@ final class Editor {
     return is(edit, kind) && holes.position(firstHole + edit) == header;
   }
 
-  private boolean erasedValue() {
-    return erased.stream().anyMatch(edit -> is(edit, Kind.VALUE));
+  private boolean valueIsGone() {
+    return IntStream.concat(erased.stream(), lost.stream()).anyMatch(edit -> is(edit, Kind.VALUE));
   }
 
   /** Returns how many edits it used. */
@@ -199,10 +218,10 @@ final class Editor {
   }
 
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
-  private String erasedPaths(int earlier) {
+  private String paths(int earlier, BitSet marked) {
     var paths = new ErasedPaths(events, event, earlier, tape);
     var namer = new HolePaths(holes, firstHole, firstHole + edits.size(), events, event, tape);
-    for (int edit = erased.nextSetBit(0); edit >= 0; edit = erased.nextSetBit(edit + 1)) {
+    for (int edit = marked.nextSetBit(0); edit >= 0; edit = marked.nextSetBit(edit + 1)) {
       paths.add(namer.pathOf(firstHole + edit));
     }
     tape.release();

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The paths in a {@code shredlog-erased} header: a sorted JSON array of strings. */
+/**
+ * The paths in a {@code shredlog-erased} or {@code shredlog-lost} header: a sorted JSON array of
+ * strings.
+ */
 final class ErasedPaths {
   private final TreeSet<String> paths = new TreeSet<>();
 

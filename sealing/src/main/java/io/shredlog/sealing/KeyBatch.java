@@ -35,6 +35,7 @@ public final class KeyBatch {
   // reads an id, and under them an entry's number plus one.
   private long[] slots = new long[32];
   private int size;
+  private boolean keysWereLost;
 
   /** Forgets everyone, zeroes the keys and keeps the memory. */
   public KeyBatch clear() {
@@ -48,6 +49,7 @@ public final class KeyBatch {
       }
     }
     size = 0;
+    keysWereLost = false;
     return this;
   }
 
@@ -135,6 +137,18 @@ public final class KeyBatch {
       count += outcomes[entry] == outcome.ordinal() ? 1 : 0;
     }
     return count;
+  }
+
+  /**
+   * Whether the registry has ever given up keys, in a recovery or a takeover. If so, a person with
+   * no key may have had one, and a person's key may not be their first.
+   */
+  public boolean keysWereLost() {
+    return keysWereLost;
+  }
+
+  public void setKeysWereLost(boolean lost) {
+    keysWereLost = lost;
   }
 
   /** The ledger position of an erased person's tombstone. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class Marks {
   static final byte[] SEALED = reserved("sealed");
   static final byte[] ERASED = reserved("erased");
+  static final byte[] LOST = reserved("lost");
   static final byte[] QUARANTINED = reserved("quarantined");
 
   /** Keeps the entity type of an event whose whole value is gone. */
@@ -25,7 +26,7 @@ final class Marks {
   private static final byte[] RESERVED = reserved("");
 
   private static final Set<String> COPIES =
-      Stream.of(SEALED, ERASED, QUARANTINED, TYPE)
+      Stream.of(SEALED, ERASED, LOST, QUARANTINED, TYPE)
           .map(name -> CompiledPolicy.COPIED_PREFIX + new String(name, StandardCharsets.UTF_8))
           .collect(Collectors.toUnmodifiableSet());
 

@@ -27,11 +27,12 @@ public final class Opening {
   private static final int KEY_COUNT = 1;
   private static final int LENGTH = 2;
 
-  /** Where the envelope's next plaintext lies in the editor's fills, or one of the two below. */
+  /** Where the envelope's next plaintext lies in the editor's fills, or one of the three below. */
   private static final int NEXT_FILL = 3;
 
   private static final int ERASED = -1;
   private static final int WITHHELD = -2;
+  private static final int LOST = -3;
   private static final int MOST_TYPES_REMEMBERED = 256;
 
   private final IntRows starts = new IntRows(2);
@@ -48,6 +49,7 @@ public final class Opening {
   private NameTable<String> typeTable = new NameTable<>(typesSeen);
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
+  private int lostEnvelopes;
 
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
@@ -147,10 +149,12 @@ public final class Opening {
   /**
    * Appends every event as an open reader gets it. Returns how many lacked an erased person's key.
    *
-   * @throws UnopenableException if a key is unknown or an envelope does not authenticate
+   * @throws UnopenableException if a key is unknown or an envelope does not authenticate, unless
+   *     {@linkplain KeyBatch#keysWereLost keys were lost}: those values are then marked as lost
    */
   public int open(boolean mayReadQuarantine, EventBatch out) {
     int lost = 0;
+    lostEnvelopes = 0;
     for (int event = 0; event < types.size(); event++) {
       try {
         openEvent(event, quarantined.get(event) && !mayReadQuarantine, out);
@@ -160,6 +164,11 @@ public final class Opening {
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
+  }
+
+  /** Whether the last {@link #open} met an envelope whose key is lost. */
+  public boolean metLostKey() {
+    return lostEnvelopes > 0;
   }
 
   private void openEvent(int event, boolean withhold, EventBatch out) {
@@ -234,15 +243,35 @@ public final class Opening {
         cipher.next();
         continue;
       }
+      if (keys.keysWereLost() && !allLive(envelope)) {
+        envelopes.set(envelope, NEXT_FILL, LOST);
+        lostEnvelopes++;
+        cipher.next();
+        continue;
+      }
       cipher.useKeys(
           keys, keyEntries, envelopes.get(envelope, FIRST_KEY), envelopes.get(envelope, KEY_COUNT));
-      if (!cipher.decrypt(events.bytes(), start, length, fills.reserve(length), fills.size())) {
+      if (cipher.decrypt(events.bytes(), start, length, fills.reserve(length), fills.size())) {
+        envelopes.set(envelope, NEXT_FILL, fills.size());
+        fills.setSize(fills.size() + length);
+      } else if (keys.keysWereLost()) {
+        envelopes.set(envelope, NEXT_FILL, LOST);
+        lostEnvelopes++;
+      } else {
         throw new UnopenableException(
             events.offset(event), "it was altered, or the key is another cluster's");
       }
-      envelopes.set(envelope, NEXT_FILL, fills.size());
-      fills.setSize(fills.size() + length);
     }
+  }
+
+  private boolean allLive(int envelope) {
+    int first = envelopes.get(envelope, FIRST_KEY);
+    for (int row = first; row < first + envelopes.get(envelope, KEY_COUNT); row++) {
+      if (keys.outcome(keyEntries.get(row, 0)) != KeyBatch.Outcome.LIVE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isErased(int event, int envelope, boolean withhold) {
@@ -253,9 +282,13 @@ public final class Opening {
           switch (keys.outcome(keyEntries.get(row, 0))) {
             case LIVE -> false;
             case ERASED -> true;
-            case UNKNOWN ->
+            case UNKNOWN -> {
+              if (!keys.keysWereLost()) {
                 throw new UnopenableException(
                     events.offset(event), "the registry does not know its key");
+              }
+              yield false;
+            }
             case NOT_ERASED -> {
               if (!withhold) {
                 throw new IllegalStateException("A key was not asked for");
@@ -281,6 +314,8 @@ public final class Opening {
         editor.keep();
         if (next == ERASED) {
           editor.markErased();
+        } else if (next == LOST) {
+          editor.markLost();
         }
       }
     }

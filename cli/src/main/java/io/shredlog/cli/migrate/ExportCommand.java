@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand extends ClusterCommand {
   private static final int PARTITIONS_AT_ONCE = 64;
 
-  record Export(String id, List<Exported> events, List<String> unsearchable, long unattributed) {}
+  record Export(
+      String id, List<Exported> events, List<String> unsearchable, long unattributed, long lost) {}
 
   @Parameters(paramLabel = "ID", description = "The person, such as 17 or courier:17.")
   String id = "";
@@ -29,6 +30,7 @@ final class ExportCommand extends ClusterCommand {
     Found first = client().call(ExportRoutes.EXPORT, new Search(id, null));
     var events = new ArrayList<Exported>();
     long unattributed = 0;
+    long lost = 0;
     for (List<Place> left = first.next(); !left.isEmpty(); ) {
       progress(
           "%,d events found; %,d partitions left to search".formatted(events.size(), left.size()));
@@ -36,13 +38,14 @@ final class ExportCommand extends ClusterCommand {
           left.stream().gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::search)).toList();
       answers.forEach(answer -> events.addAll(answer.events()));
       unattributed += answers.stream().mapToLong(Found::unattributed).sum();
+      lost += answers.stream().mapToLong(Found::lost).sum();
       left = answers.stream().flatMap(answer -> answer.next().stream()).toList();
     }
     events.sort(
         Comparator.comparing(Exported::stream)
             .thenComparingInt(Exported::partition)
             .thenComparingLong(Exported::offset));
-    var export = new Export(id, events, first.unsearchable(), unattributed);
+    var export = new Export(id, events, first.unsearchable(), unattributed, lost);
     print(export, () -> describe(export));
   }
 
@@ -63,6 +66,9 @@ final class ExportCommand extends ClusterCommand {
       if (e.withheld() != null) {
         text.append("  other people's, or erased: ").append(e.withheld()).append('\n');
       }
+      if (e.lost() != null) {
+        text.append("  lost with their key, and not erased: ").append(e.lost()).append('\n');
+      }
     }
     text.append("%,d events name %s.\n".formatted(export.events().size(), export.id()));
     if (!export.unsearchable().isEmpty()) {
@@ -73,6 +79,11 @@ final class ExportCommand extends ClusterCommand {
     if (export.unattributed() > 0) {
       text.append(
           "The policy cannot say whose %,d other events are.\n".formatted(export.unattributed()));
+    }
+    if (export.lost() > 0) {
+      text.append(
+          "%,d other events have values whose key is lost, and those may have named %s.\n"
+              .formatted(export.lost(), export.id()));
     }
     return text.toString();
   }

@@ -30,15 +30,21 @@ public final class ExportRoutes {
    * @param next what is left to search, in any order
    * @param unsearchable plaintext streams with no policy to say whose their events are
    * @param unattributed events passed over because the policy cannot say whose they are
+   * @param lost events passed over that have values whose key is lost, and so may have named them
    */
   public record Found(
-      List<Exported> events, List<Place> next, List<String> unsearchable, long unattributed) {}
+      List<Exported> events,
+      List<Place> next,
+      List<String> unsearchable,
+      long unattributed,
+      long lost) {}
 
   /**
    * An event that names the person. Other people's values in it are null.
    *
    * @param encoding {@code utf-8}, or {@code base64} if the key, value or a header is not text
    * @param withheld a JSON list of the paths that are null because they are others', or erased
+   * @param lost a JSON list of the paths that are null because their key is lost
    */
   public record Exported(
       String stream,
@@ -50,7 +56,8 @@ public final class ExportRoutes {
       @Nullable String key,
       @Nullable String value,
       List<Header> headers,
-      @Nullable String withheld) {}
+      @Nullable String withheld,
+      @Nullable String lost) {}
 
   /** A record header. */
   public record Header(String name, @Nullable String value) {}

@@ -32,12 +32,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some of one partition as an open consumer would, and keeps one person's share of it. */
 final class PartitionSearch {
   private static final String ERASED_HEADER = "shredlog-erased";
+  private static final String LOST_HEADER = "shredlog-lost";
   private static final int PAGE_BYTES = 384 << 10;
+  private static final byte[] LOST_NAME = LOST_HEADER.getBytes(UTF_8);
   private static final int ENOUGH_BYTES = 4 << 20;
   private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
 
@@ -58,6 +61,7 @@ final class PartitionSearch {
   private long next;
   private long foundBytes;
   private long unattributed;
+  private long lost;
 
   PartitionSearch(Env env, Keys keys, Partition partition, KeyId person, Place place) {
     PartitionState state = partition.state();
@@ -113,8 +117,15 @@ final class PartitionSearch {
         }
         found.add(export(masked.event(event), plan.type(event)));
         foundBytes += masked.bodyLength(event);
+      } else if (hasLostValues(events, event)) {
+        lost++;
       }
     }
+  }
+
+  private static boolean hasLostValues(EventBatch events, int event) {
+    return IntStream.range(0, events.headerCount(event))
+        .anyMatch(header -> events.headerIs(event, header, LOST_NAME));
   }
 
   /** An access request gives no right to anyone else's data. */
@@ -139,7 +150,7 @@ final class PartitionSearch {
       throw Refusal.unavailable("An erasure may have overtaken the search. Try again.");
     }
     var rest = new Place(partition.id().stream(), partition.id().index(), next, end);
-    return new Found(found, next < end ? List.of(rest) : List.of(), List.of(), unattributed);
+    return new Found(found, next < end ? List.of(rest) : List.of(), List.of(), unattributed, lost);
   }
 
   private boolean erasedMeanwhile() {
@@ -149,7 +160,9 @@ final class PartitionSearch {
 
   private Exported export(Event event, String type) {
     List<Event.Header> headers =
-        event.headers().stream().filter(header -> !header.name().equals(ERASED_HEADER)).toList();
+        event.headers().stream()
+            .filter(header -> !List.of(ERASED_HEADER, LOST_HEADER).contains(header.name()))
+            .toList();
     boolean text =
         isText(event.key())
             && isText(event.value())
@@ -166,7 +179,8 @@ final class PartitionSearch {
         headers.stream()
             .map(h -> new ExportRoutes.Header(h.name(), encode(h.value(), text)))
             .toList(),
-        event.headerText(ERASED_HEADER));
+        event.headerText(ERASED_HEADER),
+        event.headerText(LOST_HEADER));
   }
 
   private static boolean isText(byte @Nullable [] bytes) {

@@ -82,7 +82,7 @@ public final class PersonSearch {
         unsearchable.add(stream.name());
       }
     }
-    return new Found(List.of(), places, unsearchable, 0);
+    return new Found(List.of(), places, unsearchable, 0, 0);
   }
 
   private CompletableFuture<Found> search(Request request) {

@@ -1,6 +1,7 @@
 package io.shredlog.sealing.lending;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader outside the cluster and a log node say to each other, as JSON over the admin API.
@@ -43,6 +44,13 @@ public final class Lending {
    * @param outcomes for each id, the ordinal of its outcome; a withheld key is not erased
    * @param keys 32 bytes for each id
    * @param position the outcomes reflect every tombstone through here
+   * @param keysWereLost present, and true, once the registry has given up any keys
    */
-  public record KeyReply(byte[] outcomes, byte[] keys, long position) {}
+  public record KeyReply(
+      byte[] outcomes, byte[] keys, long position, @Nullable Boolean keysWereLost) {
+    /** From a registry that has lost no key. */
+    public KeyReply(byte[] outcomes, byte[] keys, long position) {
+      this(outcomes, keys, position, null);
+    }
+  }
 }
