@@ -39,10 +39,11 @@ public final class BatchWriter {
   /** The events as one batch that covers at least that offset, copied once; none if no events. */
   public static byte[] uncompressed(EventBatch events, long throughOffset) {
     int size = events.count() == 0 ? 0 : BatchHeader.SIZE;
+    long baseTimestamp = baseTimestamp(events, 0);
     for (int event = 0; event < events.count(); event++) {
       int length =
           recordLength(
-              events.timestamp(event) - events.timestamp(0),
+              events.timestamp(event) - baseTimestamp,
               events.offset(event) - events.offset(0),
               events.bodyLength(event));
       size += Bytes.varintSize(length) + length;
@@ -50,6 +51,16 @@ public final class BatchWriter {
     var out = new Bytes(size);
     new BatchWriter(Compression.NONE, out).addAll(events).coverThrough(throughOffset).endBatch();
     return out.size() == out.array().length ? out.array() : out.toArray();
+  }
+
+  /** Some clients take a base of -1 to mean that no event of the batch has a timestamp. */
+  private static long baseTimestamp(EventBatch events, int first) {
+    for (int event = first; event < events.count(); event++) {
+      if (events.timestamp(event) >= 0) {
+        return events.timestamp(event);
+      }
+    }
+    return -1;
   }
 
   private static int recordLength(long timeDelta, long offsetDelta, int body) {
@@ -79,7 +90,7 @@ public final class BatchWriter {
       finished.setSize(batchStart + BatchHeader.SIZE);
       recordsStart = records.size();
       baseOffset = offset;
-      baseTimestamp = timestamp;
+      baseTimestamp = baseTimestamp(from, event);
       maxTimestamp = timestamp;
     }
     lastOffset = offset;

@@ -172,4 +172,16 @@ class BatchesTest {
     }
     assertThat(refused).isPositive();
   }
+
+
+  @Test
+  void anEventWithNoTimestampIsNotTheBaseOfItsNeighbours() {
+    List<Event> events =
+        List.of(new Event(0, -1, null, null, List.of()), new Event(1, 1L << 40, null, null, List.of()));
+
+    var batch = ByteBuffer.wrap(BatchWriter.uncompressed(EventBatch.of(events), 1));
+
+    assertThat(BatchHeader.baseTimestamp(batch)).isEqualTo(1L << 40);
+    assertThat(new EventBatch().read(batch).events()).isEqualTo(events);
+  }
 }
