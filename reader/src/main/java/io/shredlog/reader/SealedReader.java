@@ -1,5 +1,6 @@
 package io.shredlog.reader;
 
+import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Clock;
@@ -27,6 +28,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Thread-safe; calls run one at a time.
  */
 public final class SealedReader implements AutoCloseable {
+  private static final String SEALED_HEADER = "shredlog-sealed";
   private static final Duration RETRY_AFTER = Duration.ofMillis(10);
 
   private final Lender lender;
@@ -75,7 +77,7 @@ public final class SealedReader implements AutoCloseable {
 
   /** As {@link #open(Iterable)}, for records that were kept somewhere else. */
   public synchronized List<Event> openEvents(List<Event> events) {
-    EventBatch all = EventBatch.of(events);
+    EventBatch all = EventBatch.of(events.stream().map(SealedReader::asServed).toList());
     int[] positions =
         IntStream.range(0, all.count()).filter(event -> Opening.isSealed(all, event)).toArray();
     if (positions.length == 0) {
@@ -85,10 +87,14 @@ public final class SealedReader implements AutoCloseable {
     IntStream.of(positions).forEach(event -> sealed.add(all, event));
     try {
       opening.collect(sealed, people);
-      EventBatch opened = openPatiently();
+      EventBatch opened = EmptiedHeaders.copy(openPatiently(), new EventBatch());
       var result = new ArrayList<>(events);
       for (int i = 0; i < positions.length; i++) {
-        result.set(positions[i], opened.event(i));
+        List<Event.Header> given = events.get(positions[i]).headers();
+        Event event = opened.event(i);
+        var headers = new ArrayList<>(event.headers());
+        headers.addAll(given.subList(sealed.headerCount(i), given.size()));
+        result.set(positions[i], withHeaders(event, headers));
       }
       return result;
     } catch (UnopenableException e) {
@@ -97,6 +103,17 @@ public final class SealedReader implements AutoCloseable {
       keys.endCall();
       people.clear();
     }
+  }
+
+  /** Leaves out the headers that something, such as a tracing tool, has added after ours. */
+  private static Event asServed(Event event) {
+    List<Event.Header> headers = event.headers();
+    int last = headers.stream().map(Event.Header::name).toList().lastIndexOf(SEALED_HEADER);
+    return last < 0 ? event : withHeaders(event, headers.subList(0, last + 1));
+  }
+
+  private static Event withHeaders(Event event, List<Event.Header> headers) {
+    return new Event(event.offset(), event.timestamp(), event.key(), event.value(), headers);
   }
 
   private EventBatch openPatiently() {

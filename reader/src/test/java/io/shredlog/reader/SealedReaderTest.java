@@ -259,4 +259,24 @@ class SealedReaderTest {
         .containsExactly(new Event.Header("ip", "10.0.0.1".getBytes(UTF_8)));
     assertThatThrownBy(() -> open(sealed)).hasMessageContaining("closed");
   }
+
+
+  @Test
+  void headersAddedAfterOursAreKeptAndHideNothing() {
+    Event traced = seal(note("a")).withHeader("traceparent", "00-1").withHeader("b3", null);
+
+    assertThat(open(traced))
+        .isEqualTo(note("a").withHeader("traceparent", "00-1").withHeader("b3", null));
+  }
+
+  @Test
+  void erasedAndWithheldHeadersAreEmpty() {
+    Event sealed = seal(note("a"));
+    cluster.erase("a");
+    reader.renewer().renew();
+
+    assertThat(open(sealed).headerText("ip")).isEmpty();
+    assertThat(open(seal(note("a"))).headerText("ip")).isEmpty();
+    assertThat(open(seal(Event.of(0, "k", "{").withHeader("ip", "1"))).headerText("ip")).isEmpty();
+  }
 }

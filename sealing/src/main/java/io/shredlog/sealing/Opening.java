@@ -103,6 +103,18 @@ public final class Opening {
     return types.get(event);
   }
 
+  /** Everyone whose key a collected event is sealed under. */
+  public List<KeyId> owners(int event) {
+    var owners = new ArrayList<KeyId>();
+    int end = starts.get(event + 1, FIRST_ENVELOPE);
+    for (int envelope = starts.get(event, FIRST_ENVELOPE); envelope < end; envelope++) {
+      for (int key = 0; key < envelopes.get(envelope, KEY_COUNT); key++) {
+        owners.add(keys.id(keyEntries.get(envelopes.get(envelope, FIRST_KEY) + key, 0)));
+      }
+    }
+    return owners;
+  }
+
   /** A sealed event's entity type, with no need to collect. */
   public String typeOf(EventBatch sealed, int event) {
     if (!isSealed(sealed, event)) {

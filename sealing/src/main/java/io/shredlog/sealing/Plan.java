@@ -185,6 +185,15 @@ public final class Plan {
     return drifted.get(event);
   }
 
+  /** Everyone whom the event names, whether or not they own anything in it. */
+  public List<KeyId> named(int event) {
+    var named = new ArrayList<KeyId>();
+    for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
+      named.add(new KeyId(people[2 * row], people[2 * row + 1]));
+    }
+    return named;
+  }
+
   /** Whether the event names the person. */
   public boolean names(int event, KeyId person) {
     for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
