@@ -18,11 +18,13 @@ public final class LogService implements Partitions {
   /** The size of a log file on a real node. */
   public static final long SEGMENT_BYTES = 32 << 20;
 
+  private final Keys keys;
   private final Replicas replicas;
   private final AppendPath appends;
   private final FetchPath fetches;
 
   private LogService(NodeContext node, Keys keys, long segmentBytes) {
+    this.keys = keys;
     replicas = new Replicas(node, keys, segmentBytes);
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, appends::recentAppendNanos);
@@ -41,6 +43,11 @@ public final class LogService implements Partitions {
   @Override
   public Appender appender() {
     return appends.appender();
+  }
+
+  @Override
+  public ServedEvents servedEvents(Partition partition) {
+    return ServedEvents.of(partition, keys);
   }
 
   @Override

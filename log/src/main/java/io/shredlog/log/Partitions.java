@@ -22,6 +22,9 @@ public interface Partitions {
   /** A new ordered source of appends. */
   Appender appender();
 
+  /** Compares events read from a replica here with those that were sent to it. */
+  ServedEvents servedEvents(Partition partition);
+
   /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all
    * are. Missing keys give no events and no error. The future never fails; cancel it to stop

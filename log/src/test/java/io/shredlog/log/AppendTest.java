@@ -19,6 +19,7 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -262,5 +263,97 @@ class AppendTest {
     return log.world
         .await(log.appender().load(new Appender.Load(ORDERS, from, List.of(batches), end, false)))
         .outcome();
+  }
+
+  @Test
+  void anErasedPersonsEventIsNotRepeatedByAnotherPersons() {
+    var log = LogWorld.sealed(13);
+    long producer = Appender.REUSES_SEQUENCES | 7;
+    log.offer(batch(producer, 0, 0, order("ada")));
+    log.erase("ada");
+
+    assertThat(log.offer(batch(producer, 0, 0, LogWorld.event("refund", "dan"))).outcome())
+        .isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.offer(batch(producer, 0, 0, LogWorld.event("refund", "ada"))).outcome())
+        .isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.offer(batch(producer, 0, 0, order("ada"))).baseOffset()).isZero();
+  }
+
+  @Test
+  void aProducersOwnErasedHeaderMakesNoEventARepeat() {
+    var log = LogWorld.plaintext(14);
+    var marked = EventBatch.of(List.of(at(0, 0, "a").withHeader("shredlog-erased", "[]")));
+    long producer = Appender.REUSES_SEQUENCES | 7;
+    log.offer(
+        new BatchWriter(Compression.NONE).addAll(marked).producer(producer, (short) 0, 0).buffer());
+
+    assertThat(log.offer(batch(producer, 0, 0, "b")).outcome()).isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void aStreamWithNoPolicyNeedsTheLeaseForAppendsButNotForReads() {
+    var log = LogWorld.plaintext(15);
+    log.offer(batch(7, 0, 0, "a"));
+    log.stopKeepers();
+
+    assertThat(log.offer(batch(7, 0, 1, "b")).outcome()).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.offer(batch(7, 0, 0, "a")).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.values("reader")).containsExactly("a");
+  }
+
+  @Test
+  void anAppendThatCommitsAfterTheLeaseHasLapsedIsNotAcknowledged() {
+    var log = LogWorld.plaintext(16);
+    int leader = log.leader();
+    log.killKeepers();
+    log.world.runFor(Duration.ofSeconds(4));
+    Appender connection = log.appender();
+    List<Outcome> unleased = new ArrayList<>();
+    while (log.keys(leader).leased()) {
+      send(connection, batch("a"))
+          .thenAccept(
+              result -> {
+                if (!log.keys(leader).leased()) {
+                  unleased.add(result.outcome());
+                }
+              });
+      log.world.runFor(Duration.ofNanos(300_000));
+    }
+    log.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(unleased).contains(Outcome.TIMED_OUT).doesNotContain(Outcome.OK);
+  }
+
+  @Test
+  void aBatchThatOutgrowsTheLimitOnceSealedRefusesItsWholeRequest() {
+    var log =
+        LogWorld.sealedBy(
+            "entities: {%s: {clear: [key, $.buyer], people: [{id: $.buyer, owns: [$.name]}]}}"
+                .formatted("e".repeat(60)));
+    var tiny = new EventBatch();
+    IntStream.range(0, 450_000).forEach(n -> tiny.add(at(n, 0, "{\"buyer\":1,\"name\":1}")));
+    var request =
+        List.of(
+            new Appender.Batch(ORDERS, batch("{\"buyer\":2,\"name\":2}")),
+            new Appender.Batch(ORDERS, new BatchWriter(Compression.ZSTD).addAll(tiny).buffer()));
+
+    List<Result> results = log.world.await(log.appender().append(request));
+
+    assertThat(results.get(1).message()).startsWith("Sealed, the batch is too large");
+    assertThat(results.get(0).outcome()).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.values("reader")).isEmpty();
+  }
+
+  @Test
+  void aBrokenInvariantStopsTheNode() {
+    var log = LogWorld.plaintext(17);
+    int leader = log.leader();
+    log.cluster.machine(leader).expectHalts(cause -> "planted".equals(cause.getMessage()));
+    ((NotedHistory) log.replica(leader).history()).broken = true;
+
+    send(log.appender(), batch("a"));
+    log.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(log.cluster.machine(leader).running()).isFalse();
   }
 }

@@ -312,10 +312,14 @@ final class LogWorld {
   }
 
   void stopKeepers() {
+    killKeepers();
+    world.runFor(Duration.ofSeconds(6));
+  }
+
+  void killKeepers() {
     cluster.ids().stream()
         .filter(id -> !NODES.contains(id))
         .forEach(id -> cluster.machine(id).kill());
-    world.runFor(Duration.ofSeconds(6));
   }
 
   List<Alarm> alarms() {

@@ -9,7 +9,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The simplest history: its one note is a batch of every sealed event below the marker. */
 final class NotedHistory implements PartitionHistory {
+  /** Whether it breaks an invariant when a batch is checked. */
+  boolean broken;
+
   private byte[] batch = new byte[0];
+
+  @Override
+  public int sealedEverywhere() {
+    if (broken) {
+      throw new IllegalStateException("planted");
+    }
+    return 0;
+  }
 
   @Override
   public void apply(byte[] note) {

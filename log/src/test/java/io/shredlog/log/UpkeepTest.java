@@ -183,4 +183,19 @@ class UpkeepTest {
     assertThat(LogWorld.retaining(0, 5000).offer(batchOf(at(0, -1, order("ada")))).outcome())
         .isEqualTo(Outcome.OK);
   }
+
+  @Test
+  void theLatestTimestampIsFoundAfterRetentionHasDroppedALaterOne() {
+    var log = LogWorld.retaining(0, 5000);
+    log.offer(batchOf(at(0, 9_000_000, order("ada"))));
+    for (int n = 1; n < 60; n++) {
+      log.offer(batchOf(at(0, n == 55 || n == 57 ? 7000 : n, MANY[n])));
+    }
+    log.world.runUntil("the oldest are gone", () -> !log.onAnyDisk("Secret ada"));
+
+    assertThat(
+            log.world.await(
+                log.partitions(log.leader()).offsetAt(ORDERS, Partitions.MAX_TIMESTAMP)))
+        .isEqualTo(new Partitions.FoundOffset(Outcome.OK, 55, 7000));
+  }
 }

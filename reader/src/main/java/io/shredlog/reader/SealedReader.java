@@ -1,9 +1,9 @@
 package io.shredlog.reader;
 
-import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Clock;
+import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.KeyId;

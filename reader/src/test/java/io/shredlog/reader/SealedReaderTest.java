@@ -260,7 +260,6 @@ class SealedReaderTest {
     assertThatThrownBy(() -> open(sealed)).hasMessageContaining("closed");
   }
 
-
   @Test
   void headersAddedAfterOursAreKeptAndHideNothing() {
     Event traced = seal(note("a")).withHeader("traceparent", "00-1").withHeader("b3", null);

@@ -173,11 +173,11 @@ class BatchesTest {
     assertThat(refused).isPositive();
   }
 
-
   @Test
   void anEventWithNoTimestampIsNotTheBaseOfItsNeighbours() {
     List<Event> events =
-        List.of(new Event(0, -1, null, null, List.of()), new Event(1, 1L << 40, null, null, List.of()));
+        List.of(
+            new Event(0, -1, null, null, List.of()), new Event(1, 1L << 40, null, null, List.of()));
 
     var batch = ByteBuffer.wrap(BatchWriter.uncompressed(EventBatch.of(events), 1));
 

@@ -47,7 +47,8 @@ public final class EmptiedHeaders {
 
   private static void write(EventBatch events, int event, JsonTape tape, Bytes body) {
     int ours = Marks.producerHeaders(events, event, Form.MASKED);
-    var erased = new ErasedPaths(events, event, Marks.find(events, event, ours, Marks.ERASED), tape);
+    var erased =
+        new ErasedPaths(events, event, Marks.find(events, event, ours, Marks.ERASED), tape);
     boolean withheld = Marks.find(events, event, ours, Marks.QUARANTINED) >= 0;
     byte[] bytes = events.bytes();
     body.putField(bytes, events.keyStart(event), events.keyLength(event));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Comparison {
   private static final byte[] NULL = {'n', 'u', 'l', 'l'};
+  private static final byte[] EMPTY = {};
+  private static final String SEALED_HEADER = "shredlog-sealed";
   private static final String RESERVED_PREFIX = "shredlog-";
   private static final String ERASED_HEADER = "shredlog-erased";
 
@@ -34,7 +36,7 @@ final class Comparison {
     boolean keyMatches =
         sent.device() == null
             ? Arrays.equals(sent.key(), received.key())
-            : matchesOrIsMasked(sent.key(), received.key());
+            : matchesOrIsMasked(sent.key(), received.key(), null);
     if (!keyMatches) {
       return "the key differs";
     }
@@ -110,7 +112,8 @@ final class Comparison {
       } else if (name.startsWith(RESERVED_PREFIX)) {
         hasEnvelopes = true;
       } else if (seen == 1 && device != null && name.equals(Event.DEVICE_HEADER)) {
-        if (!matchesOrIsMasked(device, header.value())) {
+        boolean sealed = received.headers().lastHeader(SEALED_HEADER) != null;
+        if (!matchesOrIsMasked(device, header.value(), sealed ? null : EMPTY)) {
           return false;
         }
         seen++;
@@ -122,8 +125,9 @@ final class Comparison {
   }
 
   /** For the key and the header that belong to seat 0. */
-  private boolean matchesOrIsMasked(byte[] sent, byte @Nullable [] received) {
-    if (received == null) {
+  private boolean matchesOrIsMasked(
+      byte[] sent, byte @Nullable [] received, byte @Nullable [] mask) {
+    if (Arrays.equals(mask, received)) {
       masked |= 1;
       return true;
     }

@@ -156,6 +156,16 @@ class ReadCheckTest {
   }
 
   @Test
+  void catchesAnErasedHeaderThatIsNull() {
+    long profile = first(EntityType.PROFILE, 0);
+    erase(profile);
+    var served = new Served(profile).withoutSeats(_ -> true);
+    served.headers.remove(Event.DEVICE_HEADER).add(Event.DEVICE_HEADER, null);
+    receive(served);
+    assertBroken(Rule.EXACT_BYTES);
+  }
+
+  @Test
   void catchesNullsThatAreNotMarkedAsErased() {
     erase(ORDER);
     var served = new Served(ORDER).withoutSeats(seat -> seat == 0);
@@ -242,7 +252,7 @@ class ReadCheckTest {
       value = masked.toByteArray();
       if (event.device() != null && erased.test(0)) {
         key = null;
-        headers.remove(Event.DEVICE_HEADER).add(Event.DEVICE_HEADER, null);
+        headers.remove(Event.DEVICE_HEADER).add(Event.DEVICE_HEADER, new byte[0]);
       }
       headers.add("shredlog-erased", "[]".getBytes(UTF_8));
       return this;

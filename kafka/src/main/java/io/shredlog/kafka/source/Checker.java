@@ -108,7 +108,7 @@ final class Checker implements Task {
     Partition partition = Objects.requireNonNull(partitions.get(run.partition()));
     awaitCopied(partition, run.to());
     var view = new View(partition.state().oldestGeneration(), true, true);
-    var comparison = new Comparison(run);
+    var comparison = new Comparison(run, led.partitions().servedEvents(partition));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
       comparison.add(ours.events(), ours::type);

@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 final class Comparison {
   private static final String UNTYPED = "untyped";
 
+  private final ServedEvents served;
   private final int partition;
   private final EventBatch theirs;
   private final Map<String, Long> equalByType = new HashMap<>();
@@ -17,7 +18,8 @@ final class Comparison {
   private int next;
   private long unmatched;
 
-  Comparison(SourceReader.Run run) {
+  Comparison(SourceReader.Run run, ServedEvents served) {
+    this.served = served;
     partition = run.partition();
     theirs = run.events();
     next = run.first();
@@ -36,7 +38,7 @@ final class Comparison {
         continue;
       }
       if (theirs.timestamp(next) != ours.timestamp(event)
-          || !ServedEvents.mayBe(ours, event, theirs, next)) {
+          || !served.same(ours, event, theirs, next)) {
         throw differs(ours.offset(event), "differs from the source's", type);
       }
       equalByType.merge(type, 1L, Long::sum);

@@ -3,14 +3,28 @@ package io.shredlog.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.log.ServedEvents;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ComparisonTest {
-  private static final Event ORDER = Event.of(3, "k", "an order");
+  private static final PersonHasher HASHER = new PersonHasher(new byte[16]);
+  private static final StreamRules RULES =
+      new StreamRules(
+          Policy.parse(
+              "entities: {order: {clear: [key, $.item], people: [{id: key, owns: [$.name]}]}}"),
+          HASHER,
+          HASHER.quarantine("s", 0));
+  private static final Event MASKED =
+      Event.of(3, "k", "{\"item\":1,\"name\":null}").withHeader("shredlog-erased", "[\"$.name\"]");
+  private static final Event ORDER = Event.of(3, "k", "{\"item\":1,\"name\":\"Kim\"}");
   private static final Event REFUND = Event.of(9, "k", "a refund").withHeader("trace", "7");
 
   private final Comparison comparison = against(0, List.of(ORDER, REFUND));
@@ -66,10 +80,7 @@ class ComparisonTest {
   @Test
   void erasureAndRenamedHeadersAreNoDifference() {
     var theirs = List.of(ORDER, REFUND.withHeader("shredlog-x", "y"));
-    var ours =
-        List.of(
-            Event.of(3, null, "masked").withHeader("shredlog-erased", "[\"key\"]"),
-            REFUND.withHeader("copied-shredlog-x", "y"));
+    var ours = List.of(MASKED, REFUND.withHeader("copied-shredlog-x", "y"));
     var masked = against(0, theirs);
 
     masked.add(EventBatch.of(ours), _ -> "order");
@@ -77,9 +88,23 @@ class ComparisonTest {
     assertThat(masked.finish()).isEqualTo(Map.of("order", 2L));
   }
 
+  @Test
+  void aMaskedEventDiffersFromAnotherPersonsAndFromOtherClearFields() {
+    for (Event theirs :
+        List.of(
+            Event.of(3, "dan", ORDER.valueText()),
+            Event.of(3, "k", "{\"item\":2,\"name\":\"Kim\"}"))) {
+      assertThatThrownBy(
+              () -> against(0, List.of(theirs)).add(EventBatch.of(List.of(MASKED)), _ -> "order"))
+          .hasMessageContaining("differs");
+    }
+  }
+
   private static Comparison against(int partition, List<Event> theirs) {
     return new Comparison(
-        new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size()));
+        new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size()),
+        new ServedEvents(
+            () -> List.of(RULES), id -> id.equals(HASHER.hash(PersonId.parse("k"))) ? 1 : 0));
   }
 
   private void serve(Event event, String type) {

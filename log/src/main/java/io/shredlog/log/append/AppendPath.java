@@ -9,19 +9,18 @@ import io.shredlog.runtime.ByteBudget;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Pool;
+import io.shredlog.runtime.Refusal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What all of a node's appenders share. Thread-safe. */
 public final class AppendPath {
-  private static final Logger LOG = LoggerFactory.getLogger(AppendPath.class);
 
   private static final long LEAST_ROOM_BYTES = 256 << 10;
   private static final long GROWTH = 8;
 
   final Env env;
+  final Keys keys;
   final Replicas replicas;
   final RecentWorst latency = new RecentWorst();
 
@@ -32,6 +31,7 @@ public final class AppendPath {
 
   public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
     env = node.env();
+    this.keys = keys;
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
     var quarantines = new Quarantines(node.metadata(), keys);
     this.replicas = replicas;
@@ -48,7 +48,7 @@ public final class AppendPath {
     return latency.get(env.clock().nanos());
   }
 
-  /** Prepares batches on the live workers. It never fails. */
+  /** Prepares batches on the live workers. Anything but a refusal stops the node. */
   CompletableFuture<Void> prepare(List<Submission> batches) {
     long sentBytes = 0;
     for (Submission batch : batches) {
@@ -57,8 +57,10 @@ public final class AppendPath {
     return prepare(batches, Math.max(LEAST_ROOM_BYTES, GROWTH * sentBytes))
         .exceptionally(
             error -> {
-              LOG.error("Could not prepare an append.", error);
-              batches.forEach(batch -> batch.postpone("Internal error. See the node's log."));
+              if (!(Futures.cause(error) instanceof Refusal refusal)) {
+                throw env.halt().now("an append could not be prepared", Futures.cause(error));
+              }
+              batches.forEach(batch -> batch.postpone(refusal.getMessage()));
               return null;
             });
   }

@@ -24,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
 final class OrderedAppender implements Appender {
   private static final int MAX_REFUSALS = 4096;
 
+  private static final Result LEASE_LAPSED =
+      Result.failed(
+          Outcome.TIMED_OUT, "The key registry is unreachable. The batch may have been written.");
+
   private record Producer(PartitionId partition, long id, short epoch) {}
 
   private final AppendPath path;
@@ -122,8 +126,7 @@ final class OrderedAppender implements Appender {
             answer(
                 batch,
                 doubtful
-                    ? pending.thenCompose(
-                        new RepeatCheck(partition, batch, path.env.threads().bulk())::confirm)
+                    ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
                     : pending));
     return result.isPresent();
   }
@@ -132,11 +135,23 @@ final class OrderedAppender implements Appender {
     if (batch.sequence().idempotent()) {
       remember(batch, result.isDone() && result.resultNow().outcome() != Outcome.OK);
     }
-    result.thenAccept(
-        answer -> {
-          path.replicas.meter.answered(answer.outcome() == Outcome.OK, batch.bytes.remaining());
-          batch.finish(answer);
-        });
+    result
+        .thenApply(answer -> vouchedFor(batch, answer))
+        .thenAccept(
+            answer -> {
+              path.replicas.meter.answered(answer.outcome() == Outcome.OK, batch.bytes.remaining());
+              batch.finish(answer);
+            });
+  }
+
+  /** Once the lease has lapsed another cluster may have taken over, and it lacks this batch. */
+  private Result vouchedFor(Submission batch, Result result) {
+    LocalPartition partition = batch.partition;
+    boolean vouched =
+        result.outcome() != Outcome.OK
+            || (partition != null && result.baseOffset() < partition.leasedEnd())
+            || path.keys.leased();
+    return vouched ? result : LEASE_LAPSED;
   }
 
   private synchronized boolean followsRefusal(Submission batch) {

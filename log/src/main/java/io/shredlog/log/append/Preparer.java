@@ -49,6 +49,8 @@ final class Preparer {
   private static final int MAX_RECORD_ERRORS = 20;
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final long NO_TIMESTAMP = -1;
+  private static final String NO_LEASE =
+      "The key registry is unreachable, so nothing was written. Try again.";
   private static final Result UNTIMED =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -104,9 +106,7 @@ final class Preparer {
         return CompletableFuture.completedFuture(false);
       }
     }
-    if (request.stream().anyMatch(Submission::invalid)) {
-      // Some clients reuse the sequences of every batch in a failed request for other events.
-      request.forEach(batch -> batch.postpone("Another batch of the request was refused."));
+    if (refuseWhole(request)) {
       release();
       return CompletableFuture.completedFuture(true);
     }
@@ -119,7 +119,25 @@ final class Preparer {
       }
     }
     CompletableFuture<Void> prepared = sealing ? resolveAndSeal() : Futures.done();
-    return prepared.whenComplete((_, _) -> release()).thenApply(_ -> true);
+    return prepared
+        .whenComplete((_, _) -> release())
+        .thenApply(
+            _ -> {
+              refuseWhole(request);
+              return true;
+            });
+  }
+
+  /**
+   * Postpones every batch if one is invalid, and gives whether it did. Some clients reuse the
+   * sequences of every batch in a failed request for other events.
+   */
+  private static boolean refuseWhole(List<Submission> request) {
+    boolean refused = request.stream().anyMatch(Submission::invalid);
+    if (refused) {
+      request.forEach(batch -> batch.postpone("Another batch of the request was refused."));
+    }
+    return refused;
   }
 
   private void release() {
@@ -140,7 +158,9 @@ final class Preparer {
       if (fault != null) {
         batch.reject(fault);
       } else if (partition != null && partition.leads()) {
-        if (partition.lacksMarker()) {
+        if (!keys.leased()) {
+          batch.postpone(NO_LEASE);
+        } else if (partition.lacksMarker()) {
           batch.postpone("The partition is catching up with its stream's migration. Try again.");
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());
@@ -298,8 +318,7 @@ final class Preparer {
    */
   private void seal(KeyTicket ticket) {
     if (ticket.check() == KeyTicket.State.NO_LEASE) {
-      throw Refusal.unavailable(
-          "The key registry is unreachable, so nothing was written. Try again.");
+      throw Refusal.unavailable(NO_LEASE);
     }
     for (Checked batch : checked) {
       if (batch.policy() != null) {

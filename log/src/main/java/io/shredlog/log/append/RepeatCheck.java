@@ -6,8 +6,11 @@ import io.shredlog.log.Outcome;
 import io.shredlog.log.ServedEvents;
 import io.shredlog.log.View;
 import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.records.BadBatchException;
 import io.shredlog.records.EventBatch;
-import io.shredlog.runtime.Workers;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.UnopenableException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * sequence to other events. A digest in the log would be quicker, but would outlive an erasure and
  * let a guess at the erased values be tested.
  */
-record RepeatCheck(LocalPartition partition, Submission batch, Workers workers) {
+record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) {
   private static final Result OTHER_EVENTS =
       Result.failed(
           Outcome.TRY_AGAIN,
@@ -29,7 +32,17 @@ record RepeatCheck(LocalPartition partition, Submission batch, Workers workers) 
       return CompletableFuture.completedFuture(repeat);
     }
     return sameFrom(repeat.baseOffset(), repeat.baseOffset())
-        .handle((same, error) -> error != null ? UNREADABLE : same ? repeat : OTHER_EVENTS);
+        .handle((same, error) -> error != null ? unreadable(error) : same ? repeat : OTHER_EVENTS);
+  }
+
+  private Result unreadable(Throwable error) {
+    Throwable cause = Futures.cause(error);
+    if (cause instanceof Refusal
+        || cause instanceof BadBatchException
+        || cause instanceof UnopenableException) {
+      return UNREADABLE;
+    }
+    throw path.env.halt().now("a repeated batch could not be compared", cause);
   }
 
   private CompletableFuture<Boolean> sameFrom(long offset, long baseOffset) {
@@ -38,7 +51,7 @@ record RepeatCheck(LocalPartition partition, Submission batch, Workers workers) 
     var page = new EventPage();
     return partition
         .readInto(page, view, offset, end, batch.bytes.remaining())
-        .thenApplyAsync(_ -> same(page.events(), baseOffset), workers)
+        .thenApplyAsync(_ -> same(page.events(), baseOffset), path.env.threads().bulk())
         .thenCompose(
             same ->
                 same && page.endOffset() < end
@@ -49,8 +62,9 @@ record RepeatCheck(LocalPartition partition, Submission batch, Workers workers) 
   // Timestamps are left out, since kafkajs draws them anew for each try.
   private boolean same(EventBatch written, long baseOffset) {
     var sent = new EventBatch().read(batch.bytes.duplicate(), Preparer.MAX_DECODED_BYTES);
+    ServedEvents served = ServedEvents.of(partition, path.keys);
     for (int event = 0; event < written.count(); event++) {
-      if (!ServedEvents.mayBe(written, event, sent, (int) (written.offset(event) - baseOffset))) {
+      if (!served.same(written, event, sent, (int) (written.offset(event) - baseOffset))) {
         return false;
       }
     }

@@ -59,6 +59,7 @@ public final class LocalPartition implements Partition {
   /** Present while this replica leads. */
   private volatile @Nullable Sequencer sequencer;
 
+  private volatile long leasedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
   private CompletableFuture<Void> compaction = Futures.done();
 
@@ -141,6 +142,11 @@ public final class LocalPartition implements Partition {
     return stream != null && stream.retentionMillis() > 0;
   }
 
+  /** Every event below this offset was committed by a time at which this node held its lease. */
+  public long leasedEnd() {
+    return leasedEnd;
+  }
+
   public Tally tally() {
     return machine.applied().tally();
   }
@@ -221,13 +227,13 @@ public final class LocalPartition implements Partition {
 
   @Override
   public CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
-    return read(view, offset, endOffset, maxBytes, Priority.BULK);
+    return read(view, offset, endOffset, maxBytes, Priority.BULK, PageMaker::make);
   }
 
-  /** As {@link #read(View, long, long, int)}, at either priority. */
+  /** As {@link #read(View, long, long, int)}, for a consumer, at either priority. */
   public CompletableFuture<ViewPage> read(
       View view, long offset, long endOffset, int maxBytes, Priority priority) {
-    return read(view, offset, endOffset, maxBytes, priority, PageMaker::make);
+    return read(view, offset, endOffset, maxBytes, priority, PageMaker::serve);
   }
 
   @Override
@@ -439,6 +445,9 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void committed(EventsEntry events) {
+      if (host.keys.leased()) {
+        leasedEnd = events.endOffset();
+      }
       if (leads()) {
         host.meter.committed(events.count(), events.tally());
         host.onEvents.run();

@@ -10,6 +10,7 @@ import io.shredlog.log.ViewPage;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
@@ -67,6 +68,20 @@ final class PageMaker {
 
   CompletableFuture<ViewPage> make(Order order) {
     return fill(order, own).thenApply(_ -> own.encode(order.offset()));
+  }
+
+  /** As {@link #make}, for a consumer, and not for sealing again. */
+  CompletableFuture<ViewPage> serve(Order order) {
+    return fill(order, own)
+        .thenApply(
+            _ -> {
+              boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
+              if (marked && EmptiedHeaders.needed(own.events())) {
+                EmptiedHeaders.copy(own.events(), own.spare());
+                own.swap();
+              }
+              return own.encode(order.offset());
+            });
   }
 
   CompletableFuture<Void> fill(Order order, EventPage into) {

@@ -27,10 +27,38 @@ final class TimeSearch {
     this.log = log;
     this.workers = workers;
     this.applied = applied;
-    timestamp = wanted == Partitions.MAX_TIMESTAMP ? applied.maxTimestamp() : wanted;
+    timestamp = wanted;
   }
 
   CompletableFuture<FoundOffset> run() {
+    if (timestamp == Partitions.MAX_TIMESTAMP) {
+      long highest = applied.maxTimestamp();
+      return at(highest)
+          .thenCompose(
+              found ->
+                  found.offset() >= 0 || highest < 0
+                      ? CompletableFuture.completedFuture(found)
+                      : latest(found, highest - 1));
+    }
+    return first();
+  }
+
+  /** Retention has dropped the latest event ever, so this bisects for the latest that is left. */
+  private CompletableFuture<FoundOffset> latest(FoundOffset best, long highest) {
+    if (best.timestamp() >= highest) {
+      return CompletableFuture.completedFuture(best);
+    }
+    long middle = (best.timestamp() + 1 + highest) >>> 1;
+    return at(middle)
+        .thenCompose(
+            found -> found.offset() < 0 ? latest(best, middle - 1) : latest(found, highest));
+  }
+
+  private CompletableFuture<FoundOffset> at(long time) {
+    return new TimeSearch(partition, log, workers, applied, time).first();
+  }
+
+  private CompletableFuture<FoundOffset> first() {
     return workers.compose(() -> from(applied.state().startOffset()));
   }
 
