@@ -19,9 +19,14 @@ public final class BatchScrubber {
   private final KeyBatch people = new KeyBatch();
   private final Plan plan = new Plan();
   private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
+  private final int largestEventBytes;
+  private boolean unattributed;
+  private boolean namedNobody;
 
-  public BatchScrubber(Keys keys) {
+  /** See {@link LargeEvents} for the limit. */
+  public BatchScrubber(Keys keys, int largestEventBytes) {
     this.keys = keys;
+    this.largestEventBytes = largestEventBytes;
   }
 
   /**
@@ -30,20 +35,43 @@ public final class BatchScrubber {
    * @throws Refusal unavailable, if the node has no lease and so may not know of every erasure
    */
   public StoredBatch scrub(StreamRules rules, StoredBatch batch) {
-    plan.scan(rules, events.clear().read(batch.bytes().duplicate()), batch.form(), people.clear());
+    writer.clear();
+    boolean changed = false;
+    for (long next = batch.baseOffset(); next < batch.endOffset(); ) {
+      next = events.clear().readWindow(batch.bytes(), next, Long.MAX_VALUE, largestEventBytes);
+      scan(rules, batch.form());
+      boolean asTheyAre = plan.masksNothing();
+      // A window in which nobody is erased may still have reserved headers to rename.
+      changed |= !asTheyAre && plan.scrub(scrubbed.clear()) > 0;
+      // Until the last window, nothing says that the batch will stay as it is.
+      if (changed || next < batch.endOffset()) {
+        writer.addAll(asTheyAre ? events : scrubbed).endFrame();
+      }
+    }
+    if (!changed) {
+      return batch;
+    }
+    byte[] bytes = writer.coverThrough(batch.endOffset() - 1).toArray();
+    return new StoredBatch(ByteBuffer.wrap(bytes), Form.MASKED);
+  }
+
+  private void scan(StreamRules rules, Form form) {
+    plan.scan(rules, events, form, people.clear());
+    unattributed |= !plan.sealable();
+    namedNobody |= plan.usesQuarantineKey();
     var lookUp = keys.resolve(people, Keys.Need.ERASED_OR_NOT, Keys.Urgency.BULK);
     if (lookUp.isCompletedExceptionally()) {
       throw Refusal.of(lookUp.exceptionNow());
     }
-    if (people.count(KeyBatch.Outcome.ERASED) == 0 || plan.scrub(scrubbed.clear()) == 0) {
-      return batch;
-    }
-    byte[] bytes = writer.clear().addAll(scrubbed).coverThrough(batch.endOffset() - 1).toArray();
-    return new StoredBatch(ByteBuffer.wrap(bytes), Form.MASKED);
   }
 
-  /** The plan of the last batch, for its findings. */
-  public Plan plan() {
-    return plan;
+  /** Whether any batch so far had a finding that is not quarantined. */
+  public boolean metUnattributed() {
+    return unattributed;
+  }
+
+  /** Whether any batch so far had an event that would be sealed under the quarantine key. */
+  public boolean metNobodysEvent() {
+    return namedNobody;
   }
 }

@@ -6,6 +6,7 @@ import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,28 @@ import org.jspecify.annotations.Nullable;
  * next. Used by one thread at a time.
  */
 public final class EventPage {
+  private static final int MOST_BYTES_KEPT = 12 << 20;
+
   private final List<String> types = new ArrayList<>();
   private EventBatch events = new EventBatch();
   private EventBatch spare = new EventBatch();
+  private final OptionalInt largestEventBytes;
   private long endOffset;
   private @Nullable KeyTicket ticket;
+
+  /** A page whose reads wait for room by themselves when they meet a large event. */
+  public EventPage() {
+    largestEventBytes = OptionalInt.empty();
+  }
+
+  /** A page for work that {@link LargeEvents} runs, with the limit that it was given. */
+  public EventPage(int largestEventBytes) {
+    this.largestEventBytes = OptionalInt.of(largestEventBytes);
+  }
+
+  public OptionalInt largestEventBytes() {
+    return largestEventBytes;
+  }
 
   public EventBatch events() {
     return events;
@@ -38,8 +56,12 @@ public final class EventPage {
     return ticket;
   }
 
-  /** Leaves the page with no events. */
+  /** Leaves the page with no events, and lets go of the memory that a large one took. */
   public EventPage clear() {
+    if (heldBytes() > MOST_BYTES_KEPT) {
+      events = new EventBatch();
+      spare = new EventBatch();
+    }
     events.clear();
     ticket = null;
     return this;
@@ -74,8 +96,8 @@ public final class EventPage {
         baseOffset, endOffset, ByteBuffer.wrap(batch), new ArrayList<>(types), ticket);
   }
 
-  /** The most memory that either form of the events takes. */
+  /** The most memory that either form of the events keeps. */
   public long heldBytes() {
-    return Math.max(events.heldBytes(), spare.heldBytes());
+    return Math.max(events.capacityBytes(), spare.capacityBytes());
   }
 }

@@ -41,15 +41,36 @@ public interface Partition {
 
   /**
    * Reads from the disk through the consumers' read path, past its cache, on the bulk workers. The
-   * page starts at {@code offset} and ends no later than {@code endOffset}. Fails as {@code
-   * UNAVAILABLE} without keys, or for a generation that this replica has not reached or has
-   * retired.
+   * page starts at {@code offset} and ends no later than {@code endOffset}, perhaps inside a stored
+   * batch. Fails as {@code UNAVAILABLE} without keys, or for a generation that this replica has not
+   * reached or has retired.
    */
   CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes);
 
-  /** As {@link #read}, but fills the caller's page and encodes nothing. */
+  /**
+   * As {@link #read}, but fills the caller's page and encodes nothing. If the page has a limit of
+   * its own, a larger event fails the read.
+   */
   CompletableFuture<Void> readInto(
       EventPage page, View view, long offset, long endOffset, int maxBytes);
+
+  /**
+   * A page of a generation as the plaintext that the next one seals. A later migration starts from
+   * sealed events, so it reads them as an open consumer would. For work that {@link LargeEvents}
+   * runs.
+   */
+  default CompletableFuture<StoredPage> readPlaintext(
+      int generation, long offset, long endOffset, int maxBytes, int largestEventBytes) {
+    if (generation == 0) {
+      return readStored(0, offset, maxBytes);
+    }
+    var page = new EventPage(largestEventBytes);
+    return readInto(page, new View(generation, true, true), offset, endOffset, maxBytes)
+        .thenApply(_ -> page.encode(offset).asMasked());
+  }
+
+  /** The node's room for decoding large events. */
+  LargeEvents largeEvents();
 
   /** Attaches a policy, unless that version or a later one is attached. Reads are then masked. */
   CompletableFuture<Void> attachPolicy(PartitionState.AttachedPolicy policy);

@@ -289,10 +289,14 @@ final class Quayside {
 
   /** Appends events in batches of 20, and gives them with the offsets that they got. */
   List<Event> append(int partition, List<Event> events) {
+    return append(partition, events, 20);
+  }
+
+  List<Event> append(int partition, List<Event> events, int perBatch) {
     var id = new PartitionId(STREAM, partition);
     var placed = new ArrayList<Event>();
     for (int from = 0; from < events.size(); ) {
-      List<Event> some = events.subList(from, Math.min(from + 20, events.size()));
+      List<Event> some = events.subList(from, Math.min(from + perBatch, events.size()));
       var batch = new Appender.Batch(id, batchOf(Orders.at(0, some)));
       Appender.Result result =
           world.await(partitions(leader(partition)).appender().append(List.of(batch))).getFirst();

@@ -70,7 +70,21 @@ public final class BatchHeader {
 
   /** The last offset that the batch covers, which may lie past its last event. */
   public static long lastOffset(ByteBuffer batch) {
-    return baseOffset(batch) + batch.getInt(batch.position() + LAST_DELTA_AT);
+    return baseOffset(batch) + lastDelta(batch);
+  }
+
+  static int lastDelta(ByteBuffer batch) {
+    return batch.getInt(batch.position() + LAST_DELTA_AT);
+  }
+
+  /** A view of what follows the header. */
+  static ByteBuffer records(ByteBuffer batch) {
+    return batch.slice(batch.position() + SIZE, size(batch) - SIZE);
+  }
+
+  /** The timestamp of a record that has this delta. */
+  static long timestampOf(ByteBuffer batch, long delta) {
+    return hasAppendTime(batch) ? maxTimestamp(batch) : baseTimestamp(batch) + delta;
   }
 
   /** Moves the batch and all its events to other offsets. The checksum stays valid. */

@@ -140,13 +140,28 @@ public final class BatchWriter {
     return count == 0 ? 0 : records.size() - recordsStart + tails.size();
   }
 
+  /**
+   * Compresses the open batch's events so far into a frame of their own, so that a huge batch is
+   * never held uncompressed. Only for zstd, which reads frames in a row as one.
+   */
+  public BatchWriter endFrame() {
+    if (compression.codec != Compression.ZSTD.codec) {
+      throw new IllegalStateException(compression + " has one frame to a batch");
+    }
+    if (records.size() > 0) {
+      compression.compress(records, finished);
+      records.clear();
+    }
+    return this;
+  }
+
   /** Finishes the open batch, if it has events. */
   public BatchWriter endBatch() {
     if (count > 0) {
       if (compression == Compression.SPLIT) {
         SplitRecords.write(records, tails, finished);
       } else if (compression != Compression.NONE) {
-        compression.compress(records, finished);
+        endFrame();
       }
       writeHeader(
           ByteBuffer.wrap(finished.array(), batchStart, finished.size() - batchStart).slice());

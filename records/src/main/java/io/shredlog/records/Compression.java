@@ -91,7 +91,7 @@ public enum Compression {
     to.setSize(to.size() + length);
   }
 
-  private static ByteBuffer onHeap(ByteBuffer from) {
+  static ByteBuffer onHeap(ByteBuffer from) {
     return from.hasArray() ? from : ByteBuffer.allocate(from.remaining()).put(from).flip();
   }
 

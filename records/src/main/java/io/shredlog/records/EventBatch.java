@@ -18,6 +18,9 @@ public final class EventBatch {
   /** The most that one Kafka batch may decompress to, unless the caller says otherwise. */
   public static final int DEFAULT_LIMIT_BYTES = 256 << 20;
 
+  /** About the most that {@link #readWindow} takes of a batch at once. */
+  public static final int WINDOW_BYTES = 2 << 20;
+
   // Each event has one row of these columns in `spans`.
   private static final int BODY = 0;
   private static final int END = 1;
@@ -30,6 +33,7 @@ public final class EventBatch {
   private static final int OPAQUE_TAIL = 8;
   private static final int COLUMNS = 9;
   private static final int HEADER_COLUMNS = 4;
+  private static final long ROW_BYTES = 2L * Long.BYTES + COLUMNS * Integer.BYTES;
 
   /** Scanners read several words at a time, and are slower at the very end of an array. */
   private static final int SLACK_BYTES = 32;
@@ -85,9 +89,8 @@ public final class EventBatch {
     int countBefore = count;
     int headerSpansBefore = headerSpansUsed;
     try {
-      ByteBuffer records =
-          batch.slice(batch.position() + BatchHeader.SIZE, size - BatchHeader.SIZE);
-      Compression.decompress(BatchHeader.codec(batch), records, data, limitBytes);
+      Compression.decompress(
+          BatchHeader.codec(batch), BatchHeader.records(batch), data, limitBytes);
       data.reserve(SLACK_BYTES);
       indexRecords(batch, start, limitBytes);
     } catch (BadBatchException e) {
@@ -98,6 +101,63 @@ public final class EventBatch {
     }
     batch.position(batch.position() + size);
     return this;
+  }
+
+  /**
+   * Appends a stored batch's events from one offset up to another, or as many of them as take about
+   * {@link #WINDOW_BYTES} with their index. The buffer's position does not move.
+   *
+   * @return the offset to go on from: every event before it has been taken
+   * @throws LargeEventException at an event of more than that many bytes
+   */
+  public long readWindow(ByteBuffer batch, long from, long to, int largestEventBytes) {
+    long end = Math.min(to, BatchHeader.lastOffset(batch) + 1);
+    boolean canDropFront = count == 0 || BatchHeader.baseOffset(batch) >= from;
+    if (canDropFront && readIfSmall(batch)) {
+      keep(count > 0 && offsets[0] < BatchHeader.baseOffset(batch) ? Long.MIN_VALUE : from, to);
+      return end;
+    }
+    long full = heldBytes() + WINDOW_BYTES;
+    int before = count;
+    try (var records = new RecordStream(batch)) {
+      while (records.next() && records.offset() < to) {
+        if (records.offset() < from) {
+          continue;
+        }
+        if (count > before && heldBytes() + records.bodyLength() > full) {
+          return records.offset();
+        }
+        if (records.bodyLength() > largestEventBytes) {
+          throw new LargeEventException(records.offset(), records.bodyLength());
+        }
+        add(records);
+      }
+    }
+    return end;
+  }
+
+  /** Decoding a batch whole is quicker, and few batches say beforehand how large they are. */
+  private boolean readIfSmall(ByteBuffer batch) {
+    if (BatchHeader.count(batch) * ROW_BYTES > WINDOW_BYTES
+        || BatchHeader.size(batch) > WINDOW_BYTES) {
+      return false;
+    }
+    try {
+      read(batch.duplicate(), WINDOW_BYTES);
+      return true;
+    } catch (BadBatchException _) {
+      // If it is damaged and not merely large, reading it by records says so.
+      return false;
+    }
+  }
+
+  private void add(RecordStream record) {
+    beginEvent().reserve(record.bodyLength() + SLACK_BYTES);
+    record.passBody(data);
+    endEvent(record.offset(), record.timestamp());
+    if (cursor.remaining() != 0) {
+      throw BadBatchException.corrupt("a record's length is wrong");
+    }
   }
 
   /**
@@ -246,9 +306,15 @@ public final class EventBatch {
     return data.size() + indexBytes();
   }
 
+  /** The memory that it keeps even when cleared. */
+  public long capacityBytes() {
+    return data.array().length
+        + offsets.length * ROW_BYTES
+        + (long) headerSpans.length * Integer.BYTES;
+  }
+
   private long indexBytes() {
-    return count * (2L * Long.BYTES + COLUMNS * Integer.BYTES)
-        + (long) headerSpansUsed * Integer.BYTES;
+    return count * ROW_BYTES + (long) headerSpansUsed * Integer.BYTES;
   }
 
   /** The array that every span points into. Adding events may replace it. */

@@ -21,18 +21,26 @@ final class SplitRecords {
     to.put(tails.array(), 0, tails.size());
   }
 
-  /** Appends the records of a heap buffer, whole again. */
-  static void read(ByteBuffer from, Bytes to, int limit) {
-    int frame = from.remaining() < Integer.BYTES ? -1 : from.getInt();
-    if (frame < 0 || frame > from.remaining()) {
+  /** Gives the zstd frame, and leaves the buffer at the tails. */
+  static ByteBuffer takeFrame(ByteBuffer from) {
+    int size = from.remaining() < Integer.BYTES ? -1 : from.getInt();
+    if (size < 0 || size > from.remaining()) {
       throw BadBatchException.corrupt("it does not decompress");
     }
+    ByteBuffer frame = from.slice(from.position(), size);
+    from.position(from.position() + size);
+    return frame;
+  }
+
+  /** Appends the records of a heap buffer, whole again. */
+  static void read(ByteBuffer from, Bytes to, int limit) {
+    ByteBuffer frame = takeFrame(from);
     Bytes heads = HEADS.get();
     heads.clear();
     try {
-      Compression.unzstd(from.slice(from.position(), frame), heads, limit);
+      Compression.unzstd(frame, heads, limit);
       int start = from.arrayOffset() + from.position();
-      join(heads, from.array(), start + frame, start + from.remaining(), to, limit);
+      join(heads, from.array(), start, start + from.remaining(), to, limit);
     } finally {
       if (heads.array().length > MOST_BYTES_KEPT) {
         HEADS.remove();

@@ -31,7 +31,7 @@ class BatchesTest {
           Event.of(14, "key", "v".repeat(100_000)).withHeader("a", "1").withHeader("a", ""),
           new Event(19, Long.MAX_VALUE, null, new byte[] {1}, List.of()));
 
-  private static ByteBuffer fromKafka(String codec, List<Event> events) {
+  static ByteBuffer fromKafka(String codec, List<Event> events) {
     MemoryRecordsBuilder builder =
         MemoryRecords.builder(
             ByteBuffer.allocate(1024),

@@ -7,9 +7,8 @@ import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredBatch;
+import io.shredlog.log.StoredEvents;
 import io.shredlog.log.StoredPage;
-import io.shredlog.log.View;
-import io.shredlog.log.ViewPage;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -35,6 +34,9 @@ final class ChunkReader {
   private static final int UNSEALED_BYTES = 1 << 20;
   private static final int BATCH_BYTES = 128 << 10;
 
+  /** A chunk that is sealed on the way out ends once its events take this much. */
+  private static final int DECODED_BYTES = 4 << 20;
+
   private record Part(EventBatch events, Form form, Plan plan) {}
 
   private final Env env;
@@ -49,6 +51,13 @@ final class ChunkReader {
 
   /** Kafka batches, not yet encrypted, that start at the offset. */
   CompletableFuture<Events> read(Partition partition, StreamInfo stream, long offset) {
+    return partition
+        .largeEvents()
+        .run(env.threads().bulk(), limit -> read(partition, stream, offset, limit));
+  }
+
+  private CompletableFuture<Events> read(
+      Partition partition, StreamInfo stream, long offset, int largestEventBytes) {
     PartitionState state = partition.state();
     int generation = stream.newestGeneration();
     if (offset < state.startOffset()) {
@@ -62,10 +71,14 @@ final class ChunkReader {
     if (stored) {
       return partition
           .readStored(generation, offset, STORED_BYTES)
-          .thenApplyAsync(page -> copy(stream, offset, page), env.threads().bulk());
+          .thenApplyAsync(
+              page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }
-    return unsealed(partition, generation - 1, offset)
-        .thenComposeAsync(page -> seal(partition, stream, offset, page), env.threads().bulk());
+    long end = state.generation() >= generation ? state.marker(generation) : state.endOffset();
+    return partition
+        .readPlaintext(generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
+        .thenApply(page -> new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes))
+        .thenComposeAsync(events -> seal(partition, stream, offset, events), env.threads().bulk());
   }
 
   static Refusal changed(StreamInfo stream) {
@@ -74,45 +87,42 @@ final class ChunkReader {
             .formatted(stream.name()));
   }
 
-  private static CompletableFuture<StoredPage> unsealed(
-      Partition partition, int generation, long offset) {
-    if (generation == 0) {
-      return partition.readStored(0, offset, UNSEALED_BYTES);
-    }
-    PartitionState state = partition.state();
-    long end = state.generation() > generation ? state.marker(generation + 1) : state.endOffset();
-    return partition
-        .read(new View(generation, true, true), offset, end, UNSEALED_BYTES)
-        .thenApply(ViewPage::asMasked);
-  }
-
-  private static Events copy(StreamInfo stream, long offset, StoredPage page) {
+  private static Events copy(
+      StreamInfo stream, long offset, StoredPage page, int largestEventBytes) {
     Form expected = stream.newestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
     var batches = new ArrayList<ByteBuffer>();
+    long end = page.endOffset();
     for (StoredBatch batch : page.batches()) {
       if (batch.form() != expected) {
         throw changed(stream);
       }
-      batches.add(
-          batch.baseOffset() >= offset
-              ? batch.bytes().duplicate()
-              : new BatchWriter(Compression.ZSTD)
-                  .addAll(decode(batch, offset, new EventBatch()))
-                  .buffer());
+      if (batch.baseOffset() >= offset) {
+        batches.add(batch.bytes().duplicate());
+        continue;
+      }
+      var rest = new EventBatch();
+      long next = rest.readWindow(batch.bytes(), offset, Long.MAX_VALUE, largestEventBytes);
+      ByteBuffer encoded = new BatchWriter(Compression.ZSTD).addAll(rest).buffer();
+      batches.add(encoded);
+      if (next < batch.endOffset()) {
+        end = next;
+        break;
+      }
     }
     var all = ByteBuffer.allocate(batches.stream().mapToInt(ByteBuffer::remaining).sum());
     batches.forEach(all::put);
-    return new Events(offset, page.endOffset(), all.array());
+    return new Events(offset, end, all.array());
   }
 
   private CompletableFuture<Events> seal(
-      Partition partition, StreamInfo stream, long offset, StoredPage page) {
+      Partition partition, StreamInfo stream, long offset, StoredEvents source) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
     }
     StreamRules rules = partition.rules(policy);
-    List<Part> parts = partsOf(page, offset);
+    List<Part> parts = partsOf(source);
+    long end = source.position();
     var people = new KeyBatch();
     for (Part part : parts) {
       part.plan.scan(rules, part.events, part.form, people);
@@ -137,36 +147,19 @@ final class ChunkReader {
                 part.plan.seal(env.entropy(), sealed.clear());
                 batches.addAll(sealed).endBatch();
               }
-              return new Events(offset, page.endOffset(), batches.toArray());
+              return new Events(offset, end, batches.toArray());
             },
             env.threads().bulk())
         .whenComplete((_, _) -> people.clear());
   }
 
-  private static List<Part> partsOf(StoredPage page, long offset) {
+  private static List<Part> partsOf(StoredEvents source) {
     var parts = new ArrayList<Part>();
-    for (StoredBatch batch : page.batches()) {
-      if (parts.isEmpty()
-          || parts.getLast().form != batch.form()
-          || parts.getLast().events.sizeBytes() >= BATCH_BYTES) {
-        parts.add(new Part(new EventBatch(), batch.form(), new Plan()));
-      }
-      decode(batch, offset, parts.getLast().events);
+    for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
+      var events = new EventBatch();
+      parts.add(new Part(events, source.decode(events, BATCH_BYTES), new Plan()));
+      bytes += events.heldBytes();
     }
     return parts;
-  }
-
-  /** Appends a batch's events from an offset on. */
-  private static EventBatch decode(StoredBatch batch, long offset, EventBatch into) {
-    if (batch.baseOffset() >= offset) {
-      return into.readAll(batch.bytes().duplicate());
-    }
-    EventBatch whole = new EventBatch().read(batch.bytes().duplicate());
-    for (int event = 0; event < whole.count(); event++) {
-      if (whole.offset(event) >= offset) {
-        into.add(whole, event);
-      }
-    }
-    return into;
   }
 }

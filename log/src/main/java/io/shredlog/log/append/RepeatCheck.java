@@ -31,7 +31,10 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     if (repeat.outcome() != Outcome.OK) {
       return CompletableFuture.completedFuture(repeat);
     }
-    return sameFrom(repeat.baseOffset(), repeat.baseOffset())
+    long base = repeat.baseOffset();
+    return partition
+        .largeEvents()
+        .run(path.env.threads().bulk(), limit -> sameFrom(base, base, limit))
         .handle((same, error) -> error != null ? unreadable(error) : same ? repeat : OTHER_EVENTS);
   }
 
@@ -45,26 +48,33 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     throw path.env.halt().now("a repeated batch could not be compared", cause);
   }
 
-  private CompletableFuture<Boolean> sameFrom(long offset, long baseOffset) {
+  private CompletableFuture<Boolean> sameFrom(long offset, long baseOffset, int largestEventBytes) {
     long end = baseOffset + batch.sequence().count();
     var view = new View(partition.state().oldestGeneration(), true, true);
-    var page = new EventPage();
+    var page = new EventPage(largestEventBytes);
     return partition
         .readInto(page, view, offset, end, batch.bytes.remaining())
-        .thenApplyAsync(_ -> same(page.events(), baseOffset), path.env.threads().bulk())
+        .thenApplyAsync(
+            _ -> same(page.events(), baseOffset, largestEventBytes), path.env.threads().bulk())
         .thenCompose(
             same ->
                 same && page.endOffset() < end
-                    ? sameFrom(page.endOffset(), baseOffset)
+                    ? sameFrom(page.endOffset(), baseOffset, largestEventBytes)
                     : CompletableFuture.completedFuture(same));
   }
 
   // Timestamps are left out, since kafkajs draws them anew for each try.
-  private boolean same(EventBatch written, long baseOffset) {
-    var sent = new EventBatch().read(batch.bytes.duplicate(), Preparer.MAX_DECODED_BYTES);
+  private boolean same(EventBatch written, long baseOffset, int largestEventBytes) {
+    var sent = new EventBatch();
+    long first = 0;
     ServedEvents served = ServedEvents.of(partition, path.keys);
     for (int event = 0; event < written.count(); event++) {
-      if (!served.same(written, event, sent, (int) (written.offset(event) - baseOffset))) {
+      long number = written.offset(event) - baseOffset;
+      if (number >= first + sent.count()) {
+        first = number;
+        sent.clear().readWindow(batch.bytes, first, Long.MAX_VALUE, largestEventBytes);
+      }
+      if (!served.same(written, event, sent, (int) (number - first))) {
         return false;
       }
     }

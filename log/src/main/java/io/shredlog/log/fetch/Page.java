@@ -78,6 +78,11 @@ final class Page {
     return batch.length;
   }
 
+  /** The memory of its index, which outweighs very small events. */
+  long indexBytes() {
+    return offsets.length * (Long.BYTES + 2L * Integer.BYTES);
+  }
+
   boolean keepsCopies() {
     return keepsCopies;
   }

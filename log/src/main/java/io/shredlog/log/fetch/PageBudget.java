@@ -100,6 +100,8 @@ final class PageBudget {
   }
 
   private static long weightOf(Page page) {
-    return (page.keepsCopies() ? 1L + Page.COPIES : 1L) * page.bytes() + OVERHEAD_BYTES;
+    return (page.keepsCopies() ? 1L + Page.COPIES : 1L) * page.bytes()
+        + page.indexBytes()
+        + OVERHEAD_BYTES;
   }
 }

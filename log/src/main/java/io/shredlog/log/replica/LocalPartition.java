@@ -6,6 +6,7 @@ import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.Replica;
 import io.shredlog.log.Appender;
 import io.shredlog.log.EventPage;
+import io.shredlog.log.LargeEvents;
 import io.shredlog.log.LostOffsets;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.Partition;
@@ -33,11 +34,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -227,52 +229,91 @@ public final class LocalPartition implements Partition {
 
   @Override
   public CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
-    return read(view, offset, endOffset, maxBytes, Priority.BULK, PageMaker::make);
+    return page(view, offset, endOffset, maxBytes, Priority.BULK, PageMaker::make);
   }
 
   /** As {@link #read(View, long, long, int)}, for a consumer, at either priority. */
   public CompletableFuture<ViewPage> read(
       View view, long offset, long endOffset, int maxBytes, Priority priority) {
-    return read(view, offset, endOffset, maxBytes, priority, PageMaker::serve);
+    return page(view, offset, endOffset, maxBytes, priority, PageMaker::serve);
   }
 
-  @Override
-  public CompletableFuture<Void> readInto(
-      EventPage page, View view, long offset, long endOffset, int maxBytes) {
-    return read(
-        view,
-        offset,
-        endOffset,
-        maxBytes,
-        Priority.BULK,
-        (maker, order) -> maker.fill(order, page));
-  }
-
-  private <T> CompletableFuture<T> read(
+  private CompletableFuture<ViewPage> page(
       View view,
       long offset,
       long endOffset,
       int maxBytes,
       Priority priority,
-      BiFunction<PageMaker, PageMaker.Order, CompletableFuture<T>> making) {
+      Making<ViewPage> making) {
+    Workers workers = priority.workers(env.threads());
+    return host.largeEvents.run(
+        workers, limit -> read(view, offset, endOffset, maxBytes, limit, priority, making));
+  }
+
+  @Override
+  public CompletableFuture<Void> readInto(
+      EventPage page, View view, long offset, long endOffset, int maxBytes) {
+    Workers bulk = env.threads().bulk();
+    Making<Void> filling = (maker, order, stored) -> maker.fill(order, stored, page);
+    IntFunction<CompletableFuture<Void>> read =
+        limit -> read(view, offset, endOffset, maxBytes, limit, Priority.BULK, filling);
+    page.clear();
+    OptionalInt own = page.largestEventBytes();
+    return own.isPresent()
+        ? bulk.compose(() -> read.apply(own.getAsInt()))
+        : host.largeEvents.run(bulk, read);
+  }
+
+  @Override
+  public LargeEvents largeEvents() {
+    return host.largeEvents;
+  }
+
+  @FunctionalInterface
+  private interface Making<T> {
+    CompletableFuture<T> apply(PageMaker maker, PageMaker.Order order, StoredPage stored);
+  }
+
+  /**
+   * Call it on the priority's workers. A page is decoded by the task that read it, so that stored
+   * batches, which may be large, never wait in a queue.
+   */
+  private <T> CompletableFuture<T> read(
+      View view,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      int largestEventBytes,
+      Priority priority,
+      Making<T> making) {
     Applied applied = machine.applied();
     Workers workers = priority.workers(env.threads());
-    return stored(applied, view.generation(), offset, endOffset, maxBytes, workers)
-        .thenComposeAsync(
+    return stored(applied, view.generation(), offset, endOffset, maxBytes, Runnable::run)
+        .thenCompose(
             stored -> {
               AttachedPolicy policy = applied.state().policy();
               int sealedIn = Math.max(view.generation(), applied.state().generationAt(offset));
               boolean masks = policy != null && policy.generation() > sealedIn;
               StreamRules mask = policy != null && masks ? rules(policy) : null;
+              var order =
+                  new PageMaker.Order(
+                      view,
+                      offset,
+                      endOffset,
+                      maxBytes,
+                      largestEventBytes,
+                      mask,
+                      priority,
+                      workers);
               PageMaker maker = host.pageMakers.take();
               return making
-                  .apply(
-                      maker,
-                      new PageMaker.Order(
-                          stored, view, offset, endOffset, maxBytes, mask, priority, workers))
-                  .whenComplete((_, _) -> host.pageMakers.giveBack(maker, maker.heldBytes()));
-            },
-            workers);
+                  .apply(maker, order, stored)
+                  .thenApply(
+                      made -> {
+                        host.pageMakers.giveBack(maker, maker.heldBytes());
+                        return made;
+                      });
+            });
   }
 
   /** See {@link Partitions#offsetAt}. */

@@ -24,7 +24,7 @@ final class Outbound {
     }
     try {
       StreamRules rules = partition.rules(policy);
-      var scrubber = new BatchScrubber(keys);
+      var scrubber = new BatchScrubber(keys, Integer.MAX_VALUE);
       return entries.stream()
           .map(
               entry ->

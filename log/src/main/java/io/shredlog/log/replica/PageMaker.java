@@ -3,7 +3,7 @@ package io.shredlog.log.replica;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.EventPage;
-import io.shredlog.log.StoredBatch;
+import io.shredlog.log.StoredEvents;
 import io.shredlog.log.StoredPage;
 import io.shredlog.log.View;
 import io.shredlog.log.ViewPage;
@@ -32,17 +32,19 @@ final class PageMaker {
   /** A page ends early once it has grown this much, however well its batches were compressed. */
   private static final long MAX_GROWTH = 8;
 
+  private static final long MAX_DECODED_BYTES = 6 << 20;
+
   /**
    * One page to make.
    *
    * @param mask the rules of an attached policy that is newer than the batches, if there is one
    */
   record Order(
-      StoredPage stored,
       View view,
       long offset,
       long endOffset,
       int maxBytes,
+      int largestEventBytes,
       @Nullable StreamRules mask,
       Priority priority,
       Workers workers) {}
@@ -56,23 +58,25 @@ final class PageMaker {
   private EventPage page = own;
   private Form form = Form.PRODUCED;
   private long endOffset;
+  private long heldBytes;
 
   PageMaker(Keys keys, RandomGenerator entropy) {
     this.entropy = entropy;
     this.keys = keys;
   }
 
+  /** The most that a page has taken. Its plan grew with it, whoever owns the page. */
   long heldBytes() {
-    return own.heldBytes();
+    return heldBytes;
   }
 
-  CompletableFuture<ViewPage> make(Order order) {
-    return fill(order, own).thenApply(_ -> own.encode(order.offset()));
+  CompletableFuture<ViewPage> make(Order order, StoredPage stored) {
+    return fill(order, stored, own).thenApply(_ -> own.encode(order.offset()));
   }
 
   /** As {@link #make}, for a consumer, and not for sealing again. */
-  CompletableFuture<ViewPage> serve(Order order) {
-    return fill(order, own)
+  CompletableFuture<ViewPage> serve(Order order, StoredPage stored) {
+    return fill(order, stored, own)
         .thenApply(
             _ -> {
               boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
@@ -84,9 +88,10 @@ final class PageMaker {
             });
   }
 
-  CompletableFuture<Void> fill(Order order, EventPage into) {
+  CompletableFuture<Void> fill(Order order, StoredPage stored, EventPage into) {
+
     page = into;
-    decode(order);
+    decode(order, stored);
     if (form != Form.SEALED) {
       return mask(order, form, null);
     }
@@ -112,27 +117,13 @@ final class PageMaker {
   }
 
   /** Takes the wanted events of the first batches that share a form. */
-  private void decode(Order order) {
+  private void decode(Order order, StoredPage stored) {
     EventBatch events = page.clear().events();
-    endOffset = Math.min(order.endOffset(), order.stored().endOffset());
-    form = Form.PRODUCED;
-    boolean first = true;
-    for (StoredBatch batch : order.stored().batches()) {
-      if (batch.endOffset() <= order.offset() || batch.baseOffset() >= endOffset) {
-        continue;
-      }
-      boolean tooWide = batch.endOffset() - order.offset() > Integer.MAX_VALUE;
-      if (!first
-          && (batch.form() != form
-              || tooWide
-              || events.sizeBytes() > MAX_GROWTH * order.maxBytes())) {
-        endOffset = batch.baseOffset();
-        return;
-      }
-      first = false;
-      form = batch.form();
-      events.read(batch.bytes().duplicate()).keep(order.offset(), endOffset);
-    }
+    var source =
+        new StoredEvents(stored, order.offset(), order.endOffset(), order.largestEventBytes());
+    long bytes = Math.min(MAX_GROWTH * order.maxBytes(), MAX_DECODED_BYTES);
+    form = source.hasMore() ? source.decode(events, bytes) : Form.PRODUCED;
+    endOffset = source.position();
   }
 
   private CompletableFuture<Void> open(Order order, KeyTicket ticket) {
@@ -171,6 +162,7 @@ final class PageMaker {
 
   private CompletableFuture<Void> finish(IntFunction<String> typeOf, @Nullable KeyTicket ticket) {
     page.finish(endOffset, typeOf, ticket);
+    heldBytes = Math.max(heldBytes, page.heldBytes());
     page = own;
     return Futures.done();
   }

@@ -8,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.Replica;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.LargeEvents;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionId;
 import io.shredlog.runtime.Futures;
@@ -42,6 +43,7 @@ public final class Replicas {
   final JournaledLogs logs;
   final Rulebook rulebook;
   final Pool<PageMaker> pageMakers;
+  final LargeEvents largeEvents;
   volatile Runnable onEvents = () -> {};
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
@@ -54,10 +56,11 @@ public final class Replicas {
     logs = node.groups().logs() instanceof JournaledLogs shared ? shared : new JournaledLogs();
     logs.recover(node.env());
     rulebook = new Rulebook(node.metadata(), keys);
+    largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
     pageMakers =
         new Pool<>(
             2 * node.env().threads().cores() + 2,
-            4 << 20,
+            6 << 20,
             () -> new PageMaker(keys, node.env().entropy()));
   }
 

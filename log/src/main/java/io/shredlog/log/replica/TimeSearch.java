@@ -7,7 +7,7 @@ import io.shredlog.log.Partitions.FoundOffset;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.StoredPage;
 import io.shredlog.records.BatchHeader;
-import io.shredlog.records.EventBatch;
+import io.shredlog.records.RecordStream;
 import io.shredlog.runtime.Workers;
 import java.util.concurrent.CompletableFuture;
 
@@ -85,11 +85,12 @@ final class TimeSearch {
   private CompletableFuture<FoundOffset> within(StoredPage page, long start) {
     for (StoredBatch batch : page.batches()) {
       if (BatchHeader.maxTimestamp(batch.bytes()) >= timestamp) {
-        EventBatch events = new EventBatch().read(batch.bytes().duplicate());
-        for (int event = 0; event < events.count(); event++) {
-          if (events.offset(event) >= start && events.timestamp(event) >= timestamp) {
-            return CompletableFuture.completedFuture(
-                new FoundOffset(Outcome.OK, events.offset(event), events.timestamp(event)));
+        try (var records = new RecordStream(batch.bytes())) {
+          while (records.next()) {
+            if (records.offset() >= start && records.timestamp() >= timestamp) {
+              return CompletableFuture.completedFuture(
+                  new FoundOffset(Outcome.OK, records.offset(), records.timestamp()));
+            }
           }
         }
       }

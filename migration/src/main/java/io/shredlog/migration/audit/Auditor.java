@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.log.LargeEvents;
 import io.shredlog.log.Partition;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.TypeTally;
@@ -8,6 +9,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Pool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Decides whether the old and new streams agree over some offsets. It reads both back from this
@@ -27,7 +29,8 @@ public final class Auditor {
   private final Pool<Comparison.Scratch> scratches;
 
   public Auditor(NodeContext node, LedgerEnd ledgerEnd, int mostAtOnce) {
-    this.scratches = new Pool<>(mostAtOnce, Comparison.Scratch::new);
+    this.scratches =
+        new Pool<>(mostAtOnce, () -> new Comparison.Scratch(LargeEvents.ORDINARY_BYTES));
     this.env = node.env();
     // A small page stays in a core's cache, but each asks every key shard that is not on this node.
     this.sealedPageBytes =
@@ -38,7 +41,16 @@ public final class Auditor {
   /** Compares a generation with the one before it, from one offset up to another. */
   public CompletableFuture<Verdict> audit(Partition partition, int generation, long from, long to) {
     var extent = new Comparison.Extent(partition, generation, from, to, sealedPageBytes);
-    return scratches.lend(scratch -> new Comparison(extent, scratch, ledgerEnd).run(env));
+    Function<Comparison.Scratch, CompletableFuture<Verdict>> work =
+        scratch -> new Comparison(extent, scratch, ledgerEnd).run(env);
+    return partition
+        .largeEvents()
+        .run(
+            env.threads().bulk(),
+            limit ->
+                limit > LargeEvents.ORDINARY_BYTES
+                    ? work.apply(new Comparison.Scratch(limit))
+                    : scratches.lend(work));
   }
 
   /** Lets go of the buffers. */

@@ -24,8 +24,8 @@ final class Comparison {
 
   /** Room for a page of each side. */
   record Scratch(EventPage oldPage, EventPage newPage) {
-    Scratch() {
-      this(new EventPage(), new EventPage());
+    Scratch(int largestEventBytes) {
+      this(new EventPage(largestEventBytes), new EventPage(largestEventBytes));
     }
   }
 

@@ -4,6 +4,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.StoredEvents;
 import io.shredlog.log.StoredPage;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.KeyIdFile;
@@ -55,24 +56,29 @@ public final class KeyCheck {
    * unavailable, for as long as an erased person's key can be unwrapped.
    */
   public CompletableFuture<Boolean> everyKeyExists(History history, RangeRef file) {
-    return bulk.compose(
-        () -> {
-          DiskFile kept = history.shelf().openKeyIds(file).orElse(null);
-          if (kept == null) {
-            return confirmAll(history, envelopes(history, file));
-          }
-          return confirmAll(history, new KeyIdFile(kept)::readInto)
-              .whenComplete((_, _) -> kept.close())
-              .exceptionallyCompose(
-                  error ->
-                      Futures.cause(error) instanceof DamagedException
-                          ? confirmAll(history, envelopes(history, file))
-                          : CompletableFuture.failedFuture(error));
-        });
+    return history
+        .partition()
+        .largeEvents()
+        .run(
+            bulk,
+            limit -> {
+              DiskFile kept = history.shelf().openKeyIds(file).orElse(null);
+              if (kept == null) {
+                return confirmAll(history, envelopes(history, file, limit));
+              }
+              return confirmAll(history, new KeyIdFile(kept)::readInto)
+                  .whenComplete((_, _) -> kept.close())
+                  .exceptionallyCompose(
+                      error ->
+                          Futures.cause(error) instanceof DamagedException
+                              ? confirmAll(history, envelopes(history, file, limit))
+                              : CompletableFuture.failedFuture(error));
+            });
   }
 
   /** Adds the key ids of the file's next page to a batch, and says whether there was one. */
-  private static Predicate<KeyBatch> envelopes(History history, RangeRef file) {
+  private static Predicate<KeyBatch> envelopes(
+      History history, RangeRef file, int largestEventBytes) {
     var events = new EventBatch();
     var opening = new Opening();
     long[] next = {file.from()};
@@ -81,8 +87,12 @@ public final class KeyCheck {
         return false;
       }
       StoredPage page = history.shelf().page(file, next[0], PAGE_BYTES);
-      page.batches().forEach(b -> opening.collect(events.clear().read(b.bytes()), people));
-      next[0] = page.endOffset();
+      var stored = new StoredEvents(page, next[0], file.to(), largestEventBytes);
+      if (stored.hasMore()) {
+        stored.decode(events.clear(), EventBatch.WINDOW_BYTES);
+        opening.collect(events, people);
+      }
+      next[0] = stored.position();
       return true;
     };
   }

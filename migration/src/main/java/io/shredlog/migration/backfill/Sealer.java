@@ -2,6 +2,7 @@ package io.shredlog.migration.backfill;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.LargeEvents;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.api.FindingGroup;
@@ -26,6 +27,7 @@ import io.shredlog.sealing.StreamRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +42,12 @@ public final class Sealer {
   private static final int BLOCK_BYTES = 250 << 10;
 
   /** Making keys costs a round of Raft in every shard, however few they are. */
-  private static final int STEP_BYTES = 6 << 20;
+  private static final int STEP_BYTES = 7 << 20;
 
   private static final int MAX_PARTS = 64;
+
+  /** A person takes far more memory here than the few bytes with which an event can name them. */
+  private static final int MAX_PEOPLE = 64 << 10;
 
   /** The sealed file, or none if some of the findings are not quarantined. */
   public record Outcome(@Nullable RangeRef file, List<FindingGroup> findings) {}
@@ -60,6 +65,13 @@ public final class Sealer {
         parts.add(new Part(new EventBatch(), new Plan()));
       }
       return parts.get(number);
+    }
+
+    /** Each part keeps the most that it has held, and in time every one may have held a window. */
+    void trim() {
+      if (parts.stream().mapToLong(part -> part.events.capacityBytes()).sum() > 4L * STEP_BYTES) {
+        parts.clear();
+      }
     }
   }
 
@@ -81,11 +93,18 @@ public final class Sealer {
   /** Seals a range. The file is then synced on this replica, and on no other. */
   public CompletableFuture<Outcome> seal(
       History history, Build build, int index, AttachedPolicy policy) {
-    return scratches.lend(
-        scratch ->
-            env.threads()
-                .bulk()
-                .compose(() -> new Run(history, build, index, policy, scratch).start()));
+    return history
+        .partition()
+        .largeEvents()
+        .run(
+            env.threads().bulk(),
+            limit -> {
+              Function<Scratch, CompletableFuture<Outcome>> work =
+                  scratch -> new Run(history, build, index, policy, scratch, limit).start();
+              return limit > LargeEvents.ORDINARY_BYTES
+                  ? work.apply(new Scratch())
+                  : scratches.lend(work);
+            });
   }
 
   /** Lets go of the buffers. */
@@ -111,9 +130,15 @@ public final class Sealer {
 
     // What has been scanned, and waits for its keys.
     private int parts;
-    private int bytes;
+    private long bytes;
 
-    Run(History history, Build build, int index, AttachedPolicy policy, Scratch scratch) {
+    Run(
+        History history,
+        Build build,
+        int index,
+        AttachedPolicy policy,
+        Scratch scratch,
+        int largestEventBytes) {
       this.history = history;
       this.build = build;
       this.index = index;
@@ -122,7 +147,11 @@ public final class Sealer {
       this.rules = history.partition().rules(policy);
       this.source =
           new OldEvents(
-              history.partition(), build.generation() - 1, build.from(index), build.to(index));
+              history.partition(),
+              build.generation() - 1,
+              build.from(index),
+              build.to(index),
+              largestEventBytes);
       this.fault = InsecurePlantedFault.read(env.disk(), history.partition().id().stream());
       this.draft = history.shelf().draft();
       this.keyIds = history.shelf().draft();
@@ -152,7 +181,7 @@ public final class Sealer {
     }
 
     private boolean isFull() {
-      return bytes >= STEP_BYTES || parts == MAX_PARTS;
+      return bytes >= STEP_BYTES || parts == MAX_PARTS || scratch.people.size() >= MAX_PEOPLE;
     }
 
     private void scanPart() {
@@ -161,7 +190,7 @@ public final class Sealer {
       part.plan.scan(rules, part.events, form, scratch.people);
       record(part.plan.findings());
       blocked |= !part.plan.sealable();
-      bytes += part.events.sizeBytes();
+      bytes += part.events.heldBytes();
     }
 
     private CompletableFuture<Boolean> sealScanned() {
@@ -170,6 +199,7 @@ public final class Sealer {
           .thenApply(
               _ -> {
                 scratch.people.clear();
+                scratch.trim();
                 parts = 0;
                 bytes = 0;
                 return !source.isSpent();

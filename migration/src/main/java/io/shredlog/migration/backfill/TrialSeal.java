@@ -3,6 +3,7 @@ package io.shredlog.migration.backfill;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.StoredPage;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
@@ -24,21 +25,12 @@ import java.util.concurrent.CompletableFuture;
  */
 final class TrialSeal {
   private static final int SAMPLE_STORED_BYTES = 64 << 10;
+  private static final int SAMPLE_DECODED_BYTES = 4 << 20;
 
   private final Env env;
-  private final EventBatch events = new EventBatch();
-  private final EventBatch spare = new EventBatch();
-  private final KeyBatch people = new KeyBatch();
-  private final Plan plan = new Plan();
-  private final BatchWriter writer = new BatchWriter(Compression.SPLIT);
 
   private double growthSum;
   private int samples;
-
-  // Of the sample under way.
-  private long seenEvents;
-  private long sealedEvents;
-  private long sealedBytes;
 
   TrialSeal(Env env) {
     this.env = env;
@@ -52,64 +44,82 @@ final class TrialSeal {
   /** Samples the events around an offset, for the generation that the policy seals. */
   CompletableFuture<Void> sample(Partition partition, AttachedPolicy policy, long offset) {
     return partition
-        .readStored(policy.generation() - 1, offset, SAMPLE_STORED_BYTES)
-        .thenCompose(page -> measure(partition, policy, page));
+        .largeEvents()
+        .run(
+            env.threads().bulk(),
+            limit ->
+                partition
+                    .readStored(policy.generation() - 1, offset, SAMPLE_STORED_BYTES)
+                    .thenCompose(page -> new Sample().measure(partition, policy, page, limit)));
   }
 
-  private CompletableFuture<Void> measure(
-      Partition partition, AttachedPolicy policy, StoredPage page) {
-    long oldBytes = page.batches().stream().mapToLong(batch -> batch.bytes().remaining()).sum();
-    long from =
-        page.batches().isEmpty() ? page.endOffset() : page.batches().getFirst().baseOffset();
-    var source =
-        new OldEvents(
-            partition,
-            policy.generation() - 1,
-            Math.max(from, partition.state().startOffset()),
-            page.endOffset());
-    StreamRules rules = partition.rules(policy);
-    seenEvents = 0;
-    sealedEvents = 0;
-    sealedBytes = 0;
-    return Repeat.on(
-            env.threads().bulk(), () -> source.hasBatch() ? seal(source, rules) : source.readMore())
-        .thenRun(
-            () -> {
-              if (sealedEvents > 0) {
-                growthSum += (double) sealedBytes * seenEvents / sealedEvents / oldBytes;
-                samples++;
-              }
-            });
-  }
+  /** One stored page, of which only the first events are sealed if there are very many. */
+  private final class Sample {
+    private final EventBatch events = new EventBatch();
+    private final EventBatch spare = new EventBatch();
+    private final KeyBatch people = new KeyBatch();
+    private final Plan plan = new Plan();
+    private final BatchWriter writer = new BatchWriter(Compression.SPLIT);
 
-  private CompletableFuture<Boolean> seal(OldEvents source, StreamRules rules) {
-    Form form = source.decode(events.clear(), Sealer.PART_BYTES);
-    seenEvents += events.count();
-    plan.scan(rules, events, form, people.clear());
-    if (!plan.sealable()) {
-      plan.scan(rules, withoutFindings(), form, people.clear());
+    private long seenBytes;
+    private long sealedEvents;
+    private long sealedBytes;
+
+    CompletableFuture<Void> measure(
+        Partition partition, AttachedPolicy policy, StoredPage page, int largestEventBytes) {
+      long oldBytes = page.batches().stream().mapToLong(batch -> batch.bytes().remaining()).sum();
+      long oldEvents = page.batches().stream().mapToLong(b -> BatchHeader.count(b.bytes())).sum();
+      long from =
+          page.batches().isEmpty() ? page.endOffset() : page.batches().getFirst().baseOffset();
+      var source =
+          new OldEvents(
+              partition,
+              policy.generation() - 1,
+              Math.max(from, partition.state().startOffset()),
+              page.endOffset(),
+              largestEventBytes);
+      StreamRules rules = partition.rules(policy);
+      return Repeat.on(
+              env.threads().bulk(),
+              () -> source.hasBatch() ? seal(source, rules) : source.readMore())
+          .thenRun(
+              () -> {
+                if (sealedEvents > 0) {
+                  growthSum += (double) sealedBytes * oldEvents / sealedEvents / oldBytes;
+                  samples++;
+                }
+              });
     }
-    byte[] throwaway = new byte[KeyBatch.KEY_SIZE];
-    for (int entry = 0; entry < people.size(); entry++) {
-      env.entropy().nextBytes(throwaway);
-      people.setLive(entry, throwaway, 0);
-    }
-    plan.seal(env.entropy(), spare.clear());
-    writer.clear();
-    sealedEvents += spare.count();
-    sealedBytes += writer.addAll(spare).buffer().remaining() + (long) people.size() * KeyId.SIZE;
-    return Repeat.AGAIN;
-  }
 
-  private EventBatch withoutFindings() {
-    var found = new BitSet();
-    plan.findings().stream().mapToInt(Finding::event).forEach(found::set);
-    var rest = new EventBatch();
-    for (int event = 0; event < events.count(); event++) {
-      if (!found.get(event)) {
-        rest.add(events, event);
+    private CompletableFuture<Boolean> seal(OldEvents source, StreamRules rules) {
+      Form form = source.decode(events.clear(), Sealer.PART_BYTES);
+      seenBytes += events.heldBytes();
+      plan.scan(rules, events, form, people.clear());
+      if (!plan.sealable()) {
+        plan.scan(rules, withoutFindings(), form, people.clear());
       }
+      byte[] throwaway = new byte[KeyBatch.KEY_SIZE];
+      for (int entry = 0; entry < people.size(); entry++) {
+        env.entropy().nextBytes(throwaway);
+        people.setLive(entry, throwaway, 0);
+      }
+      plan.seal(env.entropy(), spare.clear());
+      writer.clear();
+      sealedEvents += spare.count();
+      sealedBytes += writer.addAll(spare).buffer().remaining() + (long) people.size() * KeyId.SIZE;
+      return seenBytes < SAMPLE_DECODED_BYTES ? Repeat.AGAIN : Repeat.STOP;
     }
-    return rest;
+
+    private EventBatch withoutFindings() {
+      var found = new BitSet();
+      plan.findings().stream().mapToInt(Finding::event).forEach(found::set);
+      var rest = new EventBatch();
+      for (int event = 0; event < events.count(); event++) {
+        if (!found.get(event)) {
+          rest.add(events, event);
+        }
+      }
+      return rest;
+    }
   }
 }

@@ -42,6 +42,10 @@ final class PartitionSearch {
   private static final int PAGE_BYTES = 384 << 10;
   private static final byte[] LOST_NAME = LOST_HEADER.getBytes(UTF_8);
   private static final int ENOUGH_BYTES = 4 << 20;
+
+  /** What an exported event takes beyond its own bytes. */
+  private static final int BYTES_PER_FIND = 256;
+
   private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
 
   private final Env env;
@@ -52,7 +56,7 @@ final class PartitionSearch {
   private final StreamRules rules;
   private final long end;
   private final long deadlineNanos;
-  private final EventPage page = new EventPage();
+  private final EventPage page;
   private final EventBatch masked = new EventBatch();
   private final KeyBatch people = new KeyBatch();
   private final Plan plan = new Plan();
@@ -63,13 +67,15 @@ final class PartitionSearch {
   private long unattributed;
   private long lost;
 
-  PartitionSearch(Env env, Keys keys, Partition partition, KeyId person, Place place) {
+  PartitionSearch(
+      Env env, Keys keys, Partition partition, KeyId person, Place place, int largestEventBytes) {
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
     if (policy == null) {
       throw Refusal.unavailable("The partition has yet to attach its policy. Try again.");
     }
     this.env = env;
+    this.page = new EventPage(largestEventBytes);
     this.keys = keys;
     this.partition = partition;
     this.person = person;
@@ -107,16 +113,21 @@ final class PartitionSearch {
         .filter(f -> !f.quarantined())
         .map(Finding::event)
         .forEach(unclear::set);
-    unattributed += unclear.cardinality();
+
     boolean isMasked = false;
     for (int event = 0; event < events.count(); event++) {
+      if (foundBytes >= ENOUGH_BYTES) {
+        next = events.offset(event);
+        return;
+      }
+      unattributed += unclear.get(event) ? 1 : 0;
       if (plan.names(event, person) && !unclear.get(event)) {
         if (!isMasked) {
           maskEveryoneElse();
           isMasked = true;
         }
         found.add(export(masked.event(event), plan.type(event)));
-        foundBytes += masked.bodyLength(event);
+        foundBytes += BYTES_PER_FIND + masked.bodyLength(event);
       } else if (hasLostValues(events, event)) {
         lost++;
       }

@@ -10,6 +10,7 @@ import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.history.Histories;
+import io.shredlog.runtime.ByteBudget;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Refusal;
@@ -31,12 +32,17 @@ public final class PersonSearch {
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
+  /** What one search's page, plan and finds can take. */
+  private static final long SEARCH_BYTES = 24 << 20;
+
   private final NodeContext node;
+  private final ByteBudget memory;
   private final Keys keys;
   private final Histories histories;
 
   public PersonSearch(NodeContext node, Keys keys, Histories histories) {
     this.node = node;
+    this.memory = new ByteBudget(node.env().threads().bulk(), node.memoryBytes() / 8);
     this.keys = keys;
     this.histories = histories;
   }
@@ -46,9 +52,7 @@ public final class PersonSearch {
         .serve(
             ExportRoutes.EXPORT,
             (_, search) -> node.metadata().latest().thenCompose(image -> answer(image, search)));
-    node.env()
-        .rpc()
-        .serve(SEARCH, (_, request) -> node.env().threads().bulk().compose(() -> search(request)));
+    node.env().rpc().serve(SEARCH, (_, request) -> memory.run(SEARCH_BYTES, () -> search(request)));
   }
 
   private CompletableFuture<Found> answer(Rows rows, ExportRoutes.Search search) {
@@ -90,8 +94,14 @@ public final class PersonSearch {
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
-    return new PartitionSearch(node.env(), keys, partition, request.person(), request.place())
-        .run()
+    return partition
+        .largeEvents()
+        .run(
+            node.env().threads().bulk(),
+            limit ->
+                new PartitionSearch(
+                        node.env(), keys, partition, request.person(), request.place(), limit)
+                    .run())
         .exceptionallyCompose(
             error ->
                 CompletableFuture.failedFuture(

@@ -8,6 +8,7 @@ import io.shredlog.log.StoredBatch;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.StreamRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,8 @@ final class SegmentScrub {
   private final Partition partition;
   private final StreamRules rules;
   private final BooleanSupplier yielding;
-  private final BatchScrubber scrubber;
+  private final Keys keys;
+  private final Workers bulk;
 
   SegmentScrub(
       NodeContext node,
@@ -31,7 +33,8 @@ final class SegmentScrub {
       Partition partition,
       StreamRules rules,
       BooleanSupplier yielding) {
-    this.scrubber = new BatchScrubber(keys);
+    this.keys = keys;
+    this.bulk = node.env().threads().bulk();
     this.quarantines = new Quarantines(node.metadata(), keys);
     this.partition = partition;
     this.rules = rules;
@@ -44,32 +47,40 @@ final class SegmentScrub {
    */
   CompletableFuture<Boolean> run(Partition.Segment segment, long position) {
     return partition
-        .rewrite(segment, position, page -> scrub(page, true))
+        .largeEvents()
+        .run(bulk, limit -> run(segment, position, new BatchScrubber(keys, limit)));
+  }
+
+  private CompletableFuture<Boolean> run(
+      Partition.Segment segment, long position, BatchScrubber scrubber) {
+    return partition
+        .rewrite(segment, position, page -> scrub(scrubber, page, true))
         .thenApply(_ -> true)
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof UnattributedException
                     ? partition
-                        .rewrite(segment, segment.cleanThrough(), page -> scrub(page, false))
+                        .rewrite(
+                            segment, segment.cleanThrough(), page -> scrub(scrubber, page, false))
                         .thenApply(_ -> false)
                     : CompletableFuture.failedFuture(error));
   }
 
-  private CompletableFuture<List<StoredBatch>> scrub(List<StoredBatch> page, boolean strict) {
+  private CompletableFuture<List<StoredBatch>> scrub(
+      BatchScrubber scrubber, List<StoredBatch> page, boolean strict) {
     if (yielding.getAsBoolean()) {
       return CompletableFuture.failedFuture(Refusal.unavailable("The scrub gives way."));
     }
     var result = new ArrayList<StoredBatch>(page.size());
-    boolean namesNobody = false;
+
     for (StoredBatch batch : page) {
       result.add(scrubber.scrub(rules, batch));
-      if (strict && !scrubber.plan().sealable()) {
+      if (strict && scrubber.metUnattributed()) {
         return CompletableFuture.failedFuture(new UnattributedException());
       }
-      namesNobody |= scrubber.plan().usesQuarantineKey();
     }
     // No scrub reaches an event that names nobody, so something else must hold erasures for it.
-    return namesNobody
+    return scrubber.metNobodysEvent()
         ? quarantines.declare(partition.streamId(), rules.quarantineKey()).thenApply(_ -> result)
         : CompletableFuture.completedFuture(result);
   }
