@@ -45,7 +45,7 @@ public record Node(
         administrator,
         memoryBytes,
         self.has(Role.KEEPER) ? SegmentLog::open : new JournaledLogs(),
-        text -> Policy.parse(text).types());
+        text -> Policy.parse(text).requireSettled().types());
   }
 
   /**

@@ -49,8 +49,8 @@ final class Cast {
    * Names the part that a role has where the trail, the value at each depth, has led. It is the
    * same in every document of one skeleton.
    */
-  int slot(int role, int[] bindingDepths, JsonTape tape, int[] trail) {
-    return Math.addExact(Math.multiplyExact(binding(bindingDepths, tape, trail), roles), role);
+  int slot(int role, int[] bindingDepths, JsonTape[] tapes, int[] trail) {
+    return Math.addExact(Math.multiplyExact(binding(bindingDepths, tapes, trail), roles), role);
   }
 
   /** The part in a slot. Parts are numbered in the order that they are first asked for. */
@@ -71,15 +71,16 @@ final class Cast {
   }
 
   /** A small number for what the wildcards matched: even for one list index, odd for the rest. */
-  private int binding(int[] depths, JsonTape tape, int[] trail) {
+  private int binding(int[] depths, JsonTape[] tapes, int[] trail) {
     if (depths.length == 0) {
       return 0;
     }
-    if (depths.length == 1 && !tape.isMember(trail[depths[0]])) {
-      return 2 * tape.position(trail[depths[0]]);
+    if (depths.length == 1 && !tapes[depths[0]].isMember(trail[depths[0]])) {
+      return 2 * tapes[depths[0]].position(trail[depths[0]]);
     }
     var matched = new StringBuilder();
     for (int depth : depths) {
+      JsonTape tape = tapes[depth];
       if (tape.isMember(trail[depth])) {
         String name = tape.name(trail[depth]);
         matched.append(name.length()).append(':').append(name);
@@ -117,6 +118,11 @@ final class Cast {
   /** The entry in {@link #people} of whoever has the part, or -1 if it has no id. */
   int person(int part) {
     return parts.get(part, PERSON);
+  }
+
+  /** Whether a role with no wildcard has an id. */
+  boolean isNamed(int role) {
+    return role < slots.length && slots[role] != 0 && person(slots[role] - 1) >= 0;
   }
 
   boolean ambiguous() {

@@ -1,11 +1,15 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.policy.FieldPath.Area;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +20,14 @@ final class Classifier {
   /** Learning a shape costs several scans, and some streams never repeat one. */
   private static final int SCANS_A_LESSON = 64;
 
-  final JsonTape tape = new JsonTape();
+  /**
+   * A place where the type may be.
+   *
+   * @param shaped whether a value's skeleton settles what is there
+   */
+  private record Source(FieldPath path, List<NameTable<Boolean>> steps, boolean shaped) {}
+
+  final JsonDocument value = new JsonDocument();
   final Skeletons.Fit fit = new Skeletons.Fit();
 
   /** How the reading of the last event's value ended, or null if there was no need of one. */
@@ -25,116 +36,240 @@ final class Classifier {
   /** The last event's shape, if it is a known one. The tape then holds nothing of the event. */
   @Nullable Shape shape;
 
+  /** The last event's type. It is its entity's name, unless a version 1 policy lists no_value. */
+  String type = Policy.UNKNOWN_TYPE;
+
+  /** Where in the record the type that the policy takes starts, or -1. */
+  int typeStart;
+
   private final Policy source;
   private final CompiledPolicy policy;
+  private final Source[] sources;
+  private final Entity unlisted;
   private final Skeletons<Shape> untyped;
-  private final boolean typeInJson;
+  private final JsonDocument key = new JsonDocument();
+
+  // Where a shape of the last event would be kept, if anywhere, and the scalar that it must keep.
+  private @Nullable Skeletons<Shape> shapes;
+  private int typeValue;
   private int scans;
 
   Classifier(Policy source) {
     this.source = source;
     this.policy = source.compiled();
     this.untyped = source.shapesOf(policy.unknown());
-    FieldPath where = policy.typePath();
-    this.typeInJson = where != null && where.area() != FieldPath.Area.HEADER;
+    Entity any = policy.byName().get(Policy.ANY_TYPE);
+    this.unlisted = any != null ? any : policy.unknown();
+    FieldPath first =
+        policy.typePaths().stream()
+            .filter(path -> path.area() == Area.JSON)
+            .findFirst()
+            .orElse(null);
+    this.sources =
+        policy.typePaths().stream()
+            .map(
+                path ->
+                    new Source(
+                        path,
+                        path.nameTables(),
+                        path.equals(first) && !path.steps().contains(FieldPath.Step.INSIDE)))
+            .toArray(Source[]::new);
   }
 
   /** With {@code needsTape}, even a known shape is scanned. */
   Entity classify(EventBatch events, int event, int producerHeaders, boolean needsTape) {
     json = null;
     shape = null;
+    shapes = null;
+    typeStart = -1;
+    typeValue = -1;
     if (events.valueLength(event) <= 0) {
-      int mark = Marks.find(events, event, producerHeaders, Marks.TYPE);
-      return mark < 0 ? policy.noValue() : orUnknown(policy, namedBy(policy, events, event, mark));
+      return withoutValue(events, event, producerHeaders);
     }
-    if (typeInJson) {
-      Shape known = read(untyped, events, event, needsTape);
-      if (known != null) {
-        return known.entity();
-      }
-      return scanned() ? orUnknown(policy, inJson(policy)) : policy.unknown();
+    Entity entity = named(events, event, producerHeaders, needsTape);
+    if (entity == null) {
+      entity =
+          sources.length == 0
+              ? policy.declared().getFirst()
+              : json == null || scanned() ? unlisted : policy.unknown();
+      // Another document of this skeleton could have a type where this one has a null.
+      shapes = null;
     }
-    Entity entity =
-        policy.typePath() == null
-            ? policy.declared().getFirst()
-            : orUnknown(policy, inHeader(policy, events, event, producerHeaders));
-    if (entity.json()) {
+    if (entity.json() && json == null) {
       read(source.shapesOf(entity), events, event, needsTape);
     }
+    type = entity.name();
     return entity;
   }
 
-  /** Whether the value on the tape is one to learn from. If so the fit has cut it. */
-  boolean beginLesson(Entity entity, int valueStart) {
-    if (json != JsonTape.Result.VALID
-        || tape.count() > Skeletons.MOST_VALUES
-        || entity.name().equals(Policy.UNKNOWN_TYPE)
-        || scans++ % SCANS_A_LESSON != 0) {
-      return false;
+  private Entity withoutValue(EventBatch events, int event, int producerHeaders) {
+    int mark = Marks.find(events, event, producerHeaders, Marks.TYPE);
+    Entity named = named(events, event, producerHeaders, true);
+    Entity entity = named == null || !isListed(named) ? policy.noValue() : named;
+    if (mark >= 0) {
+      Entity marked = listedIn(events, event, mark);
+      entity = marked == null ? policy.unknown() : marked;
     }
-    fit.cut(tape, valueStart, typeInJson ? tape.find(policy.typeSteps()) : -1);
-    return true;
+    type = entity.name();
+    return mark < 0 && policy.version() == 1 && policy.listsNoValue() ? policy.noValue() : entity;
   }
 
-  /** Ends a lesson, for everyone who uses the policy. */
-  void learn(byte[] bytes, int valueEnd, Shape learnt) {
-    (typeInJson ? untyped : source.shapesOf(learnt.entity())).put(bytes, valueEnd, fit, learnt);
+  /** The entity of the first type that is present, or null if none is. */
+  private @Nullable Entity named(EventBatch events, int event, int headers, boolean needsTape) {
+    for (Source where : sources) {
+      Entity entity =
+          switch (where.path().area()) {
+            case HEADER -> inHeader(where, events, event, headers);
+            case KEY_JSON -> inKey(where, events, event);
+            default -> inValue(where, events, event, needsTape);
+          };
+      if (entity != null) {
+        return entity;
+      }
+      shapes = null;
+    }
+    return null;
   }
 
-  /** Whether the last event's value was read as JSON. */
-  boolean scanned() {
-    return json == JsonTape.Result.VALID || json == JsonTape.Result.REPEATED_MEMBER;
-  }
-
-  /** Whether the header is the type's, and holds a type from the policy. */
-  static boolean holdsKnownType(CompiledPolicy policy, EventBatch events, int event, int header) {
-    return isTypeHeader(policy, events, event, header)
-        && namedBy(policy, events, event, header) != null;
-  }
-
-  static boolean isTypeHeader(CompiledPolicy policy, EventBatch events, int event, int header) {
-    FieldPath where = policy.typePath();
-    int start = events.headerNameStart(event, header);
-    return where != null
-        && where.area() == FieldPath.Area.HEADER
-        && policy
-                .typeSteps()
-                .getFirst()
-                .get(events.bytes(), start, events.headerNameLength(event, header))
-            != null;
-  }
-
-  private @Nullable Shape read(
-      Skeletons<Shape> shapes, EventBatch events, int event, boolean needsTape) {
-    int start = events.valueStart(event);
-    int length = events.valueLength(event);
-    shape = needsTape ? null : shapes.find(events.bytes(), start, length, fit);
-    json = shape != null ? JsonTape.Result.VALID : tape.scan(events.bytes(), start, length);
-    return shape;
-  }
-
-  private static @Nullable Entity inHeader(
-      CompiledPolicy policy, EventBatch events, int event, int headers) {
+  private @Nullable Entity inHeader(Source where, EventBatch events, int event, int headers) {
     for (int header = headers - 1; header >= 0; header--) {
-      if (isTypeHeader(policy, events, event, header)) {
-        return namedBy(policy, events, event, header);
+      if (isNamed(where, events, event, header)) {
+        return events.headerValueLength(event, header) <= 0
+            ? null
+            : take(listedIn(events, event, header), events.headerValueStart(event, header));
       }
     }
     return null;
   }
 
-  private static @Nullable Entity namedBy(
-      CompiledPolicy policy, EventBatch events, int event, int header) {
+  private @Nullable Entity inKey(Source where, EventBatch events, int event) {
+    int length = events.keyLength(event);
+    return length > 0 && isOnTape(key.scan(events.bytes(), events.keyStart(event), length))
+        ? inJson(where, key)
+        : null;
+  }
+
+  private @Nullable Entity inValue(Source where, EventBatch events, int event, boolean needsTape) {
+    if (json == null && events.valueLength(event) > 0) {
+      read(where.shaped() ? untyped : null, events, event, needsTape);
+    }
+    if (shape != null) {
+      return shape.entity();
+    }
+    return scanned() ? inJson(where, value) : null;
+  }
+
+  private @Nullable Entity inJson(Source where, JsonDocument root) {
+    JsonDocument document = root;
+    int at = 0;
+    for (int step = 0; step < where.steps().size() && at >= 0; step++) {
+      if (where.path().steps().get(step).inside()) {
+        at = document.tape.isString(at) && isOnTape(document.scanInside(at)) ? 0 : -1;
+        document = document.inner();
+      } else {
+        at = document.tape.member(at, where.steps().get(step));
+      }
+    }
+    if (at < 0 || document.tape.isContainer(at) || document.tape.isNull(at)) {
+      return null;
+    }
+    typeValue = where.shaped() ? at : -1;
+    return take(
+        document.tape.byText(at, policy.byName()), document.inRecord(document.tape.start(at)));
+  }
+
+  private Entity take(@Nullable Entity listed, int start) {
+    Entity entity = listed != null ? listed : unlisted;
+    typeStart = isListed(entity) ? start : -1;
+    return entity;
+  }
+
+  private static boolean isListed(Entity entity) {
+    return !entity.name().equals(Policy.UNKNOWN_TYPE);
+  }
+
+  /**
+   * The entities that an event may be, given what was rebuilt of its value: the one that its type
+   * names or, if that can't be read, all of them.
+   */
+  List<Entity> candidates(JsonDocument rebuilt) {
+    for (Source where : sources) {
+      Entity entity = where.path().area() == Area.JSON ? inJson(where, rebuilt) : null;
+      if (entity != null && isListed(entity) && !entity.name().equals(Policy.ANY_TYPE)) {
+        return List.of(entity);
+      }
+    }
+    return policy.declared();
+  }
+
+  /** Whether the value on the tape is one to learn from. If so the fit has cut it. */
+  boolean beginLesson(Entity entity, int valueStart) {
+    if (json != JsonTape.Result.VALID
+        || shapes == null
+        || value.tape.count() > Skeletons.MOST_VALUES
+        || !isListed(entity)
+        || scans++ % SCANS_A_LESSON != 0) {
+      return false;
+    }
+    fit.cut(value.tape, valueStart, typeValue);
+    return true;
+  }
+
+  /** Ends a lesson, for everyone who uses the policy. */
+  void learn(byte[] bytes, int valueEnd, Shape learnt) {
+    if (shapes != null) {
+      shapes.put(bytes, valueEnd, fit, learnt);
+    }
+  }
+
+  /** Whether the last event's value was read as JSON. */
+  boolean scanned() {
+    return isOnTape(json);
+  }
+
+  static boolean isOnTape(JsonTape.@Nullable Result result) {
+    return result == JsonTape.Result.VALID || result == JsonTape.Result.REPEATED_MEMBER;
+  }
+
+  /** Whether the header is one for the type, and holds the event's or one from the policy. */
+  boolean holdsKnownType(EventBatch events, int event, int header) {
+    return isTypeHeader(events, event, header)
+        && (listedIn(events, event, header) != null
+            || events.headerValueStart(event, header) == typeStart);
+  }
+
+  boolean isTypeHeader(EventBatch events, int event, int header) {
+    for (Source where : sources) {
+      if (where.path().area() == Area.HEADER && isNamed(where, events, event, header)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lets go of what an unusually large event needed. */
+  void release() {
+    value.release();
+    key.release();
+  }
+
+  private static boolean isNamed(Source where, EventBatch events, int event, int header) {
+    int start = events.headerNameStart(event, header);
+    int length = events.headerNameLength(event, header);
+    return where.steps().getFirst().get(events.bytes(), start, length) != null;
+  }
+
+  private void read(
+      @Nullable Skeletons<Shape> known, EventBatch events, int event, boolean needsTape) {
+    int start = events.valueStart(event);
+    int length = events.valueLength(event);
+    shapes = known;
+    shape = needsTape || known == null ? null : known.find(events.bytes(), start, length, fit);
+    json = shape != null ? JsonTape.Result.VALID : value.scan(events.bytes(), start, length);
+  }
+
+  private @Nullable Entity listedIn(EventBatch events, int event, int header) {
     int length = Math.max(0, events.headerValueLength(event, header));
     return policy.byName().get(events.bytes(), events.headerValueStart(event, header), length);
-  }
-
-  private @Nullable Entity inJson(CompiledPolicy policy) {
-    int value = tape.find(policy.typeSteps());
-    return value < 0 ? null : tape.byText(value, policy.byName());
-  }
-
-  private static Entity orUnknown(CompiledPolicy policy, @Nullable Entity entity) {
-    return entity == null ? policy.unknown() : entity;
   }
 }

@@ -3,7 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Holes.Kind;
-import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -28,7 +28,7 @@ final class Editor {
   private final IntRows edits = new IntRows(2);
   private final BitSet erased = new BitSet();
   private final BitSet lost = new BitSet();
-  private final JsonTape tape = new JsonTape();
+  private final JsonDocument spare = new JsonDocument();
   private final Holes holes;
   private EventBatch events = new EventBatch();
   private int event;
@@ -62,8 +62,11 @@ final class Editor {
     int hole = firstHole + edits.size();
     return switch (holes.kind(hole)) {
       case KEY, VALUE, HEADER_VALUE -> fill(0, -1);
-      case JSON_VALUE -> fill(0, NULL.length);
-      case JSON_NAME -> fill('"' + Names.placeholder(holes.position(hole)) + '"');
+      case JSON_VALUE, KEY_JSON_VALUE -> fill(0, NULL.length);
+      case JSON_NAME, KEY_JSON_NAME -> {
+        String quote = "\\".repeat((1 << holes.nesting(hole)) - 1) + '"';
+        yield fill(quote + Names.placeholder(holes.position(hole)) + quote);
+      }
       case HEADER_NAME -> fill(Names.placeholder(holes.position(hole)));
     };
   }
@@ -98,12 +101,15 @@ final class Editor {
 
   /** Writes the event's body. The caller then appends that many more headers of its own. */
   void write(String type, int moreHeaders, Bytes out) {
-    int edit = 0;
-    edit +=
-        writeField(edit, is(edit, Kind.KEY), events.keyStart(event), events.keyLength(event), out);
+    int edit;
+    if (isJson(0, true)) {
+      edit = writeJson(0, true, events.keyStart(event), events.keyLength(event), out);
+    } else {
+      edit = writeField(0, is(0, Kind.KEY), events.keyStart(event), events.keyLength(event), out);
+    }
     valueFieldStart = out.size();
-    if (edit < edits.size() && holes.kind(firstHole + edit).isJson()) {
-      edit = writeJson(edit, out);
+    if (isJson(edit, false)) {
+      edit = writeJson(edit, false, events.valueStart(event), events.valueLength(event), out);
     } else {
       edit +=
           writeField(
@@ -150,6 +156,12 @@ final class Editor {
     return edit < edits.size() && holes.kind(firstHole + edit) == kind;
   }
 
+  private boolean isJson(int edit, boolean inKey) {
+    return edit < edits.size()
+        && holes.kind(firstHole + edit).isJson()
+        && holes.kind(firstHole + edit).isKeyJson() == inKey;
+  }
+
   private boolean is(int edit, Kind kind, int header) {
     return is(edit, kind) && holes.position(firstHole + edit) == header;
   }
@@ -168,16 +180,21 @@ final class Editor {
     return isHole ? 1 : 0;
   }
 
-  /** Returns the first edit after the value's. */
-  private int writeJson(int first, Bytes out) {
-    int length = events.valueLength(event);
+  /** Writes the key or the value, and returns the first edit after its own. */
+  private int writeJson(int first, boolean inKey, int jsonStart, int jsonLength, Bytes out) {
+    int length = jsonLength;
     int end = first;
-    for (; end < edits.size() && holes.kind(firstHole + end).isJson(); end++) {
+    for (; isJson(end, inKey); end++) {
       int fillLength = edits.get(end, FILL_LENGTH);
       length += fillLength == KEEP ? 0 : fillLength - holes.length(firstHole + end);
     }
+    if (jsonLength < 0) {
+      // Kafka does not show the key to a value's deserializer.
+      out.putVarint(jsonLength);
+      return end;
+    }
     out.putVarint(length);
-    int copied = events.valueStart(event);
+    int copied = jsonStart;
     for (int edit = first; edit < end; edit++) {
       if (edits.get(edit, FILL_LENGTH) != KEEP) {
         int start = holes.start(firstHole + edit);
@@ -186,7 +203,7 @@ final class Editor {
         copied = start + holes.length(firstHole + edit);
       }
     }
-    out.put(events.bytes(), copied, events.valueStart(event) + events.valueLength(event) - copied);
+    out.put(events.bytes(), copied, jsonStart + jsonLength - copied);
     return end;
   }
 
@@ -219,12 +236,18 @@ final class Editor {
 
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
   private String paths(int earlier, BitSet marked) {
-    var paths = new ErasedPaths(events, event, earlier, tape);
-    var namer = new HolePaths(holes, firstHole, firstHole + edits.size(), events, event, tape);
-    for (int edit = marked.nextSetBit(0); edit >= 0; edit = marked.nextSetBit(edit + 1)) {
-      paths.add(namer.pathOf(firstHole + edit));
-    }
-    tape.release();
+    var paths = new ErasedPaths(events, event, earlier, spare.tape);
+    int endHole = firstHole + edits.size();
+    HolePaths.name(
+        holes,
+        firstHole,
+        endHole,
+        hole -> marked.get(hole - firstHole),
+        events,
+        event,
+        spare,
+        paths::add);
+    spare.release();
     return paths.toJson();
   }
 }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 
 /** The cryptography of one record's envelopes: which key, nonce and associated data each uses. */
 final class EnvelopeCipher {
-  static final int VERSION = 1;
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 

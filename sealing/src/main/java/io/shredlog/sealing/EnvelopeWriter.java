@@ -12,6 +12,9 @@ import java.util.Map;
  * order, then {@link #write}.
  */
 final class EnvelopeWriter {
+  /** The format of an event with a hole in its key's JSON or inside a string. Others have 1. */
+  static final int NESTED_FORMAT = 2;
+
   private static final int FIRST_KEY = 0;
   private static final int KEY_COUNT = 1;
   private static final int LENGTH = 2;
@@ -30,14 +33,18 @@ final class EnvelopeWriter {
   private final Map<String, byte[]> typeNames = new HashMap<>();
   private int firstPerson;
   private int people;
+  private int format;
   private int lastJsonPlace;
+  private int lastKeyPlace;
 
   EnvelopeWriter(Holes holes) {
     this.holes = holes;
   }
 
   /** The event's people are these rows of the key entries that {@link #write} is given. */
-  void begin(int firstPerson, int people) {
+  void begin(int firstPerson, int people, int format) {
+    this.format = format;
+    lastKeyPlace = 0;
     this.firstPerson = firstPerson;
     this.people = people;
     envelopes.truncate(0);
@@ -51,7 +58,8 @@ final class EnvelopeWriter {
   }
 
   /**
-   * Puts a hole in its owner's envelope. A JSON hole's place counts from the stored value's start.
+   * Puts a hole in its owner's envelope. A JSON hole's place counts from the start of the stored
+   * key or value.
    */
   void add(int hole, int jsonPlace) {
     int envelope = envelopeOf(people == 1 ? 0 : holes.owner(hole));
@@ -63,8 +71,11 @@ final class EnvelopeWriter {
     contents.set(content, ENVELOPE, envelope);
 
     Holes.Kind kind = holes.kind(hole);
-    places.putVarint((long) envelope * Holes.Kind.ALL.length + kind.ordinal());
-    if (kind.isJson()) {
+    places.putVarint((long) envelope * Holes.Kind.countIn(format) + kind.ordinal());
+    if (kind.isKeyJson()) {
+      places.putVarint(jsonPlace - lastKeyPlace);
+      lastKeyPlace = jsonPlace;
+    } else if (kind.isJson()) {
       places.putVarint(jsonPlace - lastJsonPlace);
       lastJsonPlace = jsonPlace;
     } else {
@@ -118,7 +129,7 @@ final class EnvelopeWriter {
     byte[] typeName =
         typeNames.computeIfAbsent(type, name -> name.getBytes(StandardCharsets.UTF_8));
     directory.clear();
-    directory.put(EnvelopeCipher.VERSION);
+    directory.put(format);
     directory.putField(typeName, 0, typeName.length);
     directory.putVarint(envelopes.size());
     int sealedBytes = 0;

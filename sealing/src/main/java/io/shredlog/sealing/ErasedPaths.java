@@ -1,6 +1,7 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.json.Names;
@@ -38,15 +39,22 @@ final class ErasedPaths {
   }
 
   /** Whether it lists the value, or with the suffix ~ its name. Any step may be a placeholder. */
-  boolean contains(JsonTape tape, int value, String suffix) {
-    return spellings(tape, value).stream().anyMatch(path -> contains(path + suffix));
+  boolean contains(boolean inKey, JsonDocument document, int value, String suffix) {
+    return spellings(inKey ? FieldPath.KEY_ROOT : "$", document, value).stream()
+        .anyMatch(path -> contains(path + suffix));
   }
 
-  private List<String> spellings(JsonTape tape, int value) {
+  private List<String> spellings(String root, JsonDocument document, int value) {
+    JsonDocument outer = document.outer();
     if (value == 0) {
-      return List.of("$");
+      return outer == null
+          ? List.of(root)
+          : spellings(root, outer, document.string()).stream()
+              .map(string -> string + FieldPath.INSIDE)
+              .toList();
     }
-    return spellings(tape, tape.parent(value)).stream()
+    JsonTape tape = document.tape;
+    return spellings(root, document, tape.parent(value)).stream()
         .flatMap(parent -> steps(parent, tape, value))
         .distinct()
         .filter(this::startsAny)

@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.JsonTape;
+
 /**
  * An event that the policy cannot wholly attribute. It holds nothing from the event's content.
  *
@@ -13,7 +15,7 @@ public record Finding(
 
   /** Why an event cannot be attributed. */
   public enum Reason {
-    MALFORMED_JSON("its value is not valid JSON"),
+    MALFORMED_JSON("its value, or JSON in its key or in a string, is not valid"),
     TOO_COMPLEX("it has over 1,000 levels, 2,000,000 values or 250,000 separate personal values"),
     REPEATED_MEMBER("a member, or a header that holds an id, is repeated"),
     UNKNOWN_TYPE("its entity type is missing or is not in the policy"),
@@ -25,6 +27,19 @@ public record Finding(
 
     Reason(String text) {
       this.text = text;
+    }
+
+    /** Whether the event itself is at fault, so that no policy could attribute it. */
+    public boolean isDamage() {
+      return this == MALFORMED_JSON || this == TOO_COMPLEX || this == REPEATED_MEMBER;
+    }
+
+    static Reason of(JsonTape.Result failure) {
+      return switch (failure) {
+        case REPEATED_MEMBER -> REPEATED_MEMBER;
+        case TOO_COMPLEX -> TOO_COMPLEX;
+        case MALFORMED, VALID -> MALFORMED_JSON;
+      };
     }
   }
 

@@ -2,79 +2,117 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Holes.Kind;
+import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Names;
 import io.shredlog.sealing.policy.FieldPath;
 import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
- * Names one event's holes by their paths. Every name that is itself a hole is shown as its
+ * Names some of one event's holes by their paths. Every name that is itself a hole is shown as its
  * placeholder, so an event and its stored form give the same paths.
  */
 final class HolePaths {
   private final Holes holes;
-  private final int firstHole;
-  private final EventBatch events;
-  private final int event;
-  private final JsonTape tape;
-  private final int[] valueOfHole;
-  private final BitSet sealedMembers = new BitSet();
-  private final BitSet sealedHeaders = new BitSet();
+  private final int endHole;
+  private final IntPredicate wanted;
+  private final Consumer<String> paths;
+  private int hole;
 
-  HolePaths(Holes holes, int firstHole, int endHole, EventBatch events, int event, JsonTape tape) {
+  private HolePaths(
+      Holes holes, int firstHole, int endHole, IntPredicate wanted, Consumer<String> paths) {
     this.holes = holes;
-    this.firstHole = firstHole;
-    this.events = events;
-    this.event = event;
-    this.tape = tape;
-    this.valueOfHole = new int[endHole - firstHole];
-    int value = -1;
-    for (int hole = firstHole; hole < endHole; hole++) {
+    this.hole = firstHole;
+    this.endHole = endHole;
+    this.wanted = wanted;
+    this.paths = paths;
+  }
+
+  /** Gives the path of each wanted hole in the range. It reads JSON into the spare document. */
+  static void name(
+      Holes holes,
+      int firstHole,
+      int endHole,
+      IntPredicate wanted,
+      EventBatch events,
+      int event,
+      JsonDocument spare,
+      Consumer<String> paths) {
+    new HolePaths(holes, firstHole, endHole, wanted, paths).nameAll(events, event, spare);
+  }
+
+  private void nameAll(EventBatch events, int event, JsonDocument spare) {
+    int sealedHeader = -1;
+    while (hole < endHole) {
       Kind kind = holes.kind(hole);
       if (kind.isJson()) {
-        if (value < 0) {
-          tape.scan(events.bytes(), events.valueStart(event), events.valueLength(event));
-          value = 0;
+        boolean inKey = kind.isInKey();
+        int start = inKey ? events.keyStart(event) : events.valueStart(event);
+        int length = inKey ? events.keyLength(event) : events.valueLength(event);
+        if (length > 0 && Classifier.isOnTape(spare.scan(events.bytes(), start, length))) {
+          nameIn(spare, inKey ? FieldPath.KEY_ROOT : "$");
         }
-        while (value < tape.count() - 1 && tape.start(value) < holes.start(hole)) {
-          value++;
+        // The reader library may be given a record without its key.
+        while (hole < endHole && holes.kind(hole).isJson() && holes.kind(hole).isInKey() == inKey) {
+          give(inKey ? "key" : "value");
         }
-        valueOfHole[hole - firstHole] = value;
-      }
-      if (kind == Kind.JSON_NAME) {
-        sealedMembers.set(value);
-      } else if (kind == Kind.HEADER_NAME) {
-        sealedHeaders.set(holes.position(hole));
+      } else if (kind == Kind.KEY || kind == Kind.VALUE) {
+        give(kind == Kind.KEY ? "key" : "value");
+      } else {
+        int header = holes.position(hole);
+        sealedHeader = kind.isName() ? header : sealedHeader;
+        String name =
+            sealedHeader == header
+                ? Names.placeholder(header)
+                : Marks.servedName(events, event, header);
+        give("header:" + name + (kind.isName() ? "~" : ""));
       }
     }
   }
 
-  String pathOf(int hole) {
-    return switch (holes.kind(hole)) {
-      case KEY -> "key";
-      case VALUE -> "value";
-      case JSON_VALUE -> pathTo(valueOfHole[hole - firstHole]).toString();
-      case JSON_NAME -> pathTo(valueOfHole[hole - firstHole]).append('~').toString();
-      case HEADER_VALUE -> header(holes.position(hole));
-      case HEADER_NAME -> header(holes.position(hole)) + "~";
-    };
+  private void nameIn(JsonDocument document, String root) {
+    JsonTape tape = document.tape;
+    var sealedNames = new BitSet();
+    for (int value = 0; value < tape.count() && isJsonHoleLeft(); value++) {
+      if (tape.isMember(value) && holes.start(hole) == document.inRecord(tape.nameStart(value))) {
+        sealedNames.set(value);
+        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames) + "~" : "");
+      }
+      int start = document.inRecord(tape.start(value));
+      if (!isJsonHoleLeft() || holes.start(hole) < start) {
+        return;
+      }
+      if (holes.start(hole) == start) {
+        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames).toString() : "");
+      } else if (tape.isString(value)
+          && holes.start(hole) < document.inRecord(tape.start(value) + tape.length(value))
+          && Classifier.isOnTape(document.scanInside(value))) {
+        nameIn(document.inner(), pathTo(root, tape, value, sealedNames) + FieldPath.INSIDE);
+      }
+    }
   }
 
-  private String header(int header) {
-    return "header:"
-        + (sealedHeaders.get(header)
-            ? Names.placeholder(header)
-            : Marks.servedName(events, event, header));
+  private boolean isJsonHoleLeft() {
+    return hole < endHole && holes.kind(hole).isJson();
   }
 
-  private StringBuilder pathTo(int value) {
+  /** Moves past the present hole. */
+  private void give(String path) {
+    if (wanted.test(hole++)) {
+      paths.accept(path);
+    }
+  }
+
+  private static StringBuilder pathTo(String root, JsonTape tape, int value, BitSet sealedNames) {
     if (value == 0) {
-      return new StringBuilder("$");
+      return new StringBuilder(root);
     }
-    StringBuilder path = pathTo(tape.parent(value));
+    StringBuilder path = pathTo(root, tape, tape.parent(value), sealedNames);
     if (tape.isMember(value)) {
       FieldPath.appendName(
-          sealedMembers.get(value) ? Names.placeholder(tape.position(value)) : tape.name(value),
+          sealedNames.get(value) ? Names.placeholder(tape.position(value)) : tape.name(value),
           path);
     } else {
       path.append('[').append(tape.position(value)).append(']');

@@ -14,12 +14,31 @@ final class Holes {
     /** With its quotes. */
     JSON_NAME,
     HEADER_NAME,
-    HEADER_VALUE;
+    HEADER_VALUE,
+    KEY_JSON_VALUE,
+    KEY_JSON_NAME;
 
     static final Kind[] ALL = values();
 
     boolean isJson() {
-      return this == JSON_VALUE || this == JSON_NAME;
+      return this == JSON_VALUE || this == JSON_NAME || isKeyJson();
+    }
+
+    boolean isKeyJson() {
+      return this == KEY_JSON_VALUE || this == KEY_JSON_NAME;
+    }
+
+    boolean isInKey() {
+      return this == KEY || isKeyJson();
+    }
+
+    boolean isName() {
+      return this == JSON_NAME || this == KEY_JSON_NAME || this == HEADER_NAME;
+    }
+
+    /** How many kinds a version of the stored format has. */
+    static int countIn(int format) {
+      return format == 1 ? KEY_JSON_VALUE.ordinal() : ALL.length;
     }
   }
 
@@ -32,7 +51,14 @@ final class Holes {
   private static final int POSITION = 3;
   private static final int OWNER = 4;
 
+  private static final int POSITION_BITS = 27;
+
   private final IntRows rows = new IntRows(5);
+
+  /** The position to give for a hole of a document that lies inside that many strings. */
+  static int nested(int position, int nesting) {
+    return nesting << POSITION_BITS | position;
+  }
 
   /** The position is a member's place in its object, or a header's in the record. */
   void add(Kind kind, int start, int length, int position, int owner) {
@@ -45,7 +71,7 @@ final class Holes {
   }
 
   void addCopy(Holes from, int hole, int owner) {
-    add(from.kind(hole), from.start(hole), from.length(hole), from.position(hole), owner);
+    add(from.kind(hole), from.start(hole), from.length(hole), from.rows.get(hole, POSITION), owner);
   }
 
   Kind kind(int hole) {
@@ -61,7 +87,12 @@ final class Holes {
   }
 
   int position(int hole) {
-    return rows.get(hole, POSITION);
+    return rows.get(hole, POSITION) & ((1 << POSITION_BITS) - 1);
+  }
+
+  /** How many strings the hole is inside. Known only in plaintext. */
+  int nesting(int hole) {
+    return rows.get(hole, POSITION) >>> POSITION_BITS;
   }
 
   int owner(int hole) {

@@ -4,10 +4,14 @@ import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.policy.CompiledPolicy;
+import io.shredlog.sealing.policy.Role;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an id from an event, and hashes it as {@link PersonHasher#hash(PersonId)} would hash its
@@ -20,6 +24,13 @@ final class IdReader {
   final SipHash hash = new SipHash();
   private final Bytes text = new Bytes();
   private final Bytes person = new Bytes();
+  private final PersonHasher hasher;
+  private final CompiledPolicy policy;
+
+  IdReader(StreamRules rules) {
+    this.hasher = rules.hasher();
+    this.policy = rules.policy().compiled();
+  }
 
   /** Reads a valid JSON value. Only a string or a number has text. */
   boolean readValue(byte[] bytes, int start, int length) {
@@ -38,17 +49,30 @@ final class IdReader {
   }
 
   /** A key or header that is not text is named in hexadecimal, so that it can still be typed. */
-  boolean readBytes(byte[] bytes, int start, int length) {
-    if (length < 0) {
-      return false;
+  boolean readBytes(byte[] bytes, int start, int length, Role.@Nullable Binary as) {
+    if (as != null && length > 0) {
+      return readBinary(ByteBuffer.wrap(bytes, start, length), as);
     }
     return isText(bytes, start, length)
         ? set(bytes, start, length)
         : set("0x" + HexFormat.of().formatHex(bytes, start, start + length));
   }
 
+  /** Bytes of the wrong length name nobody: under any other name, an erasure would miss them. */
+  private boolean readBinary(ByteBuffer id, Role.Binary as) {
+    int length = id.remaining();
+    return switch (as) {
+      case INT32 -> length == Integer.BYTES && set(Integer.toString(id.getInt()));
+      case INT64 -> length == Long.BYTES && set(Long.toString(id.getLong()));
+      case UUID ->
+          length == 2 * Long.BYTES
+              ? set(new UUID(id.getLong(), id.getLong()).toString())
+              : set(id.array(), id.position(), length) && PersonId.isUuid(string(text));
+    };
+  }
+
   /** Whether the text read is empty or a placeholder. Call it once, before {@link #hash}. */
-  boolean namesNobody(CompiledPolicy policy) {
+  boolean namesNobody() {
     if (policy.ignoresCase()) {
       set(string(text).toLowerCase(Locale.ROOT));
     }
@@ -56,7 +80,7 @@ final class IdReader {
   }
 
   /** Leaves the key id in {@link #hash}. */
-  void hash(byte[] prefix, PersonHasher hasher, CompiledPolicy policy) {
+  void hash(byte[] prefix) {
     Bytes whole = text;
     if (prefix.length > 0) {
       whole = person;
@@ -89,7 +113,7 @@ final class IdReader {
   }
 
   private boolean set(String decoded) {
-    byte[] bytes = decoded.getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = JsonText.bytesOf(decoded);
     return set(bytes, 0, bytes.length);
   }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 public final class Opening {
   private static final int FIRST_ENVELOPE = 0;
   private static final int NONCE_START = 1;
+  private static final int FORMAT = 2;
 
   private static final int FIRST_KEY = 0;
   private static final int KEY_COUNT = 1;
@@ -35,7 +36,7 @@ public final class Opening {
   private static final int LOST = -3;
   private static final int MOST_TYPES_REMEMBERED = 256;
 
-  private final IntRows starts = new IntRows(2);
+  private final IntRows starts = new IntRows(3);
   private final IntRows envelopes = new IntRows(4);
   private final IntRows keyEntries = new IntRows(1);
   private final List<String> types = new ArrayList<>();
@@ -50,6 +51,9 @@ public final class Opening {
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private int lostEnvelopes;
+
+  /** That of the event whose type was last read. */
+  private int format;
 
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
@@ -69,6 +73,7 @@ public final class Opening {
         throw damaged(sealed, event);
       }
       starts.set(event, NONCE_START, cursor.position());
+      starts.set(event, FORMAT, format);
       int headers = sealed.headerCount(event);
       if (headers > 1 && sealed.headerIs(event, headers - 2, Marks.QUARANTINED)) {
         quarantined.set(event);
@@ -123,7 +128,8 @@ public final class Opening {
     int header = sealed.headerCount(event) - 1;
     int start = sealed.headerValueStart(event, header);
     byte[] bytes = sealed.bytes();
-    if (bytes[start] != EnvelopeCipher.VERSION) {
+    format = bytes[start];
+    if (format < 1 || format > EnvelopeWriter.NESTED_FORMAT) {
       throw new UnopenableException(sealed.offset(event), "its format is newer than this build");
     }
     cursor.reset(bytes, start + 1, start + sealed.headerValueLength(event, header));
@@ -213,33 +219,42 @@ public final class Opening {
 
   /** Each hole's owner is its envelope. */
   private void readHoles(int event, int firstEnvelope, int count) {
-    int kinds = Kind.ALL.length;
+    int kinds = Kind.countIn(starts.get(event, FORMAT));
+    int keyPlace = events.keyStart(event);
+    int keyEnd = keyPlace + events.keyLength(event);
     int place = events.valueStart(event);
     int valueEnd = place + events.valueLength(event);
     for (int left = cursor.varint(1, cursor.remaining()); left > 0; left--) {
       int tag = cursor.varint(0, count * kinds - 1);
       Kind kind = Kind.ALL[tag % kinds];
       int envelope = firstEnvelope + tag / kinds;
-      if (kind.isJson()) {
-        place += cursor.varint(0, valueEnd - place - "null".length());
-        holes.add(
-            kind,
-            place,
-            kind == Kind.JSON_VALUE ? "null".length() : quotedLength(place, valueEnd),
-            0,
-            envelope);
+      if (kind.isKeyJson() && events.keyLength(event) < 0) {
+        cursor.varint(0, Integer.MAX_VALUE);
+        holes.add(kind, 0, 0, 0, envelope);
+      } else if (kind.isKeyJson()) {
+        keyPlace = readJsonHole(kind, keyPlace, keyEnd, envelope);
+      } else if (kind.isJson()) {
+        place = readJsonHole(kind, place, valueEnd, envelope);
       } else {
         holes.add(kind, 0, 0, cursor.varint(0, events.headerCount(event) - 1), envelope);
       }
     }
   }
 
-  private int quotedLength(int start, int end) {
-    int last = start + 1;
-    while (last < end - 1 && events.bytes()[last] != '"') {
-      last++;
+  /** Returns the hole's place, which is given from that of the one before. */
+  private int readJsonHole(Kind kind, int before, int end, int envelope) {
+    int place = before + cursor.varint(0, end - before - "null".length());
+    int length = kind.isName() ? afterQuote(afterQuote(place, end), end) - place : "null".length();
+    holes.add(kind, place, length, 0, envelope);
+    return place;
+  }
+
+  private int afterQuote(int start, int end) {
+    int at = start;
+    while (at < end && events.bytes()[at] != '"') {
+      at++;
     }
-    return last + 1 - start;
+    return Math.min(at + 1, end);
   }
 
   private void decrypt(int event, int first, int count, boolean withhold) {

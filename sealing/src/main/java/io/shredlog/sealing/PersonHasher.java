@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.JsonText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
@@ -22,7 +23,7 @@ public final class PersonHasher {
   }
 
   public KeyId hash(PersonId person) {
-    return hash(person.text().getBytes(StandardCharsets.UTF_8));
+    return hash(JsonText.bytesOf(person.text()));
   }
 
   /**

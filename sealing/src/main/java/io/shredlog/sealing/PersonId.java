@@ -29,10 +29,13 @@ public record PersonId(String text) {
     return new PersonId(text);
   }
 
+  static boolean isUuid(String text) {
+    return UUID_AT_END.matcher(text).matches();
+  }
+
   /** Whether an id that differs from this one only in letter case can be someone else's. */
   public boolean hasCase() {
-    return !text.toLowerCase(Locale.ROOT).equals(text.toUpperCase(Locale.ROOT))
-        && !UUID_AT_END.matcher(text).matches();
+    return !text.toLowerCase(Locale.ROOT).equals(text.toUpperCase(Locale.ROOT)) && !isUuid(text);
   }
 
   /** Leaves the id out, so that it cannot reach a log by accident. */

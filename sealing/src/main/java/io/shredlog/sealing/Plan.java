@@ -36,6 +36,7 @@ public final class Plan {
   private final BitSet holesDropped = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet underQuarantineKey = new BitSet();
+  private final BitSet nameless = new BitSet();
 
   // Everyone that each event names, with their entry in the keys if they own anything in it.
   private final IntRows keyEntries = new IntRows(1);
@@ -51,8 +52,18 @@ public final class Plan {
   private int editedFrom;
   private int editedTo;
 
-  /** Reads the events, and adds the people it needs to the keys. Both must stay until done. */
+  /** Reads history, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
+    scan(rules, events, form, keys, rules.policy().quarantines());
+  }
+
+  /** As {@link #scan}, for events that a producer is sending, and that can still be refused. */
+  public void scanLive(StreamRules rules, EventBatch events, KeyBatch keys) {
+    scan(rules, events, Form.PRODUCED, keys, rules.policy().quarantinesLive());
+  }
+
+  private void scan(
+      StreamRules rules, EventBatch events, Form form, KeyBatch keys, boolean quarantines) {
     if (form == Form.SEALED) {
       throw new IllegalArgumentException("Sealed events must be opened before they are planned");
     }
@@ -71,9 +82,10 @@ public final class Plan {
     refused.clear();
     holesDropped.clear();
     underQuarantineKey.clear();
+    nameless.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
-      scanEvent(attribution, event);
+      scanEvent(attribution, event, quarantines);
       addStarts();
     }
     attribution.release();
@@ -91,20 +103,26 @@ public final class Plan {
     starts.set(row, FIRST_PERSON, keyEntries.size());
   }
 
-  private void scanEvent(Attribution found, int event) {
+  private void scanEvent(Attribution found, int event, boolean quarantines) {
     found.attribute(events, event, form, holes);
-    String type = found.entity.name();
+    String type = found.type();
     types.add(type);
     if (found.drifted) {
       drifted.set(event);
     }
-    KeyBatch named = found.cast.people;
+    KeyBatch named = found.people();
     if (found.reason != null) {
-      boolean kept = found.rules().policy().quarantines();
+      // From version 2, nobody's values in a sound event may go with another's erasure.
+      boolean kept =
+          quarantines
+              && (found.rules().policy().version() == 1
+                  || found.reason.isDamage()
+                  || named.size() == 0);
       findings.add(
           new Finding(event, events.offset(event), type, found.reason, found.reasonPath, kept));
       refused.set(event, !kept);
-      if (kept && named.size() == 0) {
+      nameless.set(event, named.size() == 0);
+      if (kept && (named.size() == 0 || found.mayHideSomeone)) {
         named.add(found.rules().quarantineKey());
         underQuarantineKey.set(event);
       }
@@ -175,7 +193,20 @@ public final class Plan {
     return refused.isEmpty();
   }
 
-  /** Whether any event names nobody, and so would be sealed under the quarantine key. */
+  /** Whether the event is a finding that names nobody. */
+  public boolean nameless(int event) {
+    return nameless.get(event);
+  }
+
+  /**
+   * Whether the event is quarantined and names someone, but may also hold values of someone whose
+   * id can't be read. It is sealed under the quarantine key together with those it names.
+   */
+  public boolean mayHideSomeone(int event) {
+    return underQuarantineKey.get(event) && !nameless.get(event);
+  }
+
+  /** Whether any event would be sealed under the quarantine key, alone or with others. */
   public boolean usesQuarantineKey() {
     return !underQuarantineKey.isEmpty();
   }
@@ -224,16 +255,23 @@ public final class Plan {
   private void sealEvent(int event, EventBatch out) {
     boolean anyErased = anyErased(event, true);
     beginEditing(event);
-    envelopes.begin(firstPerson(event), firstPerson(event + 1) - firstPerson(event));
+    int people = firstPerson(event + 1) - firstPerson(event);
+    envelopes.begin(firstPerson(event), people, format());
+    int keyShift = -events.keyStart(event);
     int shift = -events.valueStart(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
+      Holes.Kind kind = holes.kind(hole);
       int blankLength = editor.blank();
       if (anyErased && isErased(event, hole)) {
         editor.markErased();
       } else {
-        envelopes.add(hole, holes.start(hole) + shift);
+        envelopes.add(hole, holes.start(hole) + (kind.isKeyJson() ? keyShift : shift));
       }
-      shift += holes.kind(hole).isJson() ? blankLength - holes.length(hole) : 0;
+      if (kind.isKeyJson()) {
+        keyShift += blankLength - holes.length(hole);
+      } else if (kind.isJson()) {
+        shift += blankLength - holes.length(hole);
+      }
     }
     boolean quarantined = underQuarantineKey.get(event) && !anyErased;
     Bytes body = out.beginEvent();
@@ -247,6 +285,16 @@ public final class Plan {
             type(event), events.bytes(), keys, keyEntries, body, editor.valueFieldStart());
     out.endEvent(events.offset(event), events.timestamp(event));
     out.markOpaqueTail(ciphertext);
+  }
+
+  /** The oldest format that can hold the event being edited, so that more readers can open it. */
+  private int format() {
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      if (holes.nesting(hole) > 0 || holes.kind(hole).isKeyJson()) {
+        return EnvelopeWriter.NESTED_FORMAT;
+      }
+    }
+    return 1;
   }
 
   /**

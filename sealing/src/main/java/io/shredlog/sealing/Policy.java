@@ -1,8 +1,10 @@
 package io.shredlog.sealing;
 
+import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
+import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
@@ -19,6 +21,9 @@ public final class Policy {
 
   /** The type of a record whose own type is unreadable or is not in the policy. */
   public static final String UNKNOWN_TYPE = CompiledPolicy.UNKNOWN_TYPE;
+
+  /** The type of a record whose own type is not listed, in a policy that has this entity. */
+  public static final String ANY_TYPE = CompiledPolicy.ANY_TYPE;
 
   private final String text;
   private final CompiledPolicy compiled;
@@ -48,9 +53,36 @@ public final class Policy {
         .toList();
   }
 
-  /** Whether events that cannot be attributed are kept. */
+  /** The version of the policy language that it is written in. */
+  public int version() {
+    return compiled.version();
+  }
+
+  /** Whether history that is damaged or names nobody is kept. */
   public boolean quarantines() {
-    return compiled.quarantines();
+    return compiled.unattributed() != Unattributed.REFUSE;
+  }
+
+  /** Whether such an event is also kept when a producer sends it. */
+  public boolean quarantinesLive() {
+    return compiled.unattributed() == Unattributed.QUARANTINE;
+  }
+
+  /** The guesses that a draft lists for its author to settle. */
+  public List<String> unsure() {
+    return Objects.requireNonNullElse(compiled.unsure(), List.of());
+  }
+
+  /**
+   * Returns this policy, or throws an invalid refusal if it is a draft that may not be attached.
+   */
+  public Policy requireSettled() {
+    if (compiled.unsure() != null) {
+      throw Refusal.invalid(
+          "This policy is still a draft, because it has an 'unsure' list. Settle each guess in that"
+              + " list, remove the list, and try again.");
+    }
+    return this;
   }
 
   /** Whether ids that differ only in letter case are one person. */

@@ -337,7 +337,7 @@ class SealingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",no_value", "'',no_value", "not json,photo"})
+  @CsvSource({",photo", "'',photo", "not json,photo"})
   void valueThatIsNotJsonIsSealedWholeAndAnAbsentOneStays(String value, String type) {
     var opaque = new Workbench(OPAQUE);
     Event event =
@@ -345,7 +345,7 @@ class SealingTest {
     Event sealed = opaque.seal(event);
     assertThat(opaque.plan.type(0)).isEqualTo(type);
     assertThat(everyByte(sealed)).doesNotContain("canary", "not json");
-    assertThat(sealed.valueText()).isEqualTo(type.equals("photo") ? null : value);
+    assertThat(sealed.valueText()).isEqualTo("not json".equals(value) ? null : value);
     assertThat(opaque.open(sealed)).isEqualTo(event);
     Event masked = opaque.erase("canary").open(sealed);
     assertThat(masked.key()).isNull();
@@ -441,7 +441,7 @@ df173cb6b71d"""
     assertThat(opened.valueText())
         .isEqualTo(order("'buyer':{'id':1,'name':'Ada'},'courier':{'id':2},'note':3").valueText());
     assertThat(opened.headerText("ip")).isEqualTo("10.0.0.1");
-    envelopes[0] = 2;
+    envelopes[0] = 3;
     assertThatThrownBy(() -> bench.open(stored)).hasMessageContaining("newer than this build");
   }
 

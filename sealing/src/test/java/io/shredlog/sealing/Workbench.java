@@ -19,7 +19,7 @@ final class Workbench {
   private final Opening opening = new Opening();
   private final KeyBatch keys = new KeyBatch();
 
-  private final StreamRules rules;
+  final StreamRules rules;
 
   Workbench(String policy) {
     rules = new StreamRules(Policy.parse(policy), HASHER, QUARANTINE);

@@ -41,7 +41,7 @@ abstract class MigrationCommand extends ClusterCommand {
 
   /** A policy file's text. A wrong one is refused here, before anything is asked or changed. */
   static String policyIn(Path file) {
-    return Policy.parse(Documents.text(file)).text();
+    return Policy.parse(Documents.text(file)).requireSettled().text();
   }
 
   /** Shows progress until a step is done. It fails if the step is blocked or rolled back. */

@@ -245,7 +245,11 @@ final class Preparer {
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
       StreamRules rules = partition.rules(policy);
-      draft.plan.scan(rules, draft.events, Form.PRODUCED, people);
+      if (batch.offer().origin() instanceof Origin.Stretch) {
+        draft.plan.scan(rules, draft.events, Form.PRODUCED, people);
+      } else {
+        draft.plan.scanLive(rules, draft.events, people);
+      }
       if (draft.plan.usesQuarantineKey()) {
         declarations.add(() -> quarantines.declare(partition.streamId(), rules.quarantineKey()));
       }

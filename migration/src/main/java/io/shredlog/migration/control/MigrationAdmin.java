@@ -68,7 +68,7 @@ public final class MigrationAdmin {
   }
 
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
-    Policy policy = Policy.parse(request.policy());
+    Policy policy = Policy.parse(request.policy()).requireSettled();
     boolean strict = node.settings().secure();
     return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict));
   }
@@ -204,7 +204,7 @@ public final class MigrationAdmin {
   }
 
   private CompletableFuture<MigrationStatus> amend(String by, MigrationRoutes.Amend request) {
-    Policy policy = Policy.parse(request.policy());
+    Policy policy = Policy.parse(request.policy()).requireSettled();
     return take(by, request.stream(), steps -> steps.amend(policy))
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
         .thenCompose(_ -> latest(request.stream(), this::status));

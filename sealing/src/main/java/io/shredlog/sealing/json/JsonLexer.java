@@ -10,11 +10,17 @@ import java.util.HexFormat;
 final class JsonLexer {
   static final int INVALID = -1;
 
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Whether the last string had an escape in it. */
   boolean escaped;
+
+  /** Steps over a byte-order mark, if there is one. */
+  static int byteOrderMark(byte[] bytes, int start, int end) {
+    return Names.startsWith(bytes, start, end - start, BYTE_ORDER_MARK) ? start + 3 : start;
+  }
 
   static int space(byte[] bytes, int start, int end) {
     int at = start;

@@ -3,7 +3,6 @@ package io.shredlog.sealing.json;
 import static io.shredlog.sealing.json.JsonLexer.INVALID;
 import static io.shredlog.sealing.json.JsonLexer.space;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +44,6 @@ public final class JsonTape {
   private static final int NAME_ESCAPED = 1;
   private static final int STRING_ESCAPED = 2;
   private static final int MOST_MEMBERS_COMPARED_IN_PAIRS = 48;
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private final JsonLexer lexer = new JsonLexer();
   private byte[] bytes = new byte[0];
@@ -59,7 +57,7 @@ public final class JsonTape {
     count = 0;
     repeated = false;
     int end = start + length;
-    int at = Names.startsWith(document, start, length, BYTE_ORDER_MARK) ? start + 3 : start;
+    int at = JsonLexer.byteOrderMark(document, start, end);
     int parent = -1;
     int position = 0;
     int depth = 0;
@@ -161,11 +159,7 @@ public final class JsonTape {
     rows[row + NAME_START] = start;
     rows[row + NAME_END] = nameEnd;
     if (lexer.escaped) {
-      // Half a surrogate pair has no UTF-8, so such names could not be told apart.
-      if (!StandardCharsets.UTF_8.newEncoder().canEncode(name(member))) {
-        return INVALID;
-      }
-      byte[] name = name(member).getBytes(StandardCharsets.UTF_8);
+      byte[] name = JsonText.bytesOf(name(member));
       rows[row + NAME_HASH] = Names.hash(name, 0, name.length);
       rows[row + ESCAPES] = NAME_ESCAPED;
     } else {
@@ -274,17 +268,20 @@ public final class JsonTape {
   /** The value reached by taking, at each step, the first member named in that table; or -1. */
   public int find(List<NameTable<Boolean>> steps) {
     int value = 0;
-    for (int step = 0; step < steps.size(); step++) {
-      int end = after(value);
-      value++;
-      while (value < end && !(isMember(value) && byName(value, steps.get(step)) != null)) {
-        value = after(value);
-      }
-      if (value == end) {
-        return -1;
-      }
+    for (int step = 0; step < steps.size() && value >= 0; step++) {
+      value = member(value, steps.get(step));
     }
     return value;
+  }
+
+  /** The value's first member that is named in the table, or -1. */
+  public int member(int value, NameTable<Boolean> names) {
+    for (int child = value + 1; child < after(value); child = after(child)) {
+      if (isMember(child) && byName(child, names) != null) {
+        return child;
+      }
+    }
+    return -1;
   }
 
   /** The table's entry for the value's text. */

@@ -1,5 +1,6 @@
 package io.shredlog.sealing.json;
 
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -43,10 +44,47 @@ public final class JsonText {
         text.append((char) HexFormat.fromHexDigits(raw, at + 1, at + 5));
         at += 5;
       } else {
-        text.append("\"\\/\b\f\n\r\t".charAt("\"\\/bfnrt".indexOf(raw.charAt(at++))));
+        text.append(escaped(raw.charAt(at++)));
       }
     }
     return text.toString();
+  }
+
+  /** The character that a backslash and this letter stand for. */
+  static char escaped(int letter) {
+    return "\"\\/\b\f\n\r\t".charAt("\"\\/bfnrt".indexOf(letter));
+  }
+
+  /**
+   * Text as UTF-8, except that half a surrogate pair takes the three bytes of its own number, as in
+   * WTF-8. So different texts always have different bytes.
+   */
+  public static byte[] bytesOf(String text) {
+    var bytes = new ByteArrayOutputStream(0);
+    int copied = 0;
+    for (int at = 0; at < text.length(); at++) {
+      if (isHalfPair(text, at)) {
+        bytes.writeBytes(text.substring(copied, at).getBytes(StandardCharsets.UTF_8));
+        bytes.write(0xed);
+        bytes.write(0x80 | (text.charAt(at) >> 6 & 0x3f));
+        bytes.write(0x80 | (text.charAt(at) & 0x3f));
+        copied = at + 1;
+      }
+    }
+    if (copied == 0) {
+      return text.getBytes(StandardCharsets.UTF_8);
+    }
+    bytes.writeBytes(text.substring(copied).getBytes(StandardCharsets.UTF_8));
+    return bytes.toByteArray();
+  }
+
+  /** Whether the character there is a surrogate without its partner. */
+  public static boolean isHalfPair(String text, int at) {
+    char unit = text.charAt(at);
+    return Character.isHighSurrogate(unit)
+        ? at + 1 == text.length() || !Character.isLowSurrogate(text.charAt(at + 1))
+        : Character.isLowSurrogate(unit)
+            && (at == 0 || !Character.isHighSurrogate(text.charAt(at - 1)));
   }
 
   /** Appends the text as a JSON string. */
@@ -54,7 +92,7 @@ public final class JsonText {
     to.append('"');
     for (int at = 0; at < text.length(); at++) {
       char next = text.charAt(at);
-      if (next < ' ') {
+      if (next < ' ' || isHalfPair(text, at)) {
         to.append("\\u").append(HexFormat.of().toHexDigits(next));
       } else {
         to.append(next == '"' || next == '\\' ? "\\" : "").append(next);

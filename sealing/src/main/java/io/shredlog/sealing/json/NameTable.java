@@ -1,6 +1,5 @@
 package io.shredlog.sealing.json;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,24 +8,23 @@ import org.jspecify.annotations.Nullable;
 /** A small fixed map, searched by a span of bytes so that a look-up makes no string. */
 public final class NameTable<V> {
   private final int[] hashes;
+  private final List<String> texts;
   private final byte[][] names;
   private final List<V> values;
 
   public NameTable(Map<String, V> entries) {
-    names =
-        entries.keySet().stream()
-            .map(name -> name.getBytes(StandardCharsets.UTF_8))
-            .toArray(byte[][]::new);
+    texts = List.copyOf(entries.keySet());
+    names = texts.stream().map(JsonText::bytesOf).toArray(byte[][]::new);
     hashes = Arrays.stream(names).mapToInt(name -> Names.hash(name, 0, name.length)).toArray();
     values = List.copyOf(entries.values());
   }
 
   public List<String> names() {
-    return Arrays.stream(names).map(name -> new String(name, StandardCharsets.UTF_8)).toList();
+    return texts;
   }
 
   public @Nullable V get(String name) {
-    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = JsonText.bytesOf(name);
     return get(bytes, 0, bytes.length);
   }
 

@@ -4,7 +4,6 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.json.NameTable;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -24,7 +23,7 @@ public final class Amendment {
 
   /** Throws an invalid refusal that names the first difference that is not allowed. */
   public static void check(CompiledPolicy earlier, CompiledPolicy later) {
-    require(Objects.equals(earlier.typePath(), later.typePath()), "it moves the entity type");
+    require(earlier.typePaths().equals(later.typePaths()), "it moves the entity type");
     require(
         earlier.ignoresCase() == later.ignoresCase(),
         "it changes whether letter case counts in ids");
@@ -37,6 +36,12 @@ public final class Amendment {
         throw refusal("it drops the entity " + entity.name());
       }
       new Amendment(entity, amended).checkEntity();
+    }
+    Entity unlisted = earlier.byName().get(CompiledPolicy.ANY_TYPE);
+    for (Entity added : later.declared()) {
+      if (unlisted != null && earlier.byName().get(added.name()) == null) {
+        new Amendment(unlisted, added).checkEntity();
+      }
     }
     if (earlier.listsNoValue()) {
       new Amendment(earlier.noValue(), later.noValue()).checkEntity();
@@ -64,15 +69,26 @@ public final class Amendment {
     compare(before.name(), after.name(), "the names in " + path);
     if (isOwned(before.value())) {
       require(
-          before.structure() == after.structure(),
+          before.keepsContainer() == after.keepsContainer()
+              && before.keepsString() == after.keepsString(),
           "in %s it changes what is sealed whole at %s".formatted(earlier.name(), path));
     }
+    require(
+        !before.below().isClear() || after.below().isClear(),
+        "in %s an object at %s was clear, and is no longer (end the path in .** to keep it so)"
+            .formatted(earlier.name(), path));
     boolean sealedWhole = isOwned(before.value()) && !before.structure();
     if (!sealedWhole && (before.children() != null || after.children() != null)) {
       require(
           !before.structure() || after.structure() || !isOwned(after.value()),
           "in %s it seals all of %s".formatted(earlier.name(), path));
       compare(childrenOf(before), childrenOf(after));
+    }
+    if (!sealedWhole && (before.inside() != null || after.inside() != null)) {
+      require(
+          !before.keepsString() || after.keepsString(),
+          "in %s it no longer looks into the string at %s".formatted(earlier.name(), path));
+      compare(insideOf(before), insideOf(after));
     }
   }
 
@@ -99,9 +115,17 @@ public final class Amendment {
     if (place.children() != null) {
       return place.children();
     }
-    Rule name = place.value().isUndeclared() ? Rule.UNDECLARED : Rule.CLEAR;
-    var inherited = new Place(place.path(), place.value(), name, NO_IDS, NO_IDS, false, null);
-    return new Place.Children(new NameTable<>(Map.of()), inherited);
+    return new Place.Children(new NameTable<>(Map.of()), uniform(place, place.below()));
+  }
+
+  private static Place insideOf(Place place) {
+    return place.inside() != null ? place.inside() : uniform(place, place.value());
+  }
+
+  /** A place within another, where everything has one rule. */
+  private static Place uniform(Place within, Rule rule) {
+    Rule name = rule.isUndeclared() ? Rule.UNDECLARED : Rule.CLEAR;
+    return new Place(within.path(), rule, name, NO_IDS, NO_IDS, false, false, null, null);
   }
 
   private static String describe(Rule rule, Entity entity) {

@@ -14,7 +14,9 @@ record Claim(FieldPath path, Use use, int role, int rank, int line) {
     OWNS,
     ID,
     /** The name is known, and the value is nobody's. */
-    UNDECLARED
+    UNDECLARED,
+    /** The entity type may be here. The names on the way are known, and the value has no rule. */
+    TYPE
   }
 
   static Claim clear(FieldPath path, int line) {

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A policy in the form that attribution runs on.
  *
- * @param typePath null if the policy has one entity, which every event with a value is
- * @param typeSteps one table for each step of the type's path, holding that step's name
+ * @param typePaths where the type may be, in the order tried; none if there is one entity
  * @param declared the entities, without the two built in
  * @param notIds the placeholders that name nobody, as ids are compared
+ * @param unsure the guesses that a draft's author has yet to settle, or null if it has no such list
  */
 public record CompiledPolicy(
-    @Nullable FieldPath typePath,
-    List<NameTable<Boolean>> typeSteps,
+    int version,
+    List<FieldPath> typePaths,
     List<Entity> declared,
     NameTable<Entity> byName,
     Entity noValue,
@@ -22,7 +22,19 @@ public record CompiledPolicy(
     Entity unknown,
     NameTable<Boolean> notIds,
     boolean ignoresCase,
-    boolean quarantines) {
+    Unattributed unattributed,
+    @Nullable List<String> unsure) {
+
+  /** What becomes of an event that is damaged or names nobody. */
+  public enum Unattributed {
+    REFUSE,
+    QUARANTINE,
+    /** Kept if it is history, and refused when a producer sends it. */
+    QUARANTINE_HISTORY
+  }
+
+  /** The entity that takes every type that is not listed. */
+  public static final String ANY_TYPE = "*";
 
   public static final String NO_VALUE = "no_value";
   public static final String UNKNOWN_TYPE = "unknown_type";
@@ -32,4 +44,9 @@ public record CompiledPolicy(
 
   /** What goes before the name of a producer's header that starts like ours. */
   public static final String COPIED_PREFIX = "copied-";
+
+  /** The first place tried for the type, or null if every event with a value is the one entity. */
+  public @Nullable FieldPath typePath() {
+    return typePaths.isEmpty() ? null : typePaths.getFirst();
+  }
 }

@@ -15,4 +15,10 @@ public record Entity(
     Place value,
     boolean json,
     List<Role> roles,
-    List<byte[]> idPrefixes) {}
+    List<byte[]> idPrefixes) {
+
+  /** Whether the record key is read as JSON. */
+  public boolean keyIsJson() {
+    return key.children() != null;
+  }
+}

@@ -5,7 +5,9 @@ import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.FieldPath.Step;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -16,20 +18,24 @@ final class EntityCompiler {
 
   private static final int MOST_PLACES = 100_000;
 
+  private final int version;
   private final List<Role> roles;
   private int places;
 
-  private EntityCompiler(List<Role> roles) {
+  private EntityCompiler(int version, List<Role> roles) {
+    this.version = version;
     this.roles = roles;
   }
 
-  static Entity compile(String name, List<Role> roles, List<Claim> claims) {
-    var compiler = new EntityCompiler(roles);
+  static Entity compile(int version, String name, List<Role> roles, List<Claim> claims) {
+    var compiler = new EntityCompiler(version, roles);
+    List<Claim> key = new ArrayList<>(in(Area.KEY, claims));
+    key.addAll(in(Area.KEY_JSON, claims));
     List<Claim> opaque = in(Area.VALUE, claims);
     List<Claim> json = in(Area.JSON, claims);
     return new Entity(
         name,
-        compiler.place(in(Area.KEY, claims), 0, "key", Rule.UNDECLARED, false),
+        compiler.place(key, 0, "key", Rule.UNDECLARED, false),
         compiler.children(in(Area.HEADER, claims), 0, "header", Rule.UNDECLARED, false),
         opaque.isEmpty()
             ? compiler.place(json, 0, "$", Rule.UNDECLARED, false)
@@ -48,7 +54,7 @@ final class EntityCompiler {
     if (++places > MOST_PLACES && !claims.isEmpty()) {
       throw claims.getFirst().error("The entity's wildcards overlap in too many ways. Use fewer.");
     }
-    String path = claims.isEmpty() ? nearest : prefix(claims, depth);
+    String path = claims.isEmpty() || depth == 0 ? nearest : prefix(claims, depth);
     List<Claim> deeper = filter(claims, claim -> claim.path().steps().size() > depth);
     List<Claim> ending = filter(claims, claim -> claim.path().steps().size() == depth);
     List<Claim> onValue = filter(ending, claim -> !claim.path().ownName());
@@ -67,14 +73,41 @@ final class EntityCompiler {
 
     Rule value = rule(onValue, inherited);
     boolean whole = deeper.stream().allMatch(claim -> isOwnId(claim, value));
+    boolean scalarsOnly = !covered && value.isClear() && isScalarsOnly(onValue, depth);
+    List<Claim> inside = filter(deeper, claim -> claim.path().steps().get(depth).inside());
+    List<Claim> members = filter(deeper, claim -> !claim.path().steps().get(depth).inside());
+    Rule below = scalarsOnly ? Rule.UNDECLARED : value;
     return new Place(
         path,
         covered ? Rule.CLEAR : value,
         covered ? Rule.CLEAR : name,
         idSources(onValue),
         idSources(onName),
+        scalarsOnly,
         !whole,
-        deeper.isEmpty() ? null : children(deeper, depth, path, value, covered || whole));
+        members.isEmpty() ? null : children(members, depth, path, below, covered || whole),
+        inside.isEmpty() ? null : place(inside, depth + 1, path, below, covered || whole));
+  }
+
+  /** For a clear place. An object where an id should be is that person, with their details. */
+  private boolean isScalarsOnly(List<Claim> claims, int depth) {
+    List<Claim> rules = filter(claims, EntityCompiler::isRule);
+    Optional<Claim> best =
+        rules.stream()
+            .min(
+                Comparator.<Claim, Claim>comparing(claim -> claim, EntityCompiler::bySpecificity)
+                    .thenComparing(claim -> !claim.path().deep()));
+    if (depth == 0
+        || claims.stream().anyMatch(claim -> claim.path().area() == Area.HEADER)
+        || best.filter(claim -> claim.path().deep()).isPresent()) {
+      return false;
+    }
+    return (version > 1 && best.isPresent())
+        || claims.stream().anyMatch(claim -> claim.use() == Use.ID);
+  }
+
+  private static boolean isRule(Claim claim) {
+    return claim.use() != Use.ID && claim.use() != Use.TYPE;
   }
 
   private Place.Children children(
@@ -94,7 +127,7 @@ final class EntityCompiler {
   /** The most specific claim wins, and an id that is not clear belongs to the person it names. */
   private Rule rule(List<Claim> claims, Rule inherited) {
     Optional<Claim> best =
-        claims.stream().filter(claim -> claim.use() != Use.ID).min(EntityCompiler::bySpecificity);
+        claims.stream().filter(EntityCompiler::isRule).min(EntityCompiler::bySpecificity);
     Rule rule = best.map(this::ruleOf).orElse(inherited);
     List<Claim> ids = filter(claims, claim -> claim.use() == Use.ID);
     if (rule.isClear() || ids.isEmpty()) {
@@ -113,7 +146,7 @@ final class EntityCompiler {
   private Rule ruleOf(Claim claim) {
     return switch (claim.use()) {
       case CLEAR -> Rule.CLEAR;
-      case UNDECLARED -> Rule.UNDECLARED;
+      case UNDECLARED, TYPE -> Rule.UNDECLARED;
       case OWNS, ID -> new Rule(claim.role(), bindingDepths(claim), claim.path().toString());
     };
   }

@@ -5,7 +5,6 @@ import io.shredlog.sealing.json.NameTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -15,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * A place in an event, as a policy writes it.
  *
  * @param ownName whether it is the last member's name, and not its value
+ * @param deep whether it ends in {@code .**}, and so takes in whatever lies below
  */
-public record FieldPath(Area area, List<Step> steps, boolean ownName) {
+public record FieldPath(Area area, List<Step> steps, boolean ownName, boolean deep) {
   /** The parts of a record. */
   public enum Area {
     KEY,
+    /** The record key, as JSON. */
+    KEY_JSON,
     HEADER,
     /** The value, as JSON. */
     JSON,
@@ -27,24 +29,44 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
     VALUE
   }
 
-  /** A member or header of that name or, with no name, any member or element. */
-  public record Step(@Nullable String name) {
+  /**
+   * A member or header of that name or, with no name, any member or element.
+   *
+   * @param inside whether it goes into the JSON that a string holds, and so has no name
+   */
+  public record Step(@Nullable String name, boolean inside) {
     public static final Step ANY = new Step(null);
+    public static final Step INSIDE = new Step(null, true);
+
+    public Step(@Nullable String name) {
+      this(name, false);
+    }
 
     public boolean isAny() {
-      return name == null;
+      return name == null && !inside;
     }
   }
+
+  /** How the path of the record key's JSON starts. */
+  public static final String KEY_ROOT = "key:$";
+
+  /** The step into the JSON that a string holds. */
+  public static final String INSIDE = "{}";
 
   static final String TYPE_RULE =
       "The type must be at one place: a path with no *, or header:NAME.";
 
   private static final String HEADER_PREFIX = "header:";
+  private static final String DEEP = ".**";
   private static final Pattern STEP =
       Pattern.compile(
-          "\\.\\*|\\[\\*]|\\.(?<bare>[^.\\[\\]*~'\"\\s]+)"
+          "\\.\\*|\\[\\*]|\\{}|\\.(?<bare>(?:(?!\\{})[^.\\[\\]*~'\"\\s])++)"
               + "|\\[(?<quote>['\"])(?<quoted>(?:\\\\.|(?!\\k<quote>)[^\\\\])*+)\\k<quote>]",
           Pattern.DOTALL);
+
+  public FieldPath(Area area, List<Step> steps, boolean ownName) {
+    this(area, steps, ownName, false);
+  }
 
   /**
    * Reads a path.
@@ -60,16 +82,23 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
       return new FieldPath(
           Area.HEADER, List.of(name.equals("*") ? Step.ANY : new Step(name)), false);
     }
-    if (!text.startsWith("$")) {
+    boolean inKey = text.startsWith(KEY_ROOT);
+    if (!inKey && !text.startsWith("$")) {
       throw new IllegalArgumentException(
-          "'" + text + "' is not a path. Write $.field, key, header:NAME or value.");
+          "'" + text + "' is not a path. Write $.field, key, key:$.field, header:NAME or value.");
     }
     boolean ownName = text.endsWith("~");
-    List<Step> steps = parseSteps(text, text.length() - (ownName ? 1 : 0));
+    boolean deep = text.endsWith(DEEP);
+    int end = text.length() - (ownName ? 1 : deep ? DEEP.length() : 0);
+    List<Step> steps = parseSteps(text, inKey ? KEY_ROOT.length() : 1, end);
     if (ownName && (steps.isEmpty() || !steps.getLast().isAny())) {
       throw new IllegalArgumentException("In '" + text + "', ~ must follow a *, as in $.votes.*~.");
     }
-    return new FieldPath(Area.JSON, steps, ownName);
+    if (inKey && !steps.isEmpty() && steps.getFirst().inside()) {
+      throw new IllegalArgumentException("In '" + text + "', {} must follow a member of the key.");
+    }
+    Area area = !inKey ? Area.JSON : steps.isEmpty() ? Area.KEY : Area.KEY_JSON;
+    return new FieldPath(area, steps, ownName, deep);
   }
 
   /** Reads a path that a user gave for the entity type, or throws an invalid refusal. */
@@ -86,18 +115,18 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
     return path;
   }
 
-  private static List<Step> parseSteps(String text, int end) {
+  private static List<Step> parseSteps(String text, int start, int end) {
     var steps = new ArrayList<Step>();
     Matcher step = STEP.matcher(text);
-    for (int at = 1; at < end; at = step.end()) {
+    for (int at = start; at < end; at = step.end()) {
       if (!step.region(at, end).lookingAt()) {
         throw new IllegalArgumentException(
-            "The path '%s' is wrong from '%s'. A step is .name, ['odd name'], .* or [*]."
+            "The path '%s' is wrong from '%s'. A step is .name, ['odd name'], .*, [*] or {}."
                 .formatted(text, text.substring(at)));
       }
       String quoted = step.group("quoted");
-      steps.add(
-          new Step(quoted == null ? step.group("bare") : quoted.replaceAll("(?s)\\\\(.)", "$1")));
+      String name = quoted == null ? step.group("bare") : quoted.replaceAll("(?s)\\\\(.)", "$1");
+      steps.add(new Step(name, step.group().equals(INSIDE)));
     }
     return List.copyOf(steps);
   }
@@ -126,19 +155,26 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
   /** How many steps down each wildcard of a JSON path is, the first step being 1. */
   int[] wildcardDepths() {
     return IntStream.rangeClosed(1, steps.size())
-        .filter(depth -> area == Area.JSON && steps.get(depth - 1).isAny())
+        .filter(depth -> area != Area.HEADER && steps.get(depth - 1).isAny())
         .toArray();
   }
 
-  /** For a path with no wildcard, a table for each step that holds its name. */
+  /** For a path with no wildcard, a table for each step that holds its name, if it has one. */
   public List<NameTable<Boolean>> nameTables() {
     return steps.stream()
-        .map(step -> new NameTable<>(Map.of(Objects.requireNonNull(step.name()), true)))
+        .map(
+            step ->
+                new NameTable<Boolean>(step.name() == null ? Map.of() : Map.of(step.name(), true)))
         .toList();
   }
 
+  /** The same path without {@code .**}. */
+  FieldPath shallow() {
+    return new FieldPath(area, steps, ownName);
+  }
+
   boolean isOnePlace() {
-    return !hasWildcard() && !steps.isEmpty();
+    return !hasWildcard() && !steps.isEmpty() && !deep;
   }
 
   boolean hasWildcard() {
@@ -151,16 +187,16 @@ public record FieldPath(Area area, List<Step> steps, boolean ownName) {
       case KEY -> "key";
       case VALUE -> "value";
       case HEADER -> HEADER_PREFIX + (hasWildcard() ? "*" : steps.getFirst().name());
-      case JSON -> {
-        var text = new StringBuilder("$");
+      case JSON, KEY_JSON -> {
+        var text = new StringBuilder(area == Area.JSON ? "$" : KEY_ROOT);
         for (Step step : steps) {
           if (step.name() == null) {
-            text.append("[*]");
+            text.append(step.inside() ? INSIDE : "[*]");
           } else {
             appendName(step.name(), text);
           }
         }
-        yield text.append(ownName ? "~" : "").toString();
+        yield text.append(ownName ? "~" : deep ? DEEP : "").toString();
       }
     };
   }

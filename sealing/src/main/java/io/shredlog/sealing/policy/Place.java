@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param path the nearest declared path, for messages
  * @param value the rule for a value here that is not structure
  * @param name the rule for the member's or header's own name
- * @param structure whether an object or list here stays, with its children ruled one by one
- * @param children null if nothing below here matters
+ * @param scalarsOnly whether a clear value covers only a scalar or a list of scalars
+ * @param structure whether what has parts here stays, with the parts ruled one by one
+ * @param children null if nothing in an object or list here matters
+ * @param inside the place of the JSON in a string here, or null if a string is not looked into
  */
 public record Place(
     String path,
@@ -19,8 +21,25 @@ public record Place(
     Rule name,
     IdSource[] valueIds,
     IdSource[] nameIds,
+    boolean scalarsOnly,
     boolean structure,
-    @Nullable Children children) {
+    @Nullable Children children,
+    @Nullable Place inside) {
+
+  /** Whether an object or list here stays, with its children ruled one by one. */
+  public boolean keepsContainer() {
+    return structure && children != null;
+  }
+
+  /** Whether a string here stays, with the JSON in it ruled part by part. */
+  public boolean keepsString() {
+    return structure && inside != null;
+  }
+
+  /** The rule for a part of an object here that no longer path speaks of. */
+  public Rule below() {
+    return scalarsOnly ? Rule.UNDECLARED : value;
+  }
 
   /** A place where one of a role's ids may be. The lowest rank that is present wins. */
   public record IdSource(int role, int rank, int[] bindingDepths) {}

@@ -5,8 +5,11 @@ import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
+import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.FieldPath.Area;
+import io.shredlog.sealing.policy.FieldPath.Step;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,10 +24,11 @@ public final class PolicyParser {
   static final String FILE = "policy";
 
   private static final int MOST_STEPS = 64;
+  private static final int MOST_STRINGS_ENTERED = 4;
 
   private final Set<FieldPath> headersNamed = new LinkedHashSet<>();
-  private @Nullable FieldPath typePath;
-  private int typeLine;
+  private final Map<FieldPath, Integer> typeLines = new LinkedHashMap<>();
+  private int version;
 
   private PolicyParser() {}
 
@@ -34,10 +38,13 @@ public final class PolicyParser {
   }
 
   private CompiledPolicy policy(Yaml root) {
-    Map<String, Yaml> fields = root.fields("type", "entities", "not_ids", "ids", "unattributed");
+    Map<String, Yaml> fields =
+        root.fields("version", "unsure", "type", "entities", "not_ids", "ids", "unattributed");
+    Yaml stated = fields.get("version");
+    version = stated == null ? 1 : Integer.parseInt(stated.oneOf("1", "2"));
     Yaml type = fields.get("type");
     if (type != null) {
-      readTypePath(type);
+      readTypePaths(type);
     }
     Yaml listed = required(root, fields, "entities");
     var entities = new LinkedHashMap<String, Entity>();
@@ -53,8 +60,8 @@ public final class PolicyParser {
     }
     boolean ignoresCase = is(fields.get("ids"), "ignore-case", "match-case");
     return new CompiledPolicy(
-        typePath,
-        typePath == null ? List.of() : typePath.nameTables(),
+        version,
+        List.copyOf(typeLines.keySet()),
         declared,
         new NameTable<>(entities),
         noValue == null ? commonTo(declared, NO_VALUE) : noValue,
@@ -62,16 +69,33 @@ public final class PolicyParser {
         commonTo(declared, UNKNOWN_TYPE),
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
-        is(fields.get("unattributed"), "quarantine", "refuse"));
+        unattributed(fields.get("unattributed")),
+        fields.containsKey("unsure")
+            ? items(fields.get("unsure")).stream().map(Yaml::flowText).toList()
+            : null);
   }
 
-  private void readTypePath(Yaml type) {
-    FieldPath path = path(type);
-    if (!path.isOnePlace()) {
+  private static Unattributed unattributed(@Nullable Yaml setting) {
+    return setting == null
+        ? Unattributed.REFUSE
+        : constant(Unattributed.class, setting.oneOf("refuse", "quarantine", "quarantine-history"));
+  }
+
+  private static <E extends Enum<E>> E constant(Class<E> type, String word) {
+    return Enum.valueOf(type, word.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
+
+  private void readTypePaths(Yaml type) {
+    for (Yaml place : type.items()) {
+      FieldPath path = path(place);
+      if (!path.isOnePlace()) {
+        throw place.error(FieldPath.TYPE_RULE);
+      }
+      typeLines.putIfAbsent(path, place.line());
+    }
+    if (typeLines.isEmpty()) {
       throw type.error(FieldPath.TYPE_RULE);
     }
-    typePath = path;
-    typeLine = type.line();
   }
 
   private Entity entity(String name, Yaml entity) {
@@ -84,20 +108,28 @@ public final class PolicyParser {
     items(fields.get("clear")).forEach(path -> claims.add(Claim.clear(path(path), path.line())));
     items(fields.get("people")).forEach(person -> roles.add(role(person, roles.size(), claims)));
     checkValueIsReadOneWay(claims);
-    if (typePath != null && typePath.area() == Area.JSON) {
-      // A known type is a name from this policy, and masked events must still show it.
-      claims.add(Claim.clear(typePath, typeLine));
-    }
+    claimTypePlaces(name, claims);
     checkOneRuleEach(claims);
     claims.stream()
         .map(Claim::path)
         .filter(path -> path.area() == Area.HEADER)
         .forEach(headersNamed::add);
-    return EntityCompiler.compile(name, roles, claims);
+    return EntityCompiler.compile(version, name, roles, claims);
+  }
+
+  /** Masked events must still show their type. Of several places, only the one used is clear. */
+  private void claimTypePlaces(String entity, List<Claim> claims) {
+    boolean certain = typeLines.size() == 1 && !entity.equals(CompiledPolicy.ANY_TYPE);
+    typeLines.forEach(
+        (path, line) -> {
+          if (path.area() != Area.HEADER) {
+            claims.add(new Claim(path, certain ? Use.CLEAR : Use.TYPE, 0, 0, line));
+          }
+        });
   }
 
   private static Role role(Yaml person, int number, List<Claim> claims) {
-    Map<String, Yaml> fields = person.fields("id", "kind", "owns");
+    Map<String, Yaml> fields = person.fields("id", "kind", "as", "owns");
     Yaml kind = fields.get("kind");
     if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
       throw kind.error("A kind is a word in lower case, such as courier.");
@@ -106,12 +138,11 @@ public final class PolicyParser {
     if (ids.isEmpty()) {
       throw person.error("'id' is empty. Say where this person's id is.");
     }
-    var role =
-        new Role(
-            kind == null ? "" : kind.text() + ":", ids.stream().map(PolicyParser::path).toList());
+    List<FieldPath> paths = ids.stream().map(PolicyParser::path).toList();
+    var role = new Role(kind == null ? "" : kind.text() + ":", paths, as(fields.get("as"), paths));
     for (int rank = 0; rank < ids.size(); rank++) {
       FieldPath id = role.ids().get(rank);
-      if (id.area() == Area.VALUE || (id.area() == Area.HEADER && id.hasWildcard())) {
+      if (id.area() == Area.VALUE || id.deep() || (id.area() == Area.HEADER && id.hasWildcard())) {
         throw ids.get(rank).error("An id is at a path, in the key, or in one named header.");
       }
       if (id.wildcardDepths().length != role.wildcards()) {
@@ -131,6 +162,16 @@ public final class PolicyParser {
     return role;
   }
 
+  private static Role.@Nullable Binary as(@Nullable Yaml setting, List<FieldPath> ids) {
+    if (setting == null) {
+      return null;
+    }
+    if (ids.stream().noneMatch(id -> id.area() == Area.KEY || id.area() == Area.HEADER)) {
+      throw setting.error("'as' reads a binary id, so the id must be key or header:NAME.");
+    }
+    return constant(Role.Binary.class, setting.oneOf("int32", "int64", "uuid"));
+  }
+
   private static void checkValueIsReadOneWay(List<Claim> claims) {
     if (claims.stream().anyMatch(claim -> claim.path().area() == Area.VALUE)) {
       for (Claim claim : claims) {
@@ -146,7 +187,8 @@ public final class PolicyParser {
   private static void checkOneRuleEach(List<Claim> claims) {
     var first = new HashMap<FieldPath, Claim>();
     for (Claim claim : claims) {
-      Claim earlier = claim.use() == Use.ID ? null : first.putIfAbsent(claim.path(), claim);
+      boolean rules = claim.use() != Use.ID && claim.use() != Use.TYPE;
+      Claim earlier = rules ? first.putIfAbsent(claim.path().shallow(), claim) : null;
       if (earlier != null && (earlier.use() != claim.use() || earlier.role() != claim.role())) {
         throw claim.error(
             "%s already has another rule, on line %d. A path is clear, or one person's."
@@ -159,7 +201,7 @@ public final class PolicyParser {
   private Entity commonTo(List<Entity> entities, String name) {
     var claims = new ArrayList<Claim>();
     claims.add(new Claim(FieldPath.parse("value"), Use.UNDECLARED, 0, 0, 0));
-    if (entities.stream().allMatch(entity -> entity.key().value().isClear())) {
+    if (entities.stream().allMatch(entity -> isAllClear(entity.key()))) {
       claims.add(Claim.clear(FieldPath.parse("key"), 0));
     }
     for (FieldPath header : headersNamed) {
@@ -174,7 +216,19 @@ public final class PolicyParser {
         claims.add(new Claim(header, clear ? Use.CLEAR : Use.UNDECLARED, 0, 0, 0));
       }
     }
-    return EntityCompiler.compile(name, List.of(), claims);
+    return EntityCompiler.compile(version, name, List.of(), claims);
+  }
+
+  private static boolean isAllClear(Place place) {
+    Place.Children children = place.children();
+    return place.value().isClear()
+        && !place.scalarsOnly()
+        && (place.inside() == null || isAllClear(place.inside()))
+        && (children == null
+            || (children.other().name().isClear()
+                && isAllClear(children.other())
+                && children.named().names().stream()
+                    .allMatch(name -> isAllClear(children.place(name)))));
   }
 
   private static NameTable<Boolean> notIds(@Nullable Yaml listed, boolean ignoresCase) {
@@ -194,6 +248,9 @@ public final class PolicyParser {
     }
     if (path.steps().size() > MOST_STEPS) {
       throw text.error("A path may have " + MOST_STEPS + " steps at most.");
+    }
+    if (Collections.frequency(path.steps(), Step.INSIDE) > MOST_STRINGS_ENTERED) {
+      throw text.error("A path may have {} " + MOST_STRINGS_ENTERED + " times at most.");
     }
     if (text.text().startsWith("header:" + CompiledPolicy.RESERVED_PREFIX)) {
       throw text.error(

@@ -1,7 +1,7 @@
 package io.shredlog.sealing.policy;
 
 import io.shredlog.runtime.Refusal;
-import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -13,17 +13,28 @@ public final class Succession {
 
   /** Throws an invalid refusal if an id of the later policy was sealed as someone else's value. */
   public static void check(CompiledPolicy earlier, CompiledPolicy later) {
-    for (Entity before : earlier.declared()) {
-      Entity after = later.byName().get(before.name());
-      for (Role role : after == null ? List.<Role>of() : after.roles()) {
-        role.ids()
-            .forEach(id -> rulesAt(before, id).forEach(rule -> check(before, rule, role, id)));
-      }
+    var types = new TreeSet<>(earlier.byName().names());
+    types.addAll(later.byName().names());
+    for (String type : types) {
+      check(entityOf(earlier, type), entityOf(later, type));
+    }
+    check(earlier.noValue(), later.noValue());
+  }
+
+  private static Entity entityOf(CompiledPolicy policy, String type) {
+    Entity listed = policy.byName().get(type);
+    Entity taking = listed != null ? listed : policy.byName().get(CompiledPolicy.ANY_TYPE);
+    return taking != null ? taking : policy.unknown();
+  }
+
+  private static void check(Entity before, Entity after) {
+    for (Role role : after.roles()) {
+      role.ids().forEach(id -> rulesAt(before, id).forEach(rule -> check(before, rule, role, id)));
     }
   }
 
   private static void check(Entity before, Rule rule, Role role, FieldPath id) {
-    if (rule.role() >= 0 && !role.continues(before.roles().get(rule.role()))) {
+    if (rule.role() >= 0 && !role.readsIdsOf(before.roles().get(rule.role()))) {
       throw Refusal.invalid(
           ("In %s, %s is sealed as a value of the person at %s. Where they are erased it is gone, so"
                   + " it can't name someone else. Use an id that was clear, or keep that entry as it was.")
@@ -33,7 +44,7 @@ public final class Succession {
 
   private static Stream<Rule> rulesAt(Entity entity, FieldPath id) {
     return switch (id.area()) {
-      case KEY -> Stream.of(entity.key().value());
+      case KEY, KEY_JSON -> from(entity.key(), id, 0);
       case HEADER -> below(entity.headers(), id, 0);
       case JSON, VALUE -> from(entity.value(), id, 0);
     };
@@ -42,6 +53,13 @@ public final class Succession {
   private static Stream<Rule> from(Place place, FieldPath id, int depth) {
     if (depth == id.steps().size()) {
       return Stream.of(id.ownName() ? place.name() : place.value());
+    }
+    if (!place.structure() && place.value().role() >= 0) {
+      return Stream.of(place.value());
+    }
+    if (id.steps().get(depth).inside()) {
+      Place inside = place.inside();
+      return inside == null ? Stream.of(place.value()) : from(inside, id, depth + 1);
     }
     Place.Children children = place.children();
     return children == null ? Stream.of(place.value()) : below(children, id, depth);

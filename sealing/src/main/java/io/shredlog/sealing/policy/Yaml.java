@@ -48,7 +48,12 @@ public final class Yaml {
       int line = e.getProblemMark().map(Mark::getLine).orElse(0) + 1;
       boolean wildcard =
           text.lines().skip(line - 1).limit(1).anyMatch(it -> it.contains("$") && it.contains("["));
-      String hint = wildcard ? " Inside a [list], put quotes around a path that has [ in it." : "";
+      boolean star =
+          text.lines().skip(line - 1).limit(1).anyMatch(it -> it.strip().startsWith("*:"));
+      String hint =
+          wildcard
+              ? " Inside a [list], put quotes around a path that has [ or { in it."
+              : star ? " Put quotes around the entity \"*\"." : "";
       throw error(file, line, "This is not valid YAML (" + e.getProblem().strip() + ")." + hint);
     } catch (YamlEngineException | StackOverflowError e) {
       throw error(file, 1, "This cannot be read as YAML. Check that it is a text file in UTF-8.");
@@ -75,6 +80,17 @@ public final class Yaml {
       return scalar.getValue();
     }
     throw error("A single value is expected here, not a list or a map.");
+  }
+
+  /** A remark for people to read. One with a colon in it is a map to YAML, and is put back. */
+  public String flowText() {
+    if (node instanceof MappingNode map && map.getValue().size() == 1) {
+      NodeTuple entry = map.getValue().getFirst();
+      return new Yaml(file, entry.getKeyNode(), node).text()
+          + ": "
+          + new Yaml(file, entry.getValueNode(), node).text();
+    }
+    return text();
   }
 
   /** A single value that is one of these. */

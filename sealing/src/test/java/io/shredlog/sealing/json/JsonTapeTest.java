@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -162,7 +163,7 @@ class JsonTapeTest {
     try (JsonParser parser =
         factory.createParser(
             ObjectReadContext.empty(),
-            UTF_8.newDecoder().decode(ByteBuffer.wrap(document)).toString())) {
+            withSurrogatesUnescaped(UTF_8.newDecoder().decode(ByteBuffer.wrap(document))))) {
       var tokens = new ArrayList<String>();
       do {
         JsonToken token = parser.nextToken();
@@ -175,6 +176,17 @@ class JsonTapeTest {
     } catch (JacksonException | CharacterCodingException invalid) {
       return null;
     }
+  }
+
+  /** Jackson refuses half a pair in a name if it is escaped, though the grammar allows it. */
+  private static String withSurrogatesUnescaped(CharSequence document) {
+    return Pattern.compile("\\\\(?:u([dD][89a-fA-F]\\p{XDigit}{2})|.)")
+        .matcher(document)
+        .replaceAll(
+            escape ->
+                escape.group(1) == null
+                    ? "$0"
+                    : String.valueOf((char) Integer.parseInt(escape.group(1), 16)));
   }
 
   private static String json(Random random, int depth) {
