@@ -48,6 +48,16 @@ public interface PartitionHistory {
     return 0;
   }
 
+  /** The size of the files that the notes name. Any thread may ask. */
+  default long bytes() {
+    return 0;
+  }
+
+  /** How many events were quarantined when the history was sealed. Any thread may ask. */
+  default long quarantined() {
+    return 0;
+  }
+
   /** Whether this disk has every file that the notes name. A learner is promoted only then. */
   boolean isComplete();
 

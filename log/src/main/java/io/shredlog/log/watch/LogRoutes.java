@@ -36,7 +36,7 @@ public final class LogRoutes {
    * One partition, as its leader has it.
    *
    * @param sealedFrom the offset from which the newest generation is sealed on append
-   * @param logBytes the log's files on the leader, without a migration's range files
+   * @param logBytes the leader's files of events: its log, and any history that a migration sealed
    * @param lateWrites events about someone already erased, stored without their values
    * @param drifted events with a field that the policy does not declare
    * @param quarantined events kept although the policy could not wholly attribute them

@@ -219,9 +219,9 @@ public final class Survey {
         state.startOffset(),
         state.endOffset(),
         state.markers().isEmpty() ? null : state.markers().getLast(),
-        partition.logBytes(),
+        partition.logBytes() + partition.history().bytes(),
         tally.lateWrites(),
         tally.drifted(),
-        tally.quarantined());
+        tally.quarantined() + partition.history().quarantined());
   }
 }

@@ -7,6 +7,7 @@ import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.StoredPage;
+import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Codec;
@@ -174,6 +175,24 @@ public final class History implements PartitionHistory {
       return 0;
     }
     return migration.generation() - (migration.stage().isBefore(Stage.MARKED) ? 1 : 0);
+  }
+
+  @Override
+  public long bytes() {
+    return namedFiles().mapToLong(RangeRef::bytes).sum();
+  }
+
+  /** In a later migration, the older generation is the one that is whole. */
+  @Override
+  public long quarantined() {
+    long start = partition.state().startOffset();
+    return builds.stream()
+        .limit(1)
+        .flatMap(build -> build.ranges().stream())
+        .filter(range -> range.file() != null && range.file().to() > start)
+        .flatMap(range -> range.findings().stream())
+        .mapToLong(FindingGroup::events)
+        .sum();
   }
 
   @Override

@@ -160,7 +160,7 @@ public final class MetricsHandler implements HttpHandler {
                   named);
               gauge(
                   "stream_log_bytes",
-                  "The size of one replica's log",
+                  "The size of one replica's events, migrated history included",
                   sum(stats, p -> p.logBytes()),
                   named);
             }
