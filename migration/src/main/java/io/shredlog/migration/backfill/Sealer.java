@@ -153,8 +153,8 @@ public final class Sealer {
               build.to(index),
               largestEventBytes);
       this.fault = InsecurePlantedFault.read(env.disk(), history.partition().id().stream());
-      this.draft = history.shelf().draft();
-      this.keyIds = history.shelf().draft();
+      this.draft = history.shelf().draft(0);
+      this.keyIds = history.shelf().draft(0);
       this.writer = new RangeWriter(draft);
       scratch.batches.clear();
       scratch.people.clear();

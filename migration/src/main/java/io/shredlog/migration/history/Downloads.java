@@ -64,7 +64,7 @@ final class Downloads {
     Workers disk = env.threads().disk();
     return disk.compose(
         () -> {
-          Draft draft = history.shelf().draft();
+          Draft draft = history.shelf().draft(file.bytes());
           return fetchRest(history, file, source, draft)
               .thenRunAsync(() -> history.shelf().install(draft, file), disk)
               .whenCompleteAsync((_, _) -> draft.close(), disk);

@@ -2,6 +2,7 @@ package io.shredlog.migration.history;
 
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
+import io.shredlog.runtime.DiskFullException;
 import java.nio.ByteBuffer;
 
 /** A temporary file that is being appended to. Closing deletes it, unless it was kept. */
@@ -19,8 +20,10 @@ public final class Draft implements AutoCloseable {
     this.file = disk.create(path);
   }
 
+  /** Fails with {@link DiskFullException} sooner than take the disk's reserve. */
   public void append(ByteBuffer bytes) {
     int length = bytes.remaining();
+    Shelf.requireRoom(disk, path, length);
     file.write(size, bytes);
     size += length;
   }

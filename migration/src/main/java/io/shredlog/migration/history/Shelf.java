@@ -56,19 +56,26 @@ public final class Shelf {
     this.draftPrefix = "draft-" + env.entropy().hex(6) + "-";
   }
 
-  /** The free space below which no file is started. */
+  /** The free space that no file of the new stream may take. */
   public static long reserveOn(Disk disk) {
     return Math.min(MAX_RESERVE_BYTES, disk.totalBytes() / RESERVE_ONE_PART_IN);
   }
 
-  /** Starts a temporary file. One that a crash leaves behind goes in the next sweep. */
-  public Draft draft() {
+  static void requireRoom(Disk disk, String path, long bytes) {
+    if (disk.freeBytes() - bytes < reserveOn(disk)) {
+      throw new DiskFullException(path);
+    }
+  }
+
+  /**
+   * Starts a temporary file, if there is room for what it is known to need. One that a crash leaves
+   * behind goes in the next sweep.
+   */
+  public Draft draft(long leastBytes) {
     if (closed) {
       throw Refusal.unavailable("The replica is closing. Try another.");
     }
-    if (disk.freeBytes() < reserveOn(disk)) {
-      throw new DiskFullException(folder);
-    }
+    requireRoom(disk, folder, leastBytes);
     return new Draft(disk, path(draftPrefix + drafts.incrementAndGet() + ".tmp"));
   }
 
@@ -78,9 +85,10 @@ public final class Shelf {
     try (RangeFile file = RangeFile.open(disk, draft.path(), ref)) {
       file.checkAll();
     }
-    draft.keepAs(path(ref.fileName()));
-    disk.syncFolder(folder);
+    // A sweep that came in between could delete the file, which would then seem to be lost.
     synchronized (this) {
+      draft.keepAs(path(ref.fileName()));
+      disk.syncFolder(folder);
       damaged.remove(ref.fileName());
       readBackAt.put(ref.fileName(), env.clock().nanos());
     }

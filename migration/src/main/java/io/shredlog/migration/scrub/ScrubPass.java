@@ -29,11 +29,19 @@ final class ScrubPass {
   private final long position;
   private final int policyVersion;
   private final BooleanSupplier yielding;
+  private final RewriteTurns turns;
   private volatile boolean clean = true;
 
-  ScrubPass(LocalCopy copy, Keys keys, long position, int policyVersion, BooleanSupplier yielding) {
+  ScrubPass(
+      LocalCopy copy,
+      Keys keys,
+      RewriteTurns turns,
+      long position,
+      int policyVersion,
+      BooleanSupplier yielding) {
     this.copy = copy;
     this.keys = keys;
+    this.turns = turns;
     this.position = position;
     this.policyVersion = policyVersion;
     this.yielding = yielding;
@@ -80,8 +88,9 @@ final class ScrubPass {
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {
-    return new SegmentScrub(copy.node(), keys, file.partition, file.rules, yielding)
-        .run(file.segment, position)
+    var scrub = new SegmentScrub(copy.node(), keys, file.partition, file.rules, yielding);
+    return turns
+        .run(file.segment.bytes(), () -> scrub.run(file.segment, position))
         .thenAccept(
             attributed -> {
               if (!attributed) {

@@ -51,12 +51,14 @@ public final class Scrubber {
   private final Loop loop;
   private final Keys keys;
   private final Histories histories;
+  private final RewriteTurns turns;
   private final Map<String, Watch> watches = new HashMap<>();
 
   public Scrubber(NodeContext node, Loop loop, Keys keys, Histories histories) {
     this.node = node;
     this.loop = loop;
     this.keys = keys;
+    this.turns = new RewriteTurns(node.env());
     this.histories = histories;
   }
 
@@ -149,7 +151,8 @@ public final class Scrubber {
     long began = now();
     watch.busy = true;
     loop.when(
-        new ScrubPass(copy, keys, pass.position, pass.policyVersion, () -> watch.yielding).run(),
+        new ScrubPass(copy, keys, turns, pass.position, pass.policyVersion, () -> watch.yielding)
+            .run(),
         clean -> {
           watch.busy = false;
           watch.schedule.passed(began, now());

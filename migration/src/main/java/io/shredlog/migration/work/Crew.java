@@ -242,7 +242,7 @@ public final class Crew {
     if (Futures.cause(error) instanceof Refusal refusal) {
       LOG.info("{} of {} will be done again: {}", task, post.history.group(), refusal.getMessage());
     } else if (!post.history.isClosed()) {
-      if (!(error instanceof DiskFullException)) {
+      if (!(Futures.cause(error) instanceof DiskFullException)) {
         LOG.warn("{} of {} failed", task, post.history.group(), error);
       }
       jobs.raiseFailure(post.history, error);
