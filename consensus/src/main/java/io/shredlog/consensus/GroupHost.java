@@ -57,6 +57,15 @@ public interface GroupHost {
   /** Durably deletes the folder of a group that is not open. */
   CompletableFuture<Void> delete(GroupId id);
 
+  /** Says how well placed this node is to lead, from now on. It starts out fit. */
+  void declare(Fitness fitness);
+
+  /** Whether a node that shares a group with this one is fit to lead, as far as it has said. */
+  boolean isFit(NodeId node);
+
+  /** Whether this node is unfit, unless so is every node that shares a group with it. */
+  boolean isUnfitAlone();
+
   /** Hands over what this node leads, closes every replica, and reports to the witnesses. */
   CompletableFuture<Void> close();
 }

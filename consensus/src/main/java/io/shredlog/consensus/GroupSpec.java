@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  *     them campaigns at once
  * @param log a store already open in {@link GroupId#logFolder}, which the replica will close; by
  *     default the host's factory opens one
+ * @param oneOfMany whether a node may hold thousands like it, as it does partitions. Such groups
+ *     take turns to campaign and share the sync of their votes. The others wait for nobody.
  */
 public record GroupSpec<R>(
     GroupId id,
     List<NodeId> founders,
     Origin origin,
     StateMachine<R> machine,
-    @Nullable LogStore log) {
+    @Nullable LogStore log,
+    boolean oneOfMany) {
 
   /** What it means if this disk holds nothing of the group. Otherwise it is ignored. */
   public enum Origin {
@@ -31,6 +34,15 @@ public record GroupSpec<R>(
 
   public GroupSpec {
     founders = List.copyOf(founders);
+  }
+
+  public GroupSpec(
+      GroupId id,
+      List<NodeId> founders,
+      Origin origin,
+      StateMachine<R> machine,
+      @Nullable LogStore log) {
+    this(id, founders, origin, machine, log, false);
   }
 
   /** A replica of a group whose founding disks are on record. */
@@ -47,6 +59,10 @@ public record GroupSpec<R>(
   }
 
   public GroupSpec<R> withLog(LogStore own) {
-    return new GroupSpec<>(id, founders, origin, machine, own);
+    return new GroupSpec<>(id, founders, origin, machine, own, oneOfMany);
+  }
+
+  public GroupSpec<R> asOneOfMany() {
+    return new GroupSpec<>(id, founders, origin, machine, log, true);
   }
 }

@@ -10,9 +10,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One replica's entries on disk.
  *
- * <p>{@link #append}, {@link #truncateFrom} and {@link #reset} are called one at a time, on the
- * replica's loop. {@link #sync}, {@link #compact} and {@link #read} run on other threads, beside
- * them and each other; there is at most one sync and one compaction at a time.
+ * <p>{@link #append}, {@link #truncateFrom} and {@link #reset} are called one at a time: the first
+ * on the replica's loop, and the others, which may block, on a disk worker. {@link #sync}, {@link
+ * #compact} and {@link #read} run on other threads, beside them and each other; there is at most
+ * one sync and one compaction at a time.
  *
  * <p>Everything in a log that has just been opened is durable. After a crash the log holds every
  * synced change and, of the later ones, some first few: never a hole, nor new entries followed by

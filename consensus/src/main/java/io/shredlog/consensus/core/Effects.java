@@ -14,8 +14,22 @@ public interface Effects {
   /** Makes the record durable. There is one save at a time. */
   void save(VoteRecord record, Runnable saved);
 
-  /** Makes the changes durable before returning. */
-  void saveNow(List<MembershipChange> changes);
+  /** Makes the changes durable. */
+  void save(List<MembershipChange> changes, Runnable saved);
+
+  /** Drops this entry and all after it from the log store. */
+  void truncate(long index, Runnable done);
+
+  /** Empties the log store, which then ends at this index and term. */
+  void reset(long index, long term, Runnable done);
+
+  /**
+   * Whether the replica may start a campaign now. If not, it asks again at its next tick.
+   *
+   * @param waitedNanos how long ago the campaign was due
+   * @param again whether its last campaign also ended with no leader
+   */
+  boolean mayCampaign(long waitedNanos, boolean again);
 
   /** Syncs the log store. There is one sync at a time. */
   void sync(Runnable synced);

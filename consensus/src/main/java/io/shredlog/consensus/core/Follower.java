@@ -36,7 +36,8 @@ final class Follower implements Role {
     return leader;
   }
 
-  void on(Append append) {
+  /** The retry hands the message over again, if the log must first make room for it. */
+  void on(Append append, Runnable retry) {
     if (overrules(append)) {
       context.effects().superseded();
       return;
@@ -46,7 +47,9 @@ final class Follower implements Role {
       return;
     }
     try {
-      write(append.entries());
+      if (!write(append.entries(), retry)) {
+        return;
+      }
     } catch (DiskFullException _) {
       return; // The leader asks again.
     }
@@ -90,18 +93,20 @@ final class Follower implements Role {
     return overrules;
   }
 
-  private void write(List<Entry> entries) {
+  private boolean write(List<Entry> entries, Runnable retry) {
     int known = 0;
     while (known < entries.size()
         && log.holds(entries.get(known).index(), entries.get(known).term())) {
       known++;
     }
     if (known < entries.size()) {
-      if (entries.get(known).index() <= log.lastIndex()) {
-        log.truncateFrom(entries.get(known).index());
+      List<Entry> fresh = entries.subList(known, entries.size());
+      if (!log.makeRoomFor(fresh, retry)) {
+        return false;
       }
-      log.append(entries.subList(known, entries.size()));
+      log.append(fresh);
     }
+    return true;
   }
 
   private void reject(Append append) {

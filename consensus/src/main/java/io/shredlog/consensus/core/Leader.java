@@ -10,6 +10,7 @@ import io.shredlog.consensus.core.Message.Heartbeat;
 import io.shredlog.consensus.core.Message.HeartbeatReply;
 import io.shredlog.consensus.core.Message.Rejected;
 import io.shredlog.consensus.core.Message.Sender;
+import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public final class Leader implements Role {
   private final long term;
   private final long startIndex;
   private final long electedNanos;
+  private final Runnable giveUp;
   private final Map<NodeId, Progress> peers = new TreeMap<>();
 
   private long round;
@@ -40,10 +42,16 @@ public final class Leader implements Role {
   private long leaseEndNanos = Long.MIN_VALUE;
   private @Nullable NodeId successor;
   private long transferEndNanos;
+  private boolean stopped;
 
   /** Starts the term with an entry, which commits all that earlier leaders left. */
   Leader(
-      Context context, Entry.Kind firstKind, byte[] firstPayload, Map<NodeId, Sender> unanimous) {
+      Context context,
+      Entry.Kind firstKind,
+      byte[] firstPayload,
+      Map<NodeId, Sender> unanimous,
+      Runnable giveUp) {
+    this.giveUp = giveUp;
     this.context = context;
     log = context.log();
     term = context.promises().term();
@@ -96,19 +104,40 @@ public final class Leader implements Role {
     peers.values().forEach(Progress::replicate);
   }
 
-  /** Adds or removes at most one voter. Gives the index whose commit makes the change final. */
+  /**
+   * Adds or removes at most one voter. Gives the index whose commit makes the change final. The log
+   * is busy until the change is in it.
+   */
   public long change(Membership next) {
     if (next.equals(log.membership())) {
       return log.lastIndex();
     }
-    if (log.commitIndex() < startIndex || !log.membershipIsCommitted() || isTransferring()) {
+    if (log.commitIndex() < startIndex
+        || !log.membershipIsCommitted()
+        || isTransferring()
+        || log.isBusy()) {
       throw Refusal.unavailable("The group is in the middle of another change. Try again.");
     }
     next.voters().stream()
         .filter(node -> !log.membership().voters().contains(node))
         .forEach(this::requireInSync);
     byte[] payload = MembershipChange.PAYLOAD.encode(next);
-    log.append(List.of(new Entry(term, log.lastIndex() + 1, Entry.Kind.MEMBERSHIP, payload)));
+    var entry = new Entry(term, log.lastIndex() + 1, Entry.Kind.MEMBERSHIP, payload);
+    log.remember(List.of(MembershipChange.of(entry)), () -> appendChange(entry, next));
+    return entry.index();
+  }
+
+  private void appendChange(Entry entry, Membership next) {
+    if (stopped) {
+      return;
+    }
+    try {
+      log.append(List.of(entry));
+    } catch (DiskFullException _) {
+      // The saved members would pass for any other entry of this term at that index.
+      giveUp.run();
+      return;
+    }
     peers.values().stream().filter(peer -> !next.contains(peer.node())).forEach(Progress::stop);
     peers.keySet().removeIf(node -> !next.contains(node));
     peers.values().forEach(Progress::replicate);
@@ -117,7 +146,6 @@ public final class Leader implements Role {
         peers.computeIfAbsent(node, _ -> new Progress(context, node, UNHEARD));
       }
     }
-    return log.lastIndex();
   }
 
   /** Starts handing over. The transfer is dropped if the voter has not caught up in a second. */
@@ -198,6 +226,7 @@ public final class Leader implements Role {
     Progress peer = successor == null ? null : peers.get(successor);
     boolean ready =
         peer != null
+            && !log.isBusy()
             && peer.matchIndex() == log.lastIndex()
             && log.commitIndex() == log.lastIndex();
     return ready ? successor : null;
@@ -223,6 +252,7 @@ public final class Leader implements Role {
   }
 
   void stop() {
+    stopped = true;
     peers.values().forEach(Progress::stop);
   }
 

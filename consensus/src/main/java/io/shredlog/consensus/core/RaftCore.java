@@ -49,6 +49,10 @@ public final class RaftCore {
   private long tickNanos;
   private long graceUntilNanos;
 
+  // Both count from when the group last had a leader.
+  private boolean campaigned;
+  private int electionsLost;
+
   public RaftCore(
       NodeId self,
       Clock clock,
@@ -90,6 +94,11 @@ public final class RaftCore {
     return role instanceof Leader leader ? leader : null;
   }
 
+  /** Whether this replica is gathering votes, or handing over to one that soon will. */
+  public boolean isElecting() {
+    return role instanceof Ballot || (role instanceof Leader leader && leader.isTransferring());
+  }
+
   public @Nullable NodeId knownLeader() {
     return switch (role) {
       case Leader _ -> context.self();
@@ -114,12 +123,12 @@ public final class RaftCore {
   }
 
   /** Replaces the log, which does not hold its base, with a peer's snapshot that is durable. */
-  public void install(SnapshotPoint fetched) {
+  public void install(SnapshotPoint fetched, Runnable installed) {
     // An earlier leader could otherwise fill the log under the snapshot with entries that lost.
     if (fetched.term() > term()) {
       enter(fetched.term());
     }
-    log.install(fetched);
+    log.install(fetched, installed);
   }
 
   /** Entries up to the index are applied, so memory need hold them only for peers. */
@@ -143,13 +152,39 @@ public final class RaftCore {
     } else if (role instanceof Ballot ballot && !ballot.isOpen()) {
       postponeCampaign();
     } else if (trustSilence && now >= campaignAtNanos) {
-      campaign(Purpose.POLL);
+      timeOut(now);
     } else if (role instanceof Ballot ballot) {
       ballot.ask();
     }
   }
 
+  /** The leader has gone quiet, or a ballot has failed. */
+  private void timeOut(long now) {
+    boolean lost = role instanceof Ballot ballot && !ballot.isPoll();
+    resign();
+    // One split vote is bad luck. More are a sign of overload, which haste makes worse.
+    if (lost && ++electionsLost > 1) {
+      long longest = Timing.ELECTION_SPREAD_NANOS << Math.min(electionsLost - 1, Byte.SIZE);
+      campaignAtNanos = now + random.nextLong(Math.min(longest, Timing.LONGEST_REST_NANOS));
+    } else if (!mayStand()) {
+      postponeCampaign();
+    } else if (!log.isBusy() && context.effects().mayCampaign(now - campaignAtNanos, campaigned)) {
+      campaigned = true;
+      campaign(Purpose.POLL);
+    }
+  }
+
+  private boolean mayStand() {
+    return log.membership().voters().contains(context.self())
+        && log.lastIndex() >= log.snapshot().index();
+  }
+
   public void receive(NodeId from, Message message) {
+    // Heartbeats change nothing in the log, and keep the leader in place meanwhile.
+    if (log.isBusy() && !(message instanceof Heartbeat || message instanceof HeartbeatReply)) {
+      log.defer(() -> receive(from, message));
+      return;
+    }
     // A snapshot that is ahead of its log can't be compared with a recovered leader's entries.
     if (Terms.recoveredBetween(term(), message.term())
         && log.lastIndex() < log.snapshot().index()) {
@@ -200,17 +235,20 @@ public final class RaftCore {
     promises.readmit(self);
     long term = term();
     postponeCampaign();
-    promises.whenSaved(
-        () -> {
-          if (term() == term) {
-            lead(Entry.Kind.MEMBERSHIP, MembershipChange.PAYLOAD.encode(alone), Map.of());
-          }
-        });
+    byte[] payload = MembershipChange.PAYLOAD.encode(alone);
+    promises.whenSaved(() -> log.whenIdle(() -> leadAlone(term, payload)));
+  }
+
+  private void leadAlone(long term, byte[] members) {
+    var first = new Entry(term, log.lastIndex() + 1, Entry.Kind.MEMBERSHIP, members);
+    if (term() == term && log.makeRoomFor(List.of(first), () -> leadAlone(term, members))) {
+      lead(first.kind(), members, Map.of());
+    }
   }
 
   private void dispatch(NodeId from, Message message) {
     switch (message) {
-      case Append append -> follow(from).on(append);
+      case Append append -> follow(from).on(append, () -> receive(from, append));
       case Heartbeat beat -> follow(from).on(beat);
       case Committed committed -> follow(from).commit(committed.commitIndex());
       case TakeOver _ -> campaign(Purpose.HANDOVER);
@@ -226,6 +264,7 @@ public final class RaftCore {
   }
 
   private Follower follow(NodeId leader) {
+    foundLeader();
     loyalUntilNanos = context.now() + Timing.LOYALTY_NANOS;
     postponeCampaign();
     if (following == null) {
@@ -283,8 +322,7 @@ public final class RaftCore {
   private void campaign(Purpose purpose) {
     resign();
     postponeCampaign();
-    if (!log.membership().voters().contains(context.self())
-        || log.lastIndex() < log.snapshot().index()) {
+    if (!mayStand()) {
       return;
     }
     if (purpose != Purpose.POLL) {
@@ -298,14 +336,14 @@ public final class RaftCore {
           if (ballot.equals(role)) {
             postponeCampaign();
             ballot.open();
-            count(ballot);
+            log.whenIdle(() -> count(ballot));
           }
         });
   }
 
   private void count(Ballot ballot) {
     // A ballot ends by the clock, even in a frozen process: readmission waits for no longer.
-    if (!ballot.won() || context.now() >= campaignAtNanos) {
+    if (!ballot.equals(role) || !ballot.won() || context.now() >= campaignAtNanos) {
       return;
     }
     if (ballot.isPoll()) {
@@ -318,7 +356,8 @@ public final class RaftCore {
 
   private void lead(Entry.Kind firstKind, byte[] firstPayload, Map<NodeId, Sender> unanimous) {
     try {
-      role = new Leader(context, firstKind, firstPayload, unanimous);
+      role = new Leader(context, firstKind, firstPayload, unanimous, this::resign);
+      foundLeader();
     } catch (DiskFullException _) {
       resign();
       return;
@@ -326,6 +365,11 @@ public final class RaftCore {
     if (standing() != Standing.SOUND) {
       promises.readmit(context.self());
     }
+  }
+
+  private void foundLeader() {
+    campaigned = false;
+    electionsLost = 0;
   }
 
   private void enter(long term) {

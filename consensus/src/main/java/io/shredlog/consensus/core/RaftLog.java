@@ -4,16 +4,27 @@ import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.LogStore;
 import io.shredlog.consensus.Membership;
 import io.shredlog.runtime.NodeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A log store, with what Raft knows about it: how far it is synced and committed, and the members.
  *
  * <p>Invariant: {@code baseIndex <= commitIndex <= lastIndex}, and {@code baseIndex <=
  * snapshot.index}. The snapshot may be ahead of the log.
+ *
+ * <p>Truncating, resetting and saving members wait on the disk, so they run elsewhere. Meanwhile
+ * the log is <em>busy</em>: it can be read, and whatever would change it waits in {@link
+ * #whenIdle}.
  */
 public final class RaftLog {
+  /**
+   * Tasks held while the log is busy. More messages are dropped, as the network might drop them.
+   */
+  private static final int MAX_WAITING = 1024;
+
   private final LogStore store;
   private final Effects effects;
   private final Tail tail = new Tail();
@@ -34,6 +45,12 @@ public final class RaftLog {
   private boolean syncing;
   private Runnable onSynced = () -> {};
 
+  private boolean busy;
+  private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+
+  // The log's end while the store is still dropping what follows it.
+  private long ceiling = Long.MAX_VALUE;
+
   /**
    * Takes up a store that has just been opened, finishing any interrupted install of a snapshot.
    */
@@ -48,6 +65,7 @@ public final class RaftLog {
     syncedIndex = store.lastIndex();
     if (!holds(snapshot.baseIndex(), snapshot.baseTerm())) {
       restartAtSnapshotBase();
+      store.reset(baseIndex, baseTerm);
     }
     commitIndex = Math.min(snapshot.index(), lastIndex());
     membership = membershipAt(lastIndex());
@@ -58,7 +76,46 @@ public final class RaftLog {
   }
 
   public long lastIndex() {
-    return store.lastIndex();
+    return ceiling == Long.MAX_VALUE ? store.lastIndex() : ceiling;
+  }
+
+  public boolean isBusy() {
+    return busy;
+  }
+
+  /** Runs the task now or, in its turn, once the log is no longer busy. */
+  public void whenIdle(Runnable task) {
+    if (busy) {
+      waiting.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /**
+   * Keeps the log busy during some slow work, which calls back when it is done. The next step then
+   * comes before all that has waited.
+   */
+  public void holdDuring(Consumer<Runnable> work, Runnable next) {
+    requireIdle();
+    busy = true;
+    work.accept(
+        () -> {
+          busy = false;
+          ceiling = Long.MAX_VALUE;
+          next.run();
+          while (!busy && !waiting.isEmpty()) {
+            waiting.remove().run();
+          }
+          sync();
+        });
+  }
+
+  /** Holds the handling of a message until the log is idle. */
+  void defer(Runnable handling) {
+    if (waiting.size() < MAX_WAITING) {
+      waiting.add(handling);
+    }
   }
 
   public long commitIndex() {
@@ -116,11 +173,13 @@ public final class RaftLog {
     return firstIndex();
   }
 
-  void install(SnapshotPoint fetched) {
+  void install(SnapshotPoint fetched, Runnable installed) {
     snapshot = fetched;
     restartAtSnapshotBase();
+    ceiling = baseIndex;
     commitIndex = baseIndex;
     membership = membershipAt(lastIndex());
+    holdDuring(done -> effects.reset(baseIndex, baseTerm, done), installed);
   }
 
   long term(long index) {
@@ -162,13 +221,32 @@ public final class RaftLog {
     onSynced = listener;
   }
 
+  /**
+   * Whether the entries can be appended now. If not, this starts to drop the entries in their way,
+   * or to save their members, and the caller's retry runs once that is done.
+   */
+  boolean makeRoomFor(List<Entry> entries, Runnable retry) {
+    long first = entries.getFirst().index();
+    if (first <= lastIndex()) {
+      truncateFrom(first, retry);
+      return false;
+    }
+    List<MembershipChange> unsaved = unsavedChanges(entries);
+    if (!unsaved.isEmpty()) {
+      remember(unsaved, retry);
+    }
+    return unsaved.isEmpty();
+  }
+
+  /** Appends entries for which there is room. */
   void append(List<Entry> entries) {
+    requireIdle();
     boolean changed = false;
     for (Entry entry : entries) {
-      if (entry.kind() == Entry.Kind.MEMBERSHIP) {
-        remember(MembershipChange.of(entry));
-        changed = true;
-      }
+      changed |= entry.kind() == Entry.Kind.MEMBERSHIP;
+    }
+    if (changed && !unsavedChanges(entries).isEmpty()) {
+      throw new IllegalStateException("members must be saved before their entry is appended");
     }
     store.append(entries);
     tail.add(entries);
@@ -178,15 +256,16 @@ public final class RaftLog {
     sync();
   }
 
-  void truncateFrom(long index) {
+  private void truncateFrom(long index, Runnable truncated) {
     if (index <= commitIndex) {
       throw new IllegalStateException("a leader contradicts committed entry " + index);
     }
-    store.truncateFrom(index);
+    ceiling = index - 1;
     tail.dropFrom(index);
     syncedIndex = Math.min(syncedIndex, index - 1);
     syncingIndex = Math.min(syncingIndex, index - 1);
     membership = membershipAt(lastIndex());
+    holdDuring(done -> effects.truncate(index, done), truncated);
   }
 
   void commit(long index) {
@@ -198,7 +277,7 @@ public final class RaftLog {
   }
 
   private void sync() {
-    if (syncing || syncedIndex == lastIndex()) {
+    if (busy || syncing || syncedIndex == lastIndex()) {
       return;
     }
     syncing = true;
@@ -215,20 +294,38 @@ public final class RaftLog {
   private void restartAtSnapshotBase() {
     baseIndex = snapshot.baseIndex();
     baseTerm = snapshot.baseTerm();
-    store.reset(baseIndex, baseTerm);
     tail.dropFrom(0);
     syncedIndex = baseIndex;
     syncingIndex = baseIndex;
   }
 
-  private void remember(MembershipChange change) {
-    if (!changes.contains(change)) {
-      var kept = new ArrayList<>(changes);
-      kept.removeIf(old -> old.index() <= baseIndex);
-      kept.add(change);
-      effects.saveNow(kept);
-      changes = kept;
+  private void requireIdle() {
+    if (busy) {
+      throw new IllegalStateException("the log is busy");
     }
+  }
+
+  private List<MembershipChange> unsavedChanges(List<Entry> entries) {
+    var unsaved = new ArrayList<MembershipChange>();
+    for (Entry entry : entries) {
+      if (entry.kind() == Entry.Kind.MEMBERSHIP && !changes.contains(MembershipChange.of(entry))) {
+        unsaved.add(MembershipChange.of(entry));
+      }
+    }
+    return unsaved;
+  }
+
+  /** Saves the changes. The caller must then append their entries, or none in that term. */
+  void remember(List<MembershipChange> added, Runnable saved) {
+    var kept = new ArrayList<>(changes);
+    kept.removeIf(old -> old.index() <= baseIndex);
+    kept.addAll(added);
+    holdDuring(
+        done -> effects.save(kept, done),
+        () -> {
+          changes = kept;
+          saved.run();
+        });
   }
 
   private boolean inForce(MembershipChange change) {

@@ -34,6 +34,9 @@ public final class Timing {
 
   static final long TRANSFER_NANOS = millis(1000);
 
+  /** The most that a replica rests, at random, after losing several elections in a row. */
+  static final long LONGEST_REST_NANOS = millis(6400);
+
   private Timing() {}
 
   private static long millis(long millis) {

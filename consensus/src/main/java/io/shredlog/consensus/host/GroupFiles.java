@@ -12,12 +12,15 @@ import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.runtime.Workers;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's files other than its log, and what to make of them after a crash. Calls block. */
-record GroupFiles(Disk disk, GroupId id) {
+record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
 
   /**
    * Has an empty file for each replica ever held, so that one that has gone can't pass for a
@@ -45,7 +48,16 @@ record GroupFiles(Disk disk, GroupId id) {
   }
 
   void save(VoteRecord vote) {
+    // A shared vote overrides the group's own file.
+    if (shared.find(id).isPresent() || disk.exists(path("shares-vote"))) {
+      shared.saveNow(id, vote);
+    }
     VOTE.write(disk, path("vote"), vote);
+  }
+
+  /** Saves the vote together with other groups'. This alone does not block. */
+  CompletableFuture<Void> share(VoteRecord vote, Workers workers) {
+    return shared.save(id, vote).thenRunAsync(this::markShared, workers);
   }
 
   void save(List<MembershipChange> changes) {
@@ -67,6 +79,7 @@ record GroupFiles(Disk disk, GroupId id) {
       disk.delete(id.folder());
       disk.syncFolder(GroupId.FOLDER);
     }
+    shared.forget(id);
   }
 
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
@@ -113,7 +126,7 @@ record GroupFiles(Disk disk, GroupId id) {
     try {
       var stored = VOTE.read(disk, path("vote"));
       if (stored.isPresent()) {
-        return stored.get();
+        return latest(stored.get());
       }
     } catch (DamagedException damage) {
       LOG.warn("{} This replica will not vote until it has caught up.", damage.getMessage());
@@ -131,6 +144,24 @@ record GroupFiles(Disk disk, GroupId id) {
     VoteRecord first = VoteRecord.blank(wasHere ? Standing.BEHIND : standing, diskEra);
     save(first);
     return first;
+  }
+
+  private VoteRecord latest(VoteRecord own) {
+    Optional<VoteRecord> later = shared.find(id);
+    if (later.isPresent()) {
+      markShared();
+    } else if (disk.exists(path("shares-vote"))) {
+      throw new DamagedException(SharedVotes.PATH);
+    }
+    return later.orElse(own);
+  }
+
+  /** Says that the group's own file is out of date, in case the shared one is lost. */
+  private void markShared() {
+    if (!disk.exists(path("shares-vote"))) {
+      leaveTrace(path("shares-vote"));
+      disk.syncFolder(id.folder());
+    }
   }
 
   private List<MembershipChange> loadChanges() {

@@ -1,5 +1,6 @@
 package io.shredlog.consensus.host;
 
+import io.shredlog.consensus.Fitness;
 import io.shredlog.consensus.GroupHost;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.GroupSpec;
@@ -13,8 +14,10 @@ import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -23,26 +26,29 @@ import java.util.function.Supplier;
 public final class Host implements GroupHost {
   private final Env env;
   private final LogStore.Factory logs;
-  private final Transport transport;
+  private final Commons commons;
   private final DiskCounter counter;
-  private final Map<String, HostedReplica<?>> replicas = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, HostedReplica<?>> replicas = new ConcurrentSkipListMap<>();
   private final Timer ticks;
 
   /** See {@link GroupHost#start}. */
   public Host(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
     this.env = env;
     this.logs = logs;
-    transport = new Transport(env);
+    var transport = new Transport(env);
+    commons =
+        new Commons(
+            transport,
+            new SharedVotes(env),
+            new ElectionLimit(),
+            new FitnessExchange(env, this::peers));
     counter = new DiskCounter(env, witnesses);
     env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
     transport.listen(this::deliver);
     counter.start();
-    ticks =
-        env.threads()
-            .raftLoop()
-            .every(Timing.TICK, () -> replicas.values().forEach(HostedReplica::tick));
+    ticks = env.threads().raftLoop().every(Timing.TICK, this::tick);
   }
 
   @Override
@@ -65,7 +71,7 @@ public final class Host implements GroupHost {
     String name = spec.id().name();
     requireNotOpen(spec.id());
     LogStore store = spec.log() == null ? logs.open(env, spec.id().logFolder()) : spec.log();
-    var replica = new HostedReplica<>(env, transport, spec, store, counter.presumedEra());
+    var replica = new HostedReplica<>(env, commons, spec, store, counter.presumedEra());
     replica.start(counter.era());
     replicas.put(name, replica);
     replica.whenClosed().whenComplete((_, _) -> replicas.remove(name, replica));
@@ -90,7 +96,22 @@ public final class Host implements GroupHost {
   @Override
   public CompletableFuture<Void> delete(GroupId id) {
     requireNotOpen(id);
-    return env.threads().disk().run(new GroupFiles(env.disk(), id)::delete);
+    return env.threads().disk().run(new GroupFiles(env.disk(), commons.votes(), id)::delete);
+  }
+
+  @Override
+  public void declare(Fitness fitness) {
+    commons.fitness().declare(fitness);
+  }
+
+  @Override
+  public boolean isFit(NodeId node) {
+    return commons.fitness().isFit(node);
+  }
+
+  @Override
+  public boolean isUnfitAlone() {
+    return commons.fitness().isUnfitAlone();
   }
 
   @Override
@@ -106,6 +127,20 @@ public final class Host implements GroupHost {
               ticks.cancel();
               return counter.close();
             });
+  }
+
+  private void tick() {
+    int elections = (int) replicas.values().stream().filter(HostedReplica::isElecting).count();
+    String first = commons.elections().beginRound(elections);
+    replicas.tailMap(first).values().forEach(HostedReplica::tick);
+    replicas.headMap(first).values().forEach(HostedReplica::tick);
+  }
+
+  private Set<NodeId> peers() {
+    var peers = new TreeSet<NodeId>();
+    replicas.values().forEach(replica -> peers.addAll(replica.status().membership().all()));
+    peers.remove(env.self());
+    return peers;
   }
 
   private void deliver(NodeId from, List<Wire.Addressed> batch) {

@@ -21,6 +21,7 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Workers;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -38,8 +39,17 @@ final class HostedReplica<R> implements Replica<R> {
   private static final long ANY_TERM = -1;
   private static final Duration DISK_RETRY = Duration.ofMillis(500);
 
+  /**
+   * An unfit node leaves the others this long to elect a leader. It may have the only whole log.
+   */
+  private static final long GIVE_WAY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Proposals wait during a handover, so one that fails is not tried again at once. */
+  private static final long HAND_OVER_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Env env;
-  private final Transport transport;
+  private final Commons commons;
+  private final boolean oneOfMany;
   private final GroupFiles files;
   private final LogStore store;
   private final Loop loop;
@@ -53,15 +63,17 @@ final class HostedReplica<R> implements Replica<R> {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   private boolean appendQueued;
+  private long handOverAtNanos = Long.MIN_VALUE;
   private volatile ReplicaStatus status;
   private volatile long leaseEndNanos = Long.MIN_VALUE;
 
   /** Reads the replica's files. Nothing runs until {@link #start}. */
-  HostedReplica(Env env, Transport transport, GroupSpec<R> spec, LogStore store, long diskEra) {
+  HostedReplica(Env env, Commons commons, GroupSpec<R> spec, LogStore store, long diskEra) {
     this.env = env;
-    this.transport = transport;
+    this.commons = commons;
+    oneOfMany = spec.oneOfMany();
     this.store = store;
-    files = new GroupFiles(env.disk(), spec.id());
+    files = new GroupFiles(env.disk(), commons.votes(), spec.id());
     machine = spec.machine();
     loop = env.threads().raftLoop();
     chores = new Chores(loop, this::settle);
@@ -92,9 +104,15 @@ final class HostedReplica<R> implements Replica<R> {
           () -> {
             tickQueued.set(false);
             core.tick();
+            handOverIfUnfit();
             publish();
           });
     }
+  }
+
+  /** Whether it takes a place of the node's {@link ElectionLimit}. Called on the loop. */
+  boolean isElecting() {
+    return oneOfMany && core.isElecting();
   }
 
   /** Called on the loop. */
@@ -107,7 +125,7 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   CompletableFuture<Void> handOver() {
-    return asLeader(Leadership::transferToAnyone);
+    return asLeader(leadership -> leadership.transferToAnyone(commons.fitness()::isFit));
   }
 
   CompletableFuture<PeerCalls.Piece> serve(PeerCalls.PieceRequest request) {
@@ -231,6 +249,27 @@ final class HostedReplica<R> implements Replica<R> {
         .thenRunAsync(() -> {}, loop);
   }
 
+  private void handOverIfUnfit() {
+    Leadership<R> leadership = applier.leadership();
+    if (leadership == null || !leadership.leader().equals(core.asLeader()) || !givesWay()) {
+      return;
+    }
+    long now = env.clock().nanos();
+    List<NodeId> fit = leadership.successors().stream().filter(commons.fitness()::isFit).toList();
+    if (now >= handOverAtNanos && !fit.isEmpty() && takesTurn(false)) {
+      handOverAtNanos = now + HAND_OVER_EVERY_NANOS;
+      leadership.leader().transferTo(fit.get(env.entropy().nextInt(fit.size())));
+    }
+  }
+
+  private boolean givesWay() {
+    return commons.fitness().givesWayTo(log.membership().voters());
+  }
+
+  private boolean takesTurn(boolean again) {
+    return !oneOfMany || commons.elections().admit(id(), again);
+  }
+
   private void loadToApply(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
     reads.toApply(from, to, maxBytes, loaded);
   }
@@ -267,8 +306,7 @@ final class HostedReplica<R> implements Replica<R> {
     try {
       leadership.appendHeld();
     } catch (DiskFullException _) {
-      LOG.warn("This node stops leading {}, because its disk is full.", id());
-      core.resign();
+      resignForFullDisk();
     }
     leadership.settle(applier.appliedIndex());
     if (leadership.isOverloaded()) {
@@ -279,6 +317,11 @@ final class HostedReplica<R> implements Replica<R> {
     if (core.asLeader() == null) {
       applier.advance();
     }
+  }
+
+  private void resignForFullDisk() {
+    LOG.warn("This node stops leading {}, because its disk is full.", id());
+    core.resign();
   }
 
   private void publish() {
@@ -352,26 +395,53 @@ final class HostedReplica<R> implements Replica<R> {
   private final class World implements Effects {
     @Override
     public void send(NodeId to, Message message) {
-      transport.send(to, id(), message);
+      commons.transport().send(to, id(), message);
     }
 
     @Override
     public void save(VoteRecord record, Runnable saved) {
-      chores.perform(
-          env.threads().disk(),
-          () -> files.save(record),
-          saved,
+      Workers disk = env.threads().disk();
+      insist(
+          "vote",
+          () -> oneOfMany ? files.share(record, disk) : disk.run(() -> files.save(record)),
+          saved);
+    }
+
+    @Override
+    public void save(List<MembershipChange> changes, Runnable saved) {
+      insist("members", () -> env.threads().disk().run(() -> files.save(changes)), saved);
+    }
+
+    @Override
+    public void truncate(long index, Runnable done) {
+      insist("log", () -> env.threads().disk().run(() -> store.truncateFrom(index)), done);
+    }
+
+    @Override
+    public void reset(long index, long term, Runnable done) {
+      insist("log", () -> env.threads().disk().run(() -> store.reset(index, term)), done);
+    }
+
+    /** Repeats a write for as long as the disk is full. Any other failure stops the node. */
+    private void insist(String what, Supplier<CompletableFuture<Void>> write, Runnable done) {
+      chores.await(
+          write.get(),
+          done,
           error -> {
             if (!(error instanceof DiskFullException)) {
-              throw env.halt().now("The vote of group " + id() + " can't be saved.", error);
+              throw env.halt()
+                  .now("The %s of group %s can't be saved.".formatted(what, id()), error);
             }
-            chores.after(DISK_RETRY, () -> save(record, saved));
+            if (log.isBusy() && core.asLeader() != null) {
+              resignForFullDisk();
+            }
+            chores.after(DISK_RETRY, () -> insist(what, write, done));
           });
     }
 
     @Override
-    public void saveNow(List<MembershipChange> changes) {
-      files.save(changes);
+    public boolean mayCampaign(long waitedNanos, boolean again) {
+      return (waitedNanos >= GIVE_WAY_NANOS || !givesWay()) && takesTurn(again);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.shredlog.consensus.host;
 
 import io.shredlog.consensus.Membership;
+import io.shredlog.consensus.ReplicaStatus;
 import io.shredlog.consensus.core.Leader;
 import io.shredlog.consensus.core.RaftLog;
 import io.shredlog.runtime.NodeId;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +52,12 @@ final class Leadership<R> {
     openBytes += proposal.command().length;
   }
 
-  /** Appends the held proposals together. They stay held during a transfer, or if this throws. */
+  /**
+   * Appends the held proposals together. They stay held during a transfer, while the log is busy,
+   * or if this throws.
+   */
   void appendHeld() {
-    if (held.isEmpty() || leader.isTransferring()) {
+    if (held.isEmpty() || leader.isTransferring() || log.isBusy()) {
       return;
     }
     long index = log.lastIndex();
@@ -94,15 +99,21 @@ final class Leadership<R> {
     return transfers.getLast();
   }
 
-  /** Hands over to any voter that is in sync. */
-  CompletableFuture<Void> transferToAnyone() {
-    return transferTo(
-        leader.peers().stream()
-            .filter(peer -> peer.inSync() && log.membership().voters().contains(peer.node()))
-            .findFirst()
-            .orElseThrow(
-                () -> Refusal.unavailable("No other replica can take over yet. Try again."))
-            .node());
+  /** The voters that are in sync. */
+  List<NodeId> successors() {
+    return leader.peers().stream()
+        .filter(peer -> peer.inSync() && log.membership().voters().contains(peer.node()))
+        .map(ReplicaStatus.Peer::node)
+        .toList();
+  }
+
+  /** Hands over to a voter that is in sync, and if possible a fit one. */
+  CompletableFuture<Void> transferToAnyone(Predicate<NodeId> fit) {
+    List<NodeId> ready = successors();
+    if (ready.isEmpty()) {
+      throw Refusal.unavailable("No other replica can take over yet. Try again.");
+    }
+    return transferTo(ready.stream().filter(fit).findFirst().orElse(ready.getFirst()));
   }
 
   /** Answers the callers whose wait is over. */

@@ -209,14 +209,14 @@ final class Snapshots {
           files.nextSnapshot().finish(summary);
           return files.nextSnapshot().verify();
         },
-        this::install,
+        verified -> log.whenIdle(() -> install(verified)),
         error -> {
           wantsFresh = error instanceof DamagedException;
           failed(error);
         });
   }
 
-  // On the loop, so that nothing is appended or acknowledged between the check and the reset.
+  // The log is held, so that nothing is appended or acknowledged between the check and the reset.
   private void install(Summary summary) {
     SnapshotPoint point = summary.point();
     busy = false;
@@ -228,15 +228,35 @@ final class Snapshots {
     if (keepsLog && point.index() > Math.min(log.commitIndex(), log.syncedIndex())) {
       return;
     }
-    files.nextSnapshot().replace(files.snapshot());
-    if (keepsLog) {
-      log.snapshotTaken(point); // It leaps over entries that are damaged here.
-    } else {
-      core.install(point);
-    }
+    busy = true;
+    applier.restoring();
+    log.holdDuring(
+        this::putInPlace,
+        () -> {
+          if (keepsLog) {
+            log.snapshotTaken(point); // It leaps over entries that are damaged here.
+            installed(summary);
+          } else {
+            core.install(point, () -> installed(summary));
+          }
+        });
+  }
+
+  private void putInPlace(Runnable done) {
+    chores.perform(
+        env.threads().disk(),
+        () -> files.nextSnapshot().replace(files.snapshot()),
+        done,
+        error -> {
+          throw env.halt()
+              .now("The snapshot of group " + files.id() + " can't be installed.", error);
+        });
+  }
+
+  private void installed(Summary summary) {
     lastBytes = summary.stateBytes();
     appliedBytesAtLast = applier.appliedBytes();
-    LOG.info("Group {} installed a snapshot at index {}.", files.id(), point.index());
+    LOG.info("Group {} installed a snapshot at index {}.", files.id(), summary.point().index());
     restore();
   }
 

@@ -85,7 +85,9 @@ public final class LocalPartition implements Partition {
   void open(PartitionHistory.Factory histories, boolean foundedOnThisDisk) {
     history = histories.create(this);
     log.beforeSending(entries -> Outbound.scrub(this, host.keys, entries));
-    var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine);
+    var spec =
+        GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine)
+            .asOneOfMany();
     replica = host.node.groups().open(spec.withLog(log));
   }
 

@@ -151,7 +151,8 @@ public final class RaftScenario implements Nemesis.Target {
             ? GroupSpec.bootstrap(GROUP, founders, machine)
             : GroupSpec.of(GROUP, founders, founded && founders.contains(node), machine);
     LogStore log = openLog(env);
-    members.put(node, new Member(host.open(spec.withLog(log)), log));
+    members.put(
+        node, new Member(host.open((keepsLog ? spec.asOneOfMany() : spec).withLog(log)), log));
     host.diskWasRolledBack()
         .thenAccept(old -> coverage.reached(old ? "old disk found out" : "disk vouched for"));
   }
