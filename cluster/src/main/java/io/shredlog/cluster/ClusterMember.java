@@ -5,15 +5,19 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.cluster.health.FitnessWatch;
 import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.health.LeaderTable;
+import io.shredlog.cluster.health.LeaderlessWatch;
+import io.shredlog.cluster.health.RoleReach;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.metadata.Controller;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
+import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.Enrolment;
 import io.shredlog.cluster.placement.Founding;
 import io.shredlog.cluster.placement.LeaderFinder;
@@ -76,7 +80,15 @@ public final class ClusterMember {
     this.leaders = new LeaderFinder(env, groups, settings, cache);
     this.metadata = new MetadataClient(env, settings, cache, leaders);
     introduce(settings.founders());
-    this.health = new HealthReporter(env, groups, metadata, leaders);
+    this.health =
+        new HealthReporter(
+            env,
+            groups,
+            metadata,
+            leaders,
+            setup.self().has(Role.LOG)
+                ? Capacity.of(setup.memoryBytes(), env.disk().mostOpenFiles())
+                : 0);
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
     var hosts = placed != null ? placed.hosts() : settings.foundersWith(Role.CONTROLLER);
@@ -87,6 +99,7 @@ public final class ClusterMember {
       var board = new HealthBoard(env, loop, metadata);
       Balancer.start(loop, metadata, board, leaders);
       LeaderTable.start(loop, metadata, board);
+      LeaderlessWatch.start(env, groups, metadata, leaders, health);
     }
   }
 
@@ -171,6 +184,8 @@ public final class ClusterMember {
         (_, _) -> (foundingController != null ? foundingController : openController())::replica);
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health);
+    var fitness = new FitnessWatch(env, setup.self().name(), groups, health);
+    RoleReach.start(env, setup.self(), metadata, fitness);
     var context =
         new NodeContext(
             env,
@@ -182,6 +197,7 @@ public final class ClusterMember {
             hosting,
             leaders,
             health,
+            fitness,
             access,
             streams,
             new ConsumerRouter(loop, metadata, health, access, settings.secure()),

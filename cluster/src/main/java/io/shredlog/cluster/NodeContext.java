@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.health.FitnessWatch;
 import io.shredlog.consensus.GroupHost;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.Env;
@@ -21,6 +22,7 @@ public record NodeContext(
     Hosting hosting,
     Leaders leaders,
     Alarms alarms,
+    FitnessWatch fitness,
     Access access,
     Streams streams,
     Consumers consumers,

@@ -39,6 +39,7 @@ public final class AlteredNodes {
         node.hosting(),
         node.leaders(),
         node.alarms(),
+        node.fitness(),
         node.access(),
         node.streams(),
         router,

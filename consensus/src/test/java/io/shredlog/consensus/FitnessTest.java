@@ -1,9 +1,10 @@
 package io.shredlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class FitnessTest {
   private final TestGroup group = TestGroup.founded(1);

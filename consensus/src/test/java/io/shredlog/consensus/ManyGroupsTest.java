@@ -1,15 +1,15 @@
 package io.shredlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.shredlog.consensus.GroupSpec.Origin;
-import io.shredlog.runtime.NodeId;
+import io.shredlog.simulator.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.shredlog.simulator.SimDisk;
+import org.junit.jupiter.api.Test;
 
 /** The times here are simulated. */
 class ManyGroupsTest {
@@ -76,7 +76,9 @@ class ManyGroupsTest {
   private void open(int node, int from, int to) {
     for (int i = from; i < to; i++) {
       var id = new GroupId("many-%04d".formatted(i));
-      group.host(node).open(GroupSpec.of(id, TestGroup.FOUNDERS, true, new Journal()).asOneOfMany());
+      group
+          .host(node)
+          .open(GroupSpec.of(id, TestGroup.FOUNDERS, true, new Journal()).asOneOfMany());
     }
   }
 

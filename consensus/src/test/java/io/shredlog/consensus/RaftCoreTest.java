@@ -1,7 +1,7 @@
 package io.shredlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import io.shredlog.consensus.core.Effects;
 import io.shredlog.consensus.core.MembershipChange;
 import io.shredlog.consensus.core.Message;
@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** Node 2's core alone, with a disk that does nothing until the test lets it. */
 class RaftCoreTest {
@@ -39,9 +40,16 @@ class RaftCoreTest {
   private final List<Message> sent = new ArrayList<>();
   private final ArrayDeque<Runnable> disk = new ArrayDeque<>();
   private final Effects effects = new Held();
-  private final RaftLog log = new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0), List.of());
+  private final RaftLog log =
+      new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0), List.of());
   private final RaftCore core =
-      new RaftCore(env.self(), env.clock(), new SplittableRandom(1), log, VoteRecord.blank(Standing.SOUND, 0), effects);
+      new RaftCore(
+          env.self(),
+          env.clock(),
+          new SplittableRandom(1),
+          log,
+          VoteRecord.blank(Standing.SOUND, 0),
+          effects);
 
   RaftCoreTest() {
     core.witnessed(0);
@@ -61,7 +69,8 @@ class RaftCoreTest {
     assertThat(log.lastIndex()).isEqualTo(1);
     runDisk();
     assertThat(store.term(2)).isEqualTo(2);
-    assertThat(sent.getLast()).isInstanceOfSatisfying(Accepted.class, m -> assertThat(m.syncedIndex()).isEqualTo(3));
+    assertThat(sent.getLast())
+        .isInstanceOfSatisfying(Accepted.class, m -> assertThat(m.syncedIndex()).isEqualTo(3));
   }
 
   @Test
@@ -94,8 +103,11 @@ class RaftCoreTest {
       world.runFor(Timing.TICK);
       core.tick();
       runDisk();
-      if (!sent.isEmpty() && sent.getLast() instanceof VoteRequest poll && poll.purpose() == Purpose.POLL) {
-        core.receive(LEADER, new VoteReply(poll.term(), poll.ballot(), true, new Sender(1, Standing.SOUND)));
+      if (!sent.isEmpty()
+          && sent.getLast() instanceof VoteRequest poll
+          && poll.purpose() == Purpose.POLL) {
+        core.receive(
+            LEADER, new VoteReply(poll.term(), poll.ballot(), true, new Sender(1, Standing.SOUND)));
       }
       sent.clear();
     }

@@ -25,6 +25,9 @@ public interface LeaseHolder extends AutoCloseable {
   /** Whether the lease holds now. It reads the clock. */
   boolean valid();
 
+  /** Whether renewals have failed for longer than a change of the ledger's leader explains. */
+  boolean overdue();
+
   /** The sink has applied the ledger this far. */
   long position();
 

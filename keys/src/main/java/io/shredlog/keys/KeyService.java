@@ -22,6 +22,7 @@ public final class KeyService {
       tables.serve(hosted);
     }
     view.start();
+    node.fitness().watchFor(view::leaseTrouble);
     return resolver;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
 import io.shredlog.runtime.DiskFullException;
@@ -11,6 +12,7 @@ import io.shredlog.runtime.Env;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -116,6 +118,12 @@ public final class FolderDisk implements Disk {
   @Override
   public long freeBytes() {
     return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long mostOpenFiles() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
   }
 
   @Override

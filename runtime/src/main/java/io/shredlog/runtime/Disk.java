@@ -42,6 +42,11 @@ public interface Disk {
   /** The size of the whole disk. */
   long totalBytes();
 
+  /** How many files and sockets the process may have open. */
+  default long mostOpenFiles() {
+    return Long.MAX_VALUE;
+  }
+
   /** The whole of a small file. */
   default byte[] read(String path) {
     try (DiskFile file = open(path)) {

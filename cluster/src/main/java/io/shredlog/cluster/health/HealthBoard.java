@@ -30,7 +30,7 @@ public final class HealthBoard {
   /** A new leader has heard from every working node by then. */
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
-  private static final Report NO_REPORT = new Report(List.of(), 0, 0, 0, List.of(), List.of());
+  private static final Report NO_REPORT = new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0);
 
   private record Heard(Report report, long atNanos) {}
 

@@ -16,7 +16,8 @@ public final class HealthCalls {
       long totalBytes,
       int lagging,
       List<GroupSize> led,
-      List<Lead> leads) {}
+      List<Lead> leads,
+      int partitionCapacity) {}
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}

@@ -44,12 +44,15 @@ public final class HealthReporter implements Alarms {
   private final GroupSizes sizes;
   private final Metadata metadata;
   private final Leaders leaders;
+  private final int partitionCapacity;
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
   private List<Lead> leads = List.of();
   private long reportDueNanos;
 
-  public HealthReporter(Env env, GroupHost groups, Metadata metadata, Leaders leaders) {
+  public HealthReporter(
+      Env env, GroupHost groups, Metadata metadata, Leaders leaders, int partitionCapacity) {
+    this.partitionCapacity = partitionCapacity;
     this.groups = groups;
     this.sizes = new GroupSizes(env, groups);
     this.env = env;
@@ -145,7 +148,8 @@ public final class HealthReporter implements Alarms {
             env.disk().totalBytes(),
             (int) lagging,
             sizes.latest(),
-            led);
+            led,
+            partitionCapacity);
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
   }
 }

@@ -213,9 +213,19 @@ public final class LeaderFinder implements Leaders {
                 if (refusal.kind() == Refusal.Kind.TIMED_OUT) {
                   mayHaveHappened = true;
                   lastSilent = target;
+                  passOver(target);
                 }
                 retry(refusal);
               });
+    }
+
+    /** A call may end with its first try, so the next must not begin with the same silent node. */
+    private void passOver(NodeId silent) {
+      List<NodeId> hosts = hosts(group);
+      if (!hosts.isEmpty()) {
+        NodeId next = hosts.get((hosts.indexOf(silent) + 1) % hosts.size());
+        lastToAnswer.compute(group, (_, last) -> last == null || last.equals(silent) ? next : last);
+      }
     }
 
     /** Takes the hosts in turn, passing once over one that has just kept silent. */

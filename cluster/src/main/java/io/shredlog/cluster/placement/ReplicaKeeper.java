@@ -20,13 +20,21 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Opens and deletes a node's replicas, one pass at a time, until they match the placements. */
 public final class ReplicaKeeper implements Hosting {
   private static final Duration RETRY = Duration.ofSeconds(1);
+
+  /** More would fill the disk workers' queue, in which every group's syncs wait. */
+  private static final int MOST_AT_ONCE = 16;
+
+  /** Each is an election. */
+  private static final int MOST_HANDOVERS_A_TICK = 200;
 
   private final Env env;
   private final Loop loop;
@@ -69,7 +77,12 @@ public final class ReplicaKeeper implements Hosting {
   }
 
   private void tick() {
-    open.values().forEach(Steward::tick);
+    int handovers = 0;
+    for (Steward steward : open.values()) {
+      if (steward.tick(handovers < MOST_HANDOVERS_A_TICK ? host::isFit : _ -> false)) {
+        handovers++;
+      }
+    }
     proceed();
   }
 
@@ -115,21 +128,40 @@ public final class ReplicaKeeper implements Hosting {
   }
 
   private CompletableFuture<?> openMissing() {
-    var opened = new ArrayList<CompletableFuture<Void>>();
-    for (Placement placement : placedHere(metadata.image())) {
-      Factory factory = factories.get(placement.kind());
-      if (factory != null && !open.containsKey(placement.group())) {
-        boolean founded = placement.foundedOn(env.self(), host.diskId());
-        opened.add(
-            env.threads()
-                .disk()
-                .submit(() -> factory.open(placement, founded))
-                .thenAcceptAsync(
-                    hosted -> open.put(placement.group(), new Steward(env, loop, metadata, hosted)),
-                    loop));
-      }
+    List<Placement> missing =
+        placedHere(metadata.image()).stream()
+            .filter(p -> factories.containsKey(p.kind()) && !open.containsKey(p.group()))
+            .sorted(Comparator.comparing(Placement::kind))
+            .toList();
+    // Partitions come last, and give way to whatever has been placed or registered meanwhile.
+    return inTurns(
+        missing, p -> openAgain && p.kind() == GroupKind.PARTITION ? Futures.done() : open(p));
+  }
+
+  private CompletableFuture<Void> open(Placement placement) {
+    Factory factory = Objects.requireNonNull(factories.get(placement.kind()));
+    boolean founded = placement.foundedOn(env.self(), host.diskId());
+    return env.threads()
+        .disk()
+        .submit(() -> factory.open(placement, founded))
+        .thenAcceptAsync(
+            hosted -> open.put(placement.group(), new Steward(env, loop, metadata, hosted)), loop);
+  }
+
+  /**
+   * Does the work for each item in order, a few at a time. It tries them all, even if some fail.
+   */
+  private <T> CompletableFuture<Void> inTurns(
+      List<T> items, Function<T, CompletableFuture<Void>> work) {
+    var started = new ArrayList<CompletableFuture<Void>>();
+    for (T item : items) {
+      CompletableFuture<Void> before =
+          started.size() < MOST_AT_ONCE
+              ? Futures.done()
+              : started.get(started.size() - MOST_AT_ONCE);
+      started.add(before.exceptionally(_ -> null).thenComposeAsync(_ -> work.apply(item), loop));
     }
-    return Futures.all(opened);
+    return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new));
   }
 
   /** Deletes only on the controller's latest word: an image from before a restart may be old. */
@@ -147,13 +179,9 @@ public final class ReplicaKeeper implements Hosting {
   }
 
   private CompletableFuture<Void> deleteStrays(Image image, List<GroupId> stored) {
-    var deleted = new ArrayList<CompletableFuture<Void>>();
-    for (GroupId stray : strays(image, stored)) {
-      Steward steward = open.remove(stray);
-      deleted.add(steward != null ? steward.hosted().delete() : deleteUnhosted(stray));
-    }
+
     List<String> gone = gone(image);
-    return Futures.all(deleted)
+    return inTurns(strays(image, stored), this::delete)
         .thenCompose(
             _ ->
                 metadata.update(
@@ -167,7 +195,11 @@ public final class ReplicaKeeper implements Hosting {
                                 })));
   }
 
-  private CompletableFuture<Void> deleteUnhosted(GroupId group) {
+  private CompletableFuture<Void> delete(GroupId group) {
+    Steward steward = open.remove(group);
+    if (steward != null) {
+      return steward.hosted().delete();
+    }
     return host.find(group).map(replica -> replica.delete()).orElseGet(() -> host.delete(group));
   }
 

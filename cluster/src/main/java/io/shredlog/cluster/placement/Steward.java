@@ -14,6 +14,7 @@ import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** While its replica leads, brings a group's members and leader into line with its placement. */
@@ -42,11 +43,12 @@ final class Steward {
     return hosted;
   }
 
-  void tick() {
+  /** Gives whether it began a handover, which it does only to a node that may be given one. */
+  boolean tick(Predicate<NodeId> mayBeGiven) {
     ReplicaStatus status = replica.status();
     Placement placement = Placement.find(metadata.image(), replica.id());
     if (busy || placement == null || !status.leading()) {
-      return;
+      return false;
     }
     if (!matches(status.membership(), placement)) {
       busy = true;
@@ -57,7 +59,7 @@ final class Steward {
               .thenCompose(latest -> latest == null ? Futures.done() : step(latest)),
           _ -> busy = false,
           _ -> busy = false);
-      return;
+      return false;
     }
     // Moving these leaders evens no load, and a new ledger leader delays erasures.
     boolean anyLeaderWillDo =
@@ -66,10 +68,14 @@ final class Steward {
     boolean ready =
         status.peers().stream().anyMatch(peer -> peer.node().equals(preferred) && peer.inSync());
     ticksPreferredInSync = ready && !anyLeaderWillDo ? ticksPreferredInSync + 1 : 0;
-    if (ticksPreferredInSync >= TICKS_BEFORE_HAND_OVER && !preferred.equals(env.self())) {
+    if (ticksPreferredInSync >= TICKS_BEFORE_HAND_OVER
+        && !preferred.equals(env.self())
+        && mayBeGiven.test(preferred)) {
       ticksPreferredInSync = 0;
       replica.transferLeadership(preferred);
+      return true;
     }
+    return false;
   }
 
   private static boolean matches(Membership members, Placement placement) {

@@ -13,6 +13,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthReporter;
+import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.Holding;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.placement.Planner;
@@ -21,6 +22,7 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -88,27 +90,32 @@ public final class StreamCatalog implements Streams {
             wanted.retentionBytes());
     return health
         .overview()
-        .thenApply(
-            overview ->
-                overview.nodes().stream()
-                    .filter(node -> !node.up())
-                    .map(NodeHealth::node)
-                    .collect(Collectors.toSet()))
-        .thenCompose(silent -> metadata.update(tx -> add(tx, wanted, stream, silent)))
+        .thenCompose(overview -> metadata.update(tx -> add(tx, wanted, stream, overview.nodes())))
         .thenCompose(_ -> metadata.awaitSpread())
         .thenCompose(_ -> awaitLeaders(stream, env.clock().nanos() + LEADER_WAIT.toNanos()))
         .thenApply(_ -> stream);
   }
 
-  private static void add(Transaction tx, NewStream wanted, StreamInfo stream, Set<NodeId> silent) {
+  private static void add(
+      Transaction tx, NewStream wanted, StreamInfo stream, List<NodeHealth> nodes) {
     StreamInfo existing = tx.get(StreamInfo.TABLE, stream.name());
     if (existing != null && existing.id().equals(stream.id())) {
       return;
     }
     check(tx, wanted);
     tx.put(StreamInfo.TABLE, stream.name(), stream);
-    var planner = new Planner(tx, GroupKind.PARTITION, silent);
-    for (Placement placement : planner.place(stream.id(), stream.partitions())) {
+    Set<NodeId> silent =
+        nodes.stream().filter(node -> !node.up()).map(NodeHealth::node).collect(Collectors.toSet());
+    List<Placement> placed =
+        new Planner(tx, GroupKind.PARTITION, silent).place(stream.id(), stream.partitions());
+    Capacity.require(
+        tx,
+        placed,
+        nodes.stream()
+            .filter(node -> node.report().partitionCapacity() > 0)
+            .collect(
+                Collectors.toMap(NodeHealth::node, node -> node.report().partitionCapacity())));
+    for (Placement placement : placed) {
       tx.put(Placement.TABLE, placement.group().name(), placement);
     }
     Placements.listCopies(tx, stream, hosts(tx, stream));

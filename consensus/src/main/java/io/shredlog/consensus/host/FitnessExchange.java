@@ -26,7 +26,8 @@ final class FitnessExchange {
   private final Env env;
   private final Supplier<Collection<NodeId>> peers;
   private final Map<NodeId, Long> heardAtNanos = new ConcurrentHashMap<>();
-  private volatile Fitness own = Fitness.FIT; private volatile boolean hasFitPeer = true;
+  private volatile Fitness own = Fitness.FIT;
+  private volatile boolean hasFitPeer = true;
 
   FitnessExchange(Env env, Supplier<Collection<NodeId>> peers) {
     this.env = env;

@@ -15,6 +15,7 @@ import java.time.Duration;
 final class Lease implements LeaseHolder {
   private static final Duration RENEW_EVERY = Duration.ofMillis(400);
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+  private static final long OVERDUE_AFTER_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long WIPE_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** However fast erasures come, the leader hears of progress 2,500 times a second at most. */
@@ -73,6 +74,11 @@ final class Lease implements LeaseHolder {
   @Override
   public boolean valid() {
     return !closed && clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos();
+  }
+
+  @Override
+  public boolean overdue() {
+    return clock.nanos() - renewedAtNanos >= OVERDUE_AFTER_NANOS;
   }
 
   @Override

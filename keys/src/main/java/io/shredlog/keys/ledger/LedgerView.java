@@ -18,6 +18,7 @@ import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -160,6 +161,14 @@ public final class LedgerView {
     return Refusal.unavailable(
         "The key registry is out of reach: this node has no lease from the keepers."
             + " See `shredlog cluster status`, and try again.");
+  }
+
+  /** Why this node would be a bad leader: it can't work, or soon can't, without a lease. */
+  public Optional<String> leaseTrouble() {
+    LeaseHolder held = lease;
+    return fenced || (held != null && !held.overdue())
+        ? Optional.empty()
+        : Optional.of("It can't renew its lease from the keepers. Check its network to them.");
   }
 
   /** A drill may become the owner, and a node with no lease may have been fenced. */

@@ -79,10 +79,11 @@ final class Clients {
 
   /** Every producer has that event, or a later one, acknowledged. */
   void demandAppendsFrom(int event) {
-    site.demand(
-        "appends succeed",
-        () -> producers.stream().allMatch(producer -> producer.lastAcknowledged() >= event),
-        site::describeReplicas);
+    site.demand("appends succeed", () -> haveAppended(event), site::describeReplicas);
+  }
+
+  boolean haveAppended(int event) {
+    return producers.stream().allMatch(producer -> producer.lastAcknowledged() >= event);
   }
 
   void demandReadersCatchUp(Supplier<String> circumstances) {

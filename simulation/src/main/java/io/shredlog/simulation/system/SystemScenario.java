@@ -80,6 +80,7 @@ public final class SystemScenario implements Nemesis.Target {
             Arrays.stream(Step.values()).map(SystemScenario::faultIn),
             Arrays.stream(Trap.values()).map(Trap::label),
             Blackouts.required(),
+            RoleCuts.required(),
             Stream.of(
                 "migration: retired",
                 "migration: retired again",
@@ -184,6 +185,7 @@ public final class SystemScenario implements Nemesis.Target {
     }
     sometimes(5, registry::loseTheKeepers);
     sometimes(4, registry::strandLeaseHolder);
+    sometimes(8, new RoleCuts(cast)::cutOffLeader);
     sometimes(60, registry::loseZone);
     sometimes(30, registry::deposeShardLeader);
     sometimes(40, registry::overtakeKeys);
