@@ -76,7 +76,7 @@ class DiskReserveTest {
   @Test
   void aScrubRewritesOneFileAtATimeOnANearlyFullDisk() {
     writeHistory();
-    shrink(3, 0);
+
     quayside.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("7"), null, null));
 
     long[] onRoomy = {0};
@@ -84,6 +84,8 @@ class DiskReserveTest {
         peak(
             15,
             () -> {
+              // A rewrite empties the journal, which would make room.
+              shrink(3, 0);
               onRoomy[0] = Math.max(onRoomy[0], rewrites(2));
               return rewrites(3);
             });
