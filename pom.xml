@@ -19,6 +19,7 @@
     <module>keeper</module>
     <module>keys</module>
     <module>log</module>
+    <module>planted-fault</module>
     <module>migration</module>
     <module>policies</module>
     <module>reader</module>

@@ -6,7 +6,7 @@
     <fileSet>
       <directory>${project.build.directory}/shredlog</directory>
       <outputDirectory/>
-      <includes><include>bin/*</include><include>lib/*.jar</include><include>share/*</include><include>maven/**/*.jar</include><include>maven/**/*.pom</include></includes>
+      <includes><include>bin/*</include><include>lib/*.jar</include><include>share/*</include><include>testing/*.jar</include><include>maven/**/*.jar</include><include>maven/**/*.pom</include></includes>
     </fileSet>
     <fileSet>
       <directory>..</directory>

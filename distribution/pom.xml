@@ -10,6 +10,7 @@
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-benchmark</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-reader</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>runtime</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-planted-fault</artifactId><version>${project.version}</version><scope>provided</scope></dependency>
   </dependencies>
 
   <build>
@@ -56,6 +57,17 @@
               <!-- Jackson 2, which Kafka brings, and Jackson 3 have the same artifact names. -->
               <prependGroupId>true</prependGroupId>
               <outputDirectory>${project.build.directory}/shredlog/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- Outside lib, so that it is on no class path unless a test puts it there. -->
+          <execution>
+            <id>testing</id>
+            <phase>package</phase>
+            <goals><goal>copy-dependencies</goal></goals>
+            <configuration>
+              <includeArtifactIds>shredlog-planted-fault</includeArtifactIds>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/shredlog/testing</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -9,5 +9,6 @@
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-simulator</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-cluster</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-planted-fault</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

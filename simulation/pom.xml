@@ -9,5 +9,6 @@
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-simulator</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>runtime</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-planted-fault</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

@@ -12,6 +12,9 @@ public final class Clusters {
   /** The repository's launcher. */
   public static final Path LAUNCHER = Path.of(System.getProperty("shredlog.root"), "shredlog");
 
+  /** The package that it starts. */
+  public static final Path PACKAGE = LAUNCHER.resolveSibling("distribution/target/shredlog");
+
   private Clusters() {}
 
   /** Three nodes and four keepers, unless the options for {@code local start} say otherwise. */

@@ -11,9 +11,11 @@ import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.promises.Campaign;
 import io.shredlog.benchmark.promises.Fault;
+import io.shredlog.benchmark.promises.PlantedMismatch;
 import io.shredlog.benchmark.promises.PromiseCheck;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -46,7 +48,10 @@ final class RunOptions {
       List<Fault> faults,
       int roundsDuring,
       int roundsAfter) {
-    try (var cluster = startCluster(4 * workload.diskBytesNeeded(), wrapper)) {
+    var planting =
+        new ArrayList<>(PlantedMismatch.wrapper(Shredlog.ownLauncher().getParent().getParent()));
+    planting.addAll(wrapper);
+    try (var cluster = startCluster(4 * workload.diskBytesNeeded(), planting)) {
       return checkPromises(
           Site.of(cluster),
           workload,

@@ -15,7 +15,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
-import io.shredlog.migration.backfill.InsecurePlantedFault;
+import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.records.Event;
 import io.shredlog.simulator.SimDisk;
 import java.time.Duration;

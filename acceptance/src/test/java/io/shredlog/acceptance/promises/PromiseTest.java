@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class PromiseTest {
   private static final Workload WORKLOAD = new Workload(40_000, 6_000, 3, 500, 1, 5, 600, 0);
 
-  private final LocalCluster cluster = Clusters.start();
+  private final LocalCluster cluster =
+      LocalCluster.start(Clusters.LAUNCHER, PlantedMismatch.wrapper(Clusters.PACKAGE));
   private final Quayside quayside =
       new Quayside(Site.of(cluster), WORKLOAD, 1, _ -> {}, Transcript.NONE);
   private final Saboteur saboteur = new Saboteur(cluster, quayside);

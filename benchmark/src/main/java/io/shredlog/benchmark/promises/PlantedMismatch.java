@@ -21,6 +21,12 @@ public final class PlantedMismatch {
 
   private PlantedMismatch() {}
 
+  /** A wrapper for the servers of the package in that folder, without which they plant nothing. */
+  public static List<String> wrapper(Path home) {
+    return List.of(
+        "env", "SHREDLOG_CLASSPATH=" + home.resolve("testing/shredlog-planted-fault.jar"));
+  }
+
   /**
    * Starts the backfill with the fault, waits for the alarm, and starts it again without. Returns
    * the seconds from the backfill's start to the alarm.

@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LargeEvents;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.RangeFilter;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.history.Build;
@@ -26,6 +27,8 @@ import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,9 @@ public final class Sealer {
 
   /** A person takes far more memory here than the few bytes with which an event can name them. */
   private static final int MAX_PEOPLE = 64 << 10;
+
+  private static final Optional<RangeFilter.Factory> FILTERS =
+      ServiceLoader.load(RangeFilter.Factory.class, Sealer.class.getClassLoader()).findFirst();
 
   /** The sealed file, or none if some of the findings are not quarantined. */
   public record Outcome(@Nullable RangeRef file, List<FindingGroup> findings) {}
@@ -121,7 +127,7 @@ public final class Sealer {
     private final Scratch scratch;
     private final StreamRules rules;
     private final OldEvents source;
-    private final @Nullable InsecurePlantedFault fault;
+    private final @Nullable RangeFilter filter;
     private final Draft draft;
     private final Draft keyIds;
     private final RangeWriter writer;
@@ -152,7 +158,8 @@ public final class Sealer {
               build.from(index),
               build.to(index),
               largestEventBytes);
-      this.fault = InsecurePlantedFault.read(env.disk(), history.partition().id().stream());
+      String stream = history.partition().id().stream();
+      this.filter = FILTERS.flatMap(factory -> factory.forRange(env.disk(), stream)).orElse(null);
       this.draft = history.shelf().draft(0);
       this.keyIds = history.shelf().draft(0);
       this.writer = new RangeWriter(draft);
@@ -234,7 +241,7 @@ public final class Sealer {
     private CompletableFuture<Void> write(Part part) {
       EventBatch sealed = scratch.spare.clear();
       part.plan.seal(env.entropy(), sealed);
-      sealed = fault == null ? sealed : fault.plant(part.plan, sealed);
+      sealed = filter == null ? sealed : filter.apply(part.plan, sealed);
       for (int event = 0; event < sealed.count(); event++) {
         scratch.batches.add(sealed, event);
         if (scratch.batches.openBytes() >= BLOCK_BYTES) {

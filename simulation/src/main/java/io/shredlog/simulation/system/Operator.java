@@ -10,7 +10,7 @@ import io.shredlog.keeper.erasure.CopyDesk;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
-import io.shredlog.migration.backfill.InsecurePlantedFault;
+import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.runtime.Futures;
 import io.shredlog.simulation.Coverage;
 import io.shredlog.simulator.SimMachine;

@@ -1,7 +1,8 @@
-package io.shredlog.migration.backfill;
+package io.shredlog.planted;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.log.RangeFilter;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Disk;
@@ -9,17 +10,18 @@ import io.shredlog.sealing.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the backfill go wrong on purpose, to show that the auditor notices. It acts only while the
- * node's data folder has a file named {@value #FILE} that names the stream, as in {@code orders
- * drop refund}. No command, setting or request can turn it on.
+ * Makes the backfill go wrong on purpose, to show that the auditor notices. It acts only if this
+ * jar is on the node's class path, which it never is by default, and while the node's data folder
+ * has a file named {@value #FILE} that names the stream, as in {@code orders drop refund}.
  */
-public final class InsecurePlantedFault {
+public final class InsecurePlantedFault implements RangeFilter {
   public static final String FILE = "INSECURE-plant-fault";
 
   private static final Logger LOG = LoggerFactory.getLogger(InsecurePlantedFault.class);
@@ -47,24 +49,27 @@ public final class InsecurePlantedFault {
     this.entityType = entityType;
   }
 
-  /** The fault that the file asks for in that stream, if any. */
-  static @Nullable InsecurePlantedFault read(Disk disk, String stream) {
-    if (!disk.exists(FILE)) {
-      return null;
+  /** Finds the fault that the file asks for in a stream, if any. */
+  public static final class Finder implements RangeFilter.Factory {
+    @Override
+    public Optional<RangeFilter> forRange(Disk disk, String stream) {
+      if (!disk.exists(FILE)) {
+        return Optional.empty();
+      }
+      String[] words = new String(disk.read(FILE), UTF_8).strip().split("\\s+", 3);
+      if (words.length < 3 || !words[0].equals(stream)) {
+        return Optional.empty();
+      }
+      return Arrays.stream(Kind.values())
+          .filter(kind -> kind.name().equalsIgnoreCase(words[1]))
+          .<RangeFilter>map(kind -> new InsecurePlantedFault(kind, words[2]))
+          .findAny();
     }
-    String[] words = new String(disk.read(FILE), UTF_8).strip().split("\\s+", 3);
-    if (words.length < 3 || !words[0].equals(stream)) {
-      return null;
-    }
-    return Arrays.stream(Kind.values())
-        .filter(kind -> kind.name().equalsIgnoreCase(words[1]))
-        .map(kind -> new InsecurePlantedFault(kind, words[2]))
-        .findAny()
-        .orElse(null);
   }
 
   /** The sealed events, with the fault in them if it is yet to be planted and can be. */
-  EventBatch plant(Plan plan, EventBatch sealed) {
+  @Override
+  public EventBatch apply(Plan plan, EventBatch sealed) {
     int[] ofType =
         IntStream.range(0, sealed.count()).filter(e -> plan.type(e).equals(entityType)).toArray();
     boolean needsTwo = kind == Kind.REORDER || (kind == Kind.REPEAT && earlier == null);

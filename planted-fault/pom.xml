@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.shredlog</groupId><artifactId>shredlog</artifactId><version>0.1.0-SNAPSHOT</version></parent>
+  <artifactId>shredlog-planted-fault</artifactId>
+  <description>For tests only: makes a backfill go wrong, to show that the audit notices.</description>
+
+  <dependencies>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-log</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>
