@@ -13,6 +13,7 @@ import io.shredlog.migration.api.MigrationReport;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import java.time.Duration;
@@ -192,6 +193,7 @@ class MigrationTest {
             .map(t -> t.entityType() + " " + t.oldCount() + " " + t.newCount())
             .toList());
     report.history().forEach(type -> assertEquals(type.oldChecksum(), type.newChecksum()));
+    assertEquals(List.of(new Opened("order", 40)), report.live());
     assertEquals(List.of(new MigrationReport.Consumer("app", "open", true)), report.consumers());
     assertEquals(
         List.of("deleted", "deleted", "deleted"),

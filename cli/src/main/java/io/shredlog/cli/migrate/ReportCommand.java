@@ -22,7 +22,9 @@ final class ReportCommand extends MigrationCommand {
         describe(report.status()).stripTrailing() + "\n",
         "Policy version %d, SHA-256 %s\n".formatted(report.policyVersion(), report.policySha256()),
         "History, read back from both streams:\n" + checked(report.history()),
-        "Live events, read back from both streams:\n" + checked(report.live()),
+        "Live events, which both streams share:\n"
+            + Text.table(
+                List.of("TYPE", "OPENED"), report.live(), t -> List.of(t.entityType(), t.events())),
         mismatches(report.mismatches()),
         FindingCommands.describe(report.findings()),
         Text.table(

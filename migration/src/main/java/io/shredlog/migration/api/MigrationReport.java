@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param policySha256 the digest of the policy's latest text
  * @param history the comparison of events below the markers
- * @param live the comparison of events from the markers on
+ * @param live what has been opened of the events from the markers on, which both streams share
  * @param journal every step and every operator's action, oldest first
  */
 public record MigrationReport(
@@ -16,7 +16,7 @@ public record MigrationReport(
     int policyVersion,
     String policySha256,
     List<Checked> history,
-    List<Checked> live,
+    List<Opened> live,
     List<Mismatch> mismatches,
     List<FindingGroup> findings,
     List<Consumer> consumers,

@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.log.LargeEvents;
 import io.shredlog.log.Partition;
 import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Pool;
@@ -16,12 +17,15 @@ import java.util.function.Function;
  * replica's disk through the consumers' read path, and knows nothing of the backfill.
  */
 public final class Auditor {
+  /** The tallies of every type, and the types that differ. */
+  public record Verdict(List<TypeTally> tallies, List<Mismatch> mismatches) {}
+
   /**
-   * The tallies of every type, and the types that differ.
+   * What opened of some live events.
    *
-   * @param firstUnopenable the first offset that opens in neither stream, or -1
+   * @param firstUnopenable the first offset that does not open, or -1
    */
-  public record Verdict(List<TypeTally> tallies, List<Mismatch> mismatches, long firstUnopenable) {}
+  public record LiveVerdict(List<Opened> opened, long firstUnopenable) {}
 
   private final Env env;
   private final LedgerEnd ledgerEnd;
@@ -41,8 +45,18 @@ public final class Auditor {
   /** Compares a generation with the one before it, from one offset up to another. */
   public CompletableFuture<Verdict> audit(Partition partition, int generation, long from, long to) {
     var extent = new Comparison.Extent(partition, generation, from, to, sealedPageBytes);
-    Function<Comparison.Scratch, CompletableFuture<Verdict>> work =
-        scratch -> new Comparison(extent, scratch, ledgerEnd).run(env);
+    return withScratch(partition, scratch -> new Comparison(extent, scratch, ledgerEnd).run(env));
+  }
+
+  /** Opens events from a generation's marker on, which both streams share. */
+  public CompletableFuture<LiveVerdict> open(
+      Partition partition, int generation, long from, long to) {
+    var extent = new Comparison.Extent(partition, generation, from, to, sealedPageBytes);
+    return withScratch(partition, scratch -> new LiveCheck(extent, scratch.newPage()).run(env));
+  }
+
+  private <T> CompletableFuture<T> withScratch(
+      Partition partition, Function<Comparison.Scratch, CompletableFuture<T>> work) {
     return partition
         .largeEvents()
         .run(

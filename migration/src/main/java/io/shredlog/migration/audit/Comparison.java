@@ -2,7 +2,6 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.log.EventPage;
 import io.shredlog.log.Partition;
-import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
 import io.shredlog.migration.api.Mismatch.Cause;
 import io.shredlog.records.EventBatch;
@@ -32,7 +31,7 @@ final class Comparison {
   private final Extent extent;
   private final Side old;
   private final Side fresh;
-  private final boolean shared;
+
   private final LedgerEnd ledgerEnd;
   private final Tallies tallies = new Tallies();
   private boolean caughtUp;
@@ -41,15 +40,8 @@ final class Comparison {
     this.ledgerEnd = ledgerEnd;
     this.extent = extent;
 
-    // From the marker on, both views open the same stored bytes in the same way.
-    PartitionState state = extent.partition.state();
-    this.shared =
-        state.generation() >= extent.generation && extent.from >= state.marker(extent.generation);
     this.fresh = new Side(extent, new View(extent.generation, true, true), scratch.newPage);
-    this.old =
-        shared
-            ? fresh
-            : new Side(extent, new View(extent.generation - 1, true, true), scratch.oldPage);
+    this.old = new Side(extent, new View(extent.generation - 1, true, true), scratch.oldPage);
   }
 
   CompletableFuture<Auditor.Verdict> run(Env env) {
@@ -87,9 +79,7 @@ final class Comparison {
       return Cause.MISSING;
     }
     if (old.isUnopenable() && fresh.isUnopenable()) {
-      // The streams share their live events, so this is no difference, and retirement loses
-      // nothing.
-      tallies.opensInNeither(offset);
+      // That is no difference, and retirement loses nothing.
       return null;
     }
     if (old.isUnopenable() || fresh.isUnopenable()) {
@@ -120,9 +110,7 @@ final class Comparison {
       tallies.of(old.type()).addBoth(old.events(), old.event());
     }
     old.advance();
-    if (!shared) {
-      fresh.advance();
-    }
+    fresh.advance();
   }
 
   private void takeDifferent(long offset, Cause difference) {

@@ -22,7 +22,6 @@ final class Tallies {
 
   private final Map<String, OfType> byType = new HashMap<>();
   private final CRC32C crc = new CRC32C();
-  private long firstUnopenable = -1;
 
   /** One type's running figures. */
   final class OfType {
@@ -60,10 +59,6 @@ final class Tallies {
     }
   }
 
-  void opensInNeither(long offset) {
-    firstUnopenable = firstUnopenable < 0 ? offset : firstUnopenable;
-  }
-
   OfType of(String type) {
     OfType known = byType.get(type);
     return known != null ? known : byType.computeIfAbsent(type, _ -> new OfType());
@@ -93,7 +88,7 @@ final class Tallies {
                         partition, type, t.firstDifference, t.oldCount, t.newCount, t.cause));
               }
             });
-    return new Auditor.Verdict(tallies, mismatches, firstUnopenable);
+    return new Auditor.Verdict(tallies, mismatches);
   }
 
   private long summary(EventBatch events, int event) {

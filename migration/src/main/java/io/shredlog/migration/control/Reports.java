@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.migration.api.MigrationReport;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Progress;
@@ -26,7 +27,7 @@ final class Reports {
         OrderedPolicy.versionOf(survey.rows(), survey.stream()),
         Sha256.hex(policy.getBytes(UTF_8)),
         checked(survey.gather(Progress::historyTallies)),
-        checked(survey.gather(Progress::liveTallies)),
+        Opened.sum(survey.gather(Progress::liveTallies)),
         survey.mismatches(),
         survey.findings(),
         ConsumerInfo.of(survey.rows(), survey.stream()).stream()

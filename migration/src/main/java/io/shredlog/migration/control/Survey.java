@@ -8,6 +8,7 @@ import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Progress;
@@ -77,7 +78,7 @@ record Survey(
         sum(Progress::eventsTotal),
         sum(p -> isVoid(p) ? 0 : p.eventsSealed()),
         sum(p -> isVoid(p) ? 0 : p.eventsVerified()),
-        gather(Progress::liveTallies).stream().mapToLong(tally -> tally.newCount()).sum(),
+        gather(Progress::liveTallies).stream().mapToLong(Opened::events).sum(),
         findingEvents(false),
         findingEvents(true),
         mismatches().size(),

@@ -1,6 +1,7 @@
 package io.shredlog.migration.history;
 
 import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,8 +27,8 @@ public record Build(
     List<TypeTally> tallies,
     Tail tail) {
 
-  /** The audit of the events from the marker on. It does not go past a mismatch. */
-  public record Tail(long verifiedTo, List<TypeTally> tallies, List<Mismatch> mismatches) {}
+  /** What has been opened of the events from the marker on. */
+  public record Tail(long verifiedTo, List<Opened> tallies) {}
 
   /** A build with nothing sealed yet. */
   public static Build of(Note.Planned plan) {
@@ -38,7 +39,7 @@ public record Build(
         plan.bounds(),
         Collections.nCopies(plan.bounds().size() - 1, Range.UNSEALED),
         List.of(),
-        new Tail(plan.bounds().getLast(), List.of(), List.of()));
+        new Tail(plan.bounds().getLast(), List.of()));
   }
 
   public long start() {
@@ -77,10 +78,7 @@ public record Build(
 
   /** Every mismatch that stands. */
   public List<Mismatch> mismatches() {
-    return Stream.concat(
-            ranges.stream().flatMap(range -> range.mismatches().stream()),
-            tail.mismatches().stream())
-        .toList();
+    return ranges.stream().flatMap(range -> range.mismatches().stream()).toList();
   }
 
   /** The state after a note of this generation. */
@@ -123,12 +121,7 @@ public record Build(
             ? Collections.nCopies(ranges.size(), Range.UNSEALED)
             : ranges.stream().map(r -> r.mismatches().isEmpty() ? r : r.reopened()).toList();
     return new Build(
-        generation,
-        next.round(),
-        bounds,
-        kept,
-        next.discardAll() ? List.of() : tallies,
-        new Tail(tail.verifiedTo(), tail.tallies(), List.of()));
+        generation, next.round(), bounds, kept, next.discardAll() ? List.of() : tallies, tail);
   }
 
   private Build seal(Note.Sealed note) {
@@ -157,13 +150,11 @@ public record Build(
   }
 
   private Build auditTail(Note.TailAudited note) {
-    if (note.from() != tail.verifiedTo() || !tail.mismatches().isEmpty()) {
+    if (note.from() != tail.verifiedTo()) {
       return this;
     }
-    Tail next =
-        note.mismatches().isEmpty()
-            ? new Tail(note.to(), sum(tail.tallies(), note.tallies()), List.of())
-            : new Tail(note.from(), tail.tallies(), note.mismatches());
+    var opened = Stream.concat(tail.tallies().stream(), note.tallies().stream()).toList();
+    var next = new Tail(note.to(), Opened.sum(opened));
     return new Build(generation, round, bounds, ranges, tallies, next);
   }
 

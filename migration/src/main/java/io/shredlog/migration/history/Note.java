@@ -3,6 +3,7 @@ package io.shredlog.migration.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.NodeId;
@@ -50,13 +51,7 @@ public sealed interface Note {
       int generation, int round, int index, List<TypeTally> tallies, List<Mismatch> mismatches)
       implements Note {}
 
-  /** The auditor's verdict on offsets from the marker on. */
-  record TailAudited(
-      int generation,
-      int round,
-      long from,
-      long to,
-      List<TypeTally> tallies,
-      List<Mismatch> mismatches)
+  /** What the auditor opened of offsets from the marker on. */
+  record TailAudited(int generation, int round, long from, long to, List<Opened> tallies)
       implements Note {}
 }

@@ -3,6 +3,7 @@ package io.shredlog.migration.model;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.Mismatch;
+import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
 import io.shredlog.runtime.Method;
 import java.util.List;
@@ -26,7 +27,7 @@ public record Progress(
     List<FindingGroup> findings,
     List<Mismatch> mismatches,
     List<TypeTally> historyTallies,
-    List<TypeTally> liveTallies) {
+    List<Opened> liveTallies) {
 
   /** Asks a partition's leader. */
   public static final Method<Query, Progress> ASK =

@@ -223,7 +223,6 @@ final class Desk {
     Build.Tail tail = facts.build.tail();
     if (facts.nanos - tailDueAtNanos < 0
         || tail.verifiedTo() >= facts.endOffset
-        || !tail.mismatches().isEmpty()
         || !isFree(worker, Task.Kind.AUDIT_TAIL, -1)) {
       return null;
     }

@@ -163,19 +163,14 @@ public final class Jobs {
 
   private CompletableFuture<Note> auditTail(History history, Task task) {
     return auditor
-        .audit(history.partition(), task.generation(), task.from(), task.to())
+        .open(history.partition(), task.generation(), task.from(), task.to())
         .thenApply(
             verdict -> {
               if (verdict.firstUnopenable() >= 0) {
                 raiseUnopenable(history, verdict.firstUnopenable());
               }
               return new Note.TailAudited(
-                  task.generation(),
-                  task.round(),
-                  task.from(),
-                  task.to(),
-                  verdict.tallies(),
-                  verdict.mismatches());
+                  task.generation(), task.round(), task.from(), task.to(), verdict.opened());
             });
   }
 
