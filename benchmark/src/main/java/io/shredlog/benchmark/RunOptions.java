@@ -49,7 +49,7 @@ final class RunOptions {
       int roundsDuring,
       int roundsAfter) {
     var planting =
-        new ArrayList<>(PlantedMismatch.wrapper(Shredlog.ownLauncher().getParent().getParent()));
+        new ArrayList<>(PlantedMismatch.wrapper(Shredlog.ownLauncher().resolveSibling("..")));
     planting.addAll(wrapper);
     try (var cluster = startCluster(4 * workload.diskBytesNeeded(), planting)) {
       return checkPromises(
