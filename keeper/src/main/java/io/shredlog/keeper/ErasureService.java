@@ -21,7 +21,7 @@ public final class ErasureService {
     var people = new People(node, ledger);
     var notices = new Notices(node, ledger);
     new ErasureDesk(node, ledger, people, notices, keys).serve();
-    new HoldDesk(ledger, people, notices).serve(node.admin());
+    new HoldDesk(node, ledger, people, notices).serve(node.admin());
     new CopyDesk(node.metadata(), ledger).serve(node.admin());
     new KeeperDesk(node, ledger).serve();
     new ReceiptDesk(node, ledger, keys).serve();

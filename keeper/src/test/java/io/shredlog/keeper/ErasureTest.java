@@ -158,14 +158,14 @@ class ErasureTest {
     ErasureRoutes.Accepted accepted = registry.erase(ERASED, "ada", "ben");
     assertThat(accepted.state()).isEqualTo(HELD);
     assertThat(accepted.waitingFor()).containsExactly("a legal hold");
-    assertThat(release("case-1", "ben")).isEqualTo(new HoldsChanged(1, 0, 0));
+    assertThat(release("case-1", "ben")).isEqualTo(new HoldsChanged(1, 0, 0, List.of()));
     assertThat(registry.call(ErasureRoutes.HOLD_LIST, new ErasureRoutes.HoldFilter(null)))
         .singleElement()
         .satisfies(row -> assertThat(row.erasuresWaiting()).isEqualTo(1));
     registry.world.runFor(Duration.ofSeconds(10));
     assertThat(registry.living()).containsExactly("ben");
 
-    assertThat(release("case-2", "ben")).isEqualTo(new HoldsChanged(0, 1, 0));
+    assertThat(release("case-2", "ben")).isEqualTo(new HoldsChanged(0, 1, 0, List.of()));
     registry.until("ben is erased", () -> registry.stateOf("ben") == ERASED);
     assertThat(registry.living()).isEmpty();
   }
@@ -175,8 +175,8 @@ class ErasureTest {
     registry.enrol("ada", "ben");
     registry.erase(ACCEPTED, "ada");
 
-    assertThat(hold("case-1", "ada", "ben")).isEqualTo(new HoldsChanged(1, 1, 0));
-    assertThat(release(null, "ben")).isEqualTo(new HoldsChanged(0, 0, 1));
+    assertThat(hold("case-1", "ada", "ben")).isEqualTo(new HoldsChanged(1, 1, 0, List.of()));
+    assertThat(release(null, "ben")).isEqualTo(new HoldsChanged(0, 0, 1, List.of()));
     assertThat(registry.stateOf("ben")).isEqualTo(NONE);
   }
 

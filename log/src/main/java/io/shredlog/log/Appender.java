@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import java.time.Duration;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,9 @@ public interface Appender {
    * events. Its repeats are told by their content too.
    */
   long REUSES_SEQUENCES = 1L << 62;
+
+  /** How far in the future a timestamp may be, where retention goes by it. It is Kafka's default. */
+  Duration FURTHEST_AHEAD = Duration.ofHours(1);
 
   /** The largest batch accepted, as received. */
   int MAX_BATCH_BYTES = 16 << 20;

@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import io.shredlog.log.replica.ProducerRoom;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.keys.Keys;
@@ -23,9 +24,9 @@ public final class LogService implements Partitions {
   private final AppendPath appends;
   private final FetchPath fetches;
 
-  private LogService(NodeContext node, Keys keys, long segmentBytes) {
+  private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerRoom producers) {
     this.keys = keys;
-    replicas = new Replicas(node, keys, segmentBytes);
+    replicas = new Replicas(node, keys, segmentBytes, producers);
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, appends::recentAppendNanos);
   }
@@ -33,7 +34,11 @@ public final class LogService implements Partitions {
   /** Starts the service. The partitions placed on the node open soon afterwards. */
   public static Partitions start(
       NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes) {
-    var service = new LogService(node, keys, segmentBytes);
+    return start(node, keys, histories, segmentBytes, ProducerRoom.within(node.memoryBytes()));
+  }
+
+  static Partitions start(NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes, ProducerRoom producers) {
+    var service = new LogService(node, keys, segmentBytes, producers);
     service.replicas.start(histories, service.fetches::changed);
     new ConsumerWatch(node, service.replicas, service.fetches).start();
     new Survey(node, service.replicas, service.fetches).start();

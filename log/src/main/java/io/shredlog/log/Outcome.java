@@ -16,6 +16,8 @@ public enum Outcome {
   TRY_AGAIN(19),
   /** The consumer may not read this stream. */
   REFUSED(29),
+  /** An event is stamped too far in the future for a stream that keeps events for a time. */
+  INVALID_TIMESTAMP(32),
   OUT_OF_ORDER(45),
   OLD_PRODUCER_EPOCH(47),
   /** The disk is nearly full. Nothing was written. */

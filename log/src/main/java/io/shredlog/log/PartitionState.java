@@ -14,13 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param policies every policy attached, oldest first
  * @param markers where each generation's sealing began, generation 1 first
  * @param oldestGeneration the generations before this one are retired
+ * @param expiredOffset retention has left nothing of the oldest generation below this but the events of people under a legal hold
  */
 public record PartitionState(
     long startOffset,
     long endOffset,
     List<AttachedPolicy> policies,
     List<Long> markers,
-    int oldestGeneration) {
+    int oldestGeneration,
+    long expiredOffset) {
+  /** Release 0.1.0 stored no expired offset. */
+  public PartitionState {
+    expiredOffset = Math.max(expiredOffset, startOffset);
+  }
+
 
   /** A policy's text, its version in the stream (from 1), and the generation that it seals. */
   public record AttachedPolicy(int generation, int version, String text) {}
@@ -61,7 +68,17 @@ public record PartitionState(
 
   /** This state after more events. */
   public PartitionState endingAt(long offset) {
-    return new PartitionState(startOffset, offset, policies, markers, oldestGeneration);
+    return new PartitionState(startOffset, offset, policies, markers, oldestGeneration, expiredOffset);
+  }
+
+  /** This state after retention. */
+  public PartitionState expiring(long start, long expired) {
+    return new PartitionState(start, endOffset, policies, markers, oldestGeneration, expired);
+  }
+
+  /** The first offset for which a generation needs its history's files or its own entries. */
+  public long storedFrom(int generation) {
+    return generation == oldestGeneration ? expiredOffset : startOffset;
   }
 
   /** The newest policy, if any. */

@@ -16,7 +16,7 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
-import io.shredlog.runtime.Futures;
+
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,12 +85,8 @@ class AppendTest {
   @Test
   void aForgottenProducerMayGoOnButNotPastARefusedBatch() {
     var log = LogWorld.sealed(3);
-    Appender crowd = log.appender();
-    log.world.await(
-        Futures.all(
-            IntStream.range(0, 10_001)
-                .mapToObj(id -> send(crowd, batch(id, 0, 0, order("ada"))))
-                .toList()));
+    log.offer(batch(0, 0, 0, order("ada")));
+    log.world.runFor(Duration.ofMinutes(5));
 
     Appender connection = log.appender();
     var refused = send(connection, batch(0, 0, 1, "not JSON"));

@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import io.shredlog.log.replica.ProducerRoom;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +57,8 @@ final class LogWorld {
   /** Batches shorter than this are stored uncompressed, so a plain search of a disk sees them. */
   private static final int SEGMENT_BYTES = 4096;
 
+  static final int MOST_PRODUCERS = 1000;
+
   record Services(Keys keys, Partitions partitions) {}
 
   /** A consumer with this name is routed wrongly, and so is sent no refunds. */
@@ -106,7 +109,7 @@ final class LogWorld {
         new Services(
             keys,
             LogService.start(
-                withPlantedFault(node), keys, _ -> new NotedHistory(), SEGMENT_BYTES)));
+                withPlantedFault(node), keys, _ -> new NotedHistory(), SEGMENT_BYTES, new ProducerRoom(MOST_PRODUCERS, Duration.ofSeconds(30), Duration.ofMinutes(2)))));
   }
 
   private static NodeContext withPlantedFault(NodeContext node) {

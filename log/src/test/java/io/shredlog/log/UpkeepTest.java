@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import java.util.stream.Stream;
 import static io.shredlog.log.LogWorld.NODES;
 import static io.shredlog.log.LogWorld.ORDERS;
 import static io.shredlog.log.LogWorld.POLICY;
@@ -197,5 +198,23 @@ class UpkeepTest {
             log.world.await(
                 log.partitions(log.leader()).offsetAt(ORDERS, Partitions.MAX_TIMESTAMP)))
         .isEqualTo(new Partitions.FoundOffset(Outcome.OK, 55, 7000));
+  }
+
+
+  @Test
+  void anEventStampedInMicrosecondsIsRefusedAndOneThatIsStoredStopsNoExpiry() {
+    var log = LogWorld.retaining(5000, 0);
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    assertThat(log.offer(batchOf(at(0, 1000 * now, order("ada")))).outcome())
+        .isEqualTo(Outcome.INVALID_TIMESTAMP);
+
+    var imported = List.of(batchOf(at(0, 1000 * now, order("ada"))));
+    log.world.await(log.appender().load(new Appender.Load(ORDERS, 0, imported, 1, false)));
+    Stream.of(MANY).forEach(value -> log.offer(batchOf(at(0, now, value))));
+    log.world.runFor(Duration.ofSeconds(3));
+    assertThat(log.values("reader")).hasSize(61);
+
+    log.world.runFor(Duration.ofSeconds(20));
+    assertThat(log.onAnyDisk("Secret")).isFalse();
   }
 }

@@ -15,12 +15,12 @@ public final class PolicyRoutes {
           SurveyRequest.class,
           SurveyPage.class);
 
-  public static final Route<OfStream, Destruction> DESTROY_QUARANTINE =
+  public static final Route<Destroy, Destruction> DESTROY_QUARANTINE =
       Route.action(
           "quarantine/destroy",
           "Destroys the key of a stream's events that name nobody.",
           Grant.ERASE,
-          OfStream.class,
+          Destroy.class,
           Destruction.class);
 
   private PolicyRoutes() {}
@@ -45,8 +45,8 @@ public final class PolicyRoutes {
   public record SurveyPage(
       Survey survey, long nextOffset, long startOffset, long endOffset, int partitions) {}
 
-  /** Names a stream. */
-  public record OfStream(String stream) {}
+  /** Names a stream, and says whether to go ahead though someone is under a legal hold. */
+  public record Destroy(String stream, @Nullable Boolean overrideHolds) {}
 
   /** How many keys were destroyed: none if nothing was under quarantine. */
   public record Destruction(String stream, int keysDestroyed) {}

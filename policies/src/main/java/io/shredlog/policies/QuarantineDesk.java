@@ -1,5 +1,6 @@
 package io.shredlog.policies;
 
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -30,12 +31,14 @@ final class QuarantineDesk {
   private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
+  private final LegalHolds holds;
   private final Loop loop;
 
   QuarantineDesk(NodeContext node, Keys keys, Ledger ledger) {
     this.node = node;
     this.keys = keys;
     this.ledger = ledger;
+    this.holds = new LegalHolds(node);
     this.loop = node.env().threads().sharedLoop();
   }
 
@@ -46,11 +49,12 @@ final class QuarantineDesk {
             (principal, request) ->
                 node.metadata()
                     .latest()
-                    .thenCompose(image -> destroy(image, request.stream(), principal)));
+                    .thenCompose(image -> destroy(image, request, principal)));
     loop.every(SWEEP_EVERY, this::sweep);
   }
 
-  private CompletableFuture<Destruction> destroy(Rows rows, String name, String principal) {
+  private CompletableFuture<Destruction> destroy(Rows rows, PolicyRoutes.Destroy request, String principal) {
+    String name = request.stream();
     StreamInfo stream = rows.get(StreamInfo.TABLE, name);
     if (stream != null && stream.migrating()) {
       throw Refusal.conflict(
@@ -71,10 +75,21 @@ final class QuarantineDesk {
             .flatMapToLong(key -> LongStream.of(key.hi(), key.lo()))
             .toArray();
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
-    return ledger
-        .erase(ids, "quarantine of " + name, principal)
+    return holds
+        .latest()
+        .thenAccept(held -> requireNoHold(held, request))
+        .thenCompose(_ -> ledger.erase(ids, "quarantine of " + name, principal))
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
+  }
+
+  /** Nobody can tell whose these events are, so any hold may cover them. */
+  private static void requireNoHold(LegalHolds.Held held, PolicyRoutes.Destroy request) {
+    if (!held.people().isEmpty() && !Boolean.TRUE.equals(request.overrideHolds())) {
+      throw Refusal.conflict(
+          "These events may be about people under %s. If you know that none is, add --override-holds, which is audited."
+              .formatted(held.refs()));
+    }
   }
 
   /** A scrub leaves events that name nobody, so only this key's row holds erasures up for them. */

@@ -53,7 +53,7 @@ public final class BatchWriter {
     return out.size() == out.array().length ? out.array() : out.toArray();
   }
 
-  /** Some clients take a base of -1 to mean that no event of the batch has a timestamp. */
+  /** A client may take a base of -1 to mean that no event of the batch has a timestamp. */
   private static long baseTimestamp(EventBatch events, int first) {
     for (int event = first; event < events.count(); event++) {
       if (events.timestamp(event) >= 0) {

@@ -22,7 +22,7 @@ final class HoldCommands {
 
   @Command(
       name = "add",
-      description = "Hold people. A request to erase them is kept, and runs on release.")
+      description = "Hold people. Their events outlive retention, and a request to erase them waits.")
   static final class Add extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
 
@@ -44,6 +44,11 @@ final class HoldCommands {
                   client()
                       .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
       print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
+      for (String stream : changed.stillExpiring()) {
+        say(
+            "Stream '%s' has no policy, so its retention can't tell whose an event is and deletes theirs too. Run `shredlog migrate run %<s`, or turn its retention off."
+                .formatted(stream));
+      }
       if (changed.erasing() > 0) {
         throw Refusal.conflict(
             "It is too late for %s, whose erasure was already accepted. See `shredlog erasure show ID`."
@@ -126,7 +131,7 @@ final class HoldCommands {
         .reduce(
             (a, b) ->
                 new HoldsChanged(
-                    a.held() + b.held(), a.erasing() + b.erasing(), a.free() + b.free()))
+                    a.held() + b.held(), a.erasing() + b.erasing(), a.free() + b.free(), b.stillExpiring()))
         .orElseThrow();
   }
 }

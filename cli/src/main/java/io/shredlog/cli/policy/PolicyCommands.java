@@ -124,6 +124,11 @@ public final class PolicyCommands {
     @Parameters(paramLabel = "STREAM", description = "The stream, which may have been deleted.")
     String stream = "";
 
+    @Option(
+        names = "--override-holds",
+        description = "Go ahead though the events may be a held person's. This is audited.")
+    boolean overrideHolds;
+
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
@@ -133,7 +138,7 @@ public final class PolicyCommands {
               + stream
               + "'s events that name nobody will be unreadable for ever.");
       Destruction done =
-          client().call(PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.OfStream(stream));
+          client().call(PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds));
       print(
           done,
           () ->

@@ -165,8 +165,9 @@ public final class ErasureRoutes {
    * The people of a request, by where it left them.
    *
    * @param erasing those who have a tombstone: too late to hold, or released with a request kept
+   * @param stillExpiring the streams whose retention no hold reaches, because they have no policy
    */
-  public record HoldsChanged(int held, int erasing, int free) {}
+  public record HoldsChanged(int held, int erasing, int free, List<String> stillExpiring) {}
 
   public record HoldFilter(@Nullable String ref) {}
 

@@ -1,5 +1,11 @@
 package io.shredlog.keeper.erasure;
 
+import java.util.stream.Stream;
+import java.util.List;
+import io.shredlog.runtime.Futures;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
@@ -19,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the {@code hold} commands. */
 public final class HoldDesk {
+  private final NodeContext node;
   private final LedgerClient ledger;
   private final People people;
   private final Notices notices;
 
-  public HoldDesk(LedgerClient ledger, People people, Notices notices) {
+  public HoldDesk(NodeContext node, LedgerClient ledger, People people, Notices notices) {
+    this.node = node;
     this.ledger = ledger;
     this.people = people;
     this.notices = notices;
@@ -41,7 +49,15 @@ public final class HoldDesk {
     return people
         .name(request.ids())
         .thenCompose(
-            named -> submit(named, new Command.Hold(named.ids(), request.ref(), principal)));
+            named -> submit(named, new Command.Hold(named.ids(), request.ref(), principal)))
+        .thenCompose(changed -> awaitRetention().thenApply(_ -> changed));
+  }
+
+  /** A partition may be about to expire events by an answer from before the hold. */
+  private CompletableFuture<Void> awaitRetention() {
+    return expiring().anyMatch(stream -> stream.policy() != null)
+        ? node.env().threads().sharedLoop().sleep(LegalHolds.GOOD_FOR.plusMillis(500))
+        : Futures.done();
   }
 
   private CompletableFuture<HoldsChanged> release(ErasureRoutes.ReleaseHold request) {
@@ -70,8 +86,20 @@ public final class HoldDesk {
               int held = named.count(person -> named.held(person, found));
               int erasing =
                   named.count(person -> named.state(person, found).reached(ErasureState.ACCEPTED));
-              return new HoldsChanged(held, erasing, named.count() - held - erasing);
+              return new HoldsChanged(held, erasing, named.count() - held - erasing, stillExpiring());
             });
+  }
+
+  private List<String> stillExpiring() {
+    return expiring()
+        .filter(s -> s.policy() == null && s.contents() == StreamInfo.Contents.PLAINTEXT)
+        .map(StreamInfo::name)
+        .toList();
+  }
+
+  private Stream<StreamInfo> expiring() {
+    return node.metadata().image().all(StreamInfo.TABLE).stream()
+        .filter(s -> s.retentionMillis() > 0 || s.retentionBytes() > 0);
   }
 
   private CompletableFuture<HoldRow[]> list(@Nullable String ref) {

@@ -1,5 +1,6 @@
 package io.shredlog.log.append;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.log.Appender;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionId;
@@ -30,13 +31,15 @@ final class OrderedAppender implements Appender {
 
   private record Producer(PartitionId partition, long id, short epoch) {}
 
+  private record Hole(int sequence, long atNanos) {}
+
   private final AppendPath path;
 
   /**
    * The first sequence of each producer that was refused and has not come again. A partition that
    * has forgotten a producer takes any sequence from it, and must not take one past such a hole.
    */
-  private final LinkedHashMap<Producer, Integer> refusals = new LinkedHashMap<>();
+  private final LinkedHashMap<Producer, Hole> refusals = new LinkedHashMap<>();
 
   /** Completes once every earlier request is in its logs, or refused. */
   private CompletableFuture<Void> turn = Futures.done();
@@ -155,19 +158,29 @@ final class OrderedAppender implements Appender {
   }
 
   private synchronized boolean followsRefusal(Submission batch) {
-    Integer hole = refusals.isEmpty() ? null : refusals.get(producerOf(batch));
-    return hole != null && hole != batch.sequence().first();
+    Hole hole = holeOf(batch);
+    return hole != null && hole.sequence() != batch.sequence().first();
+  }
+
+  /** An old one may have been filled through another node, by a producer that is now forgotten. */
+  private @Nullable Hole holeOf(Submission batch) {
+    Hole hole = refusals.isEmpty() ? null : refusals.get(producerOf(batch));
+    long lasts = path.replicas.producerRoom.leastIdle().toNanos();
+    return hole != null && path.env.clock().nanos() - hole.atNanos() < lasts ? hole : null;
   }
 
   private synchronized void remember(Submission batch, boolean refused) {
     int sequence = batch.sequence().first();
+    if (followsRefusal(batch)) {
+      return;
+    }
     if (refused) {
-      refusals.putIfAbsent(producerOf(batch), sequence);
+      refusals.put(producerOf(batch), new Hole(sequence, path.env.clock().nanos()));
       if (refusals.size() > MAX_REFUSALS) {
         refusals.pollFirstEntry();
       }
     } else if (!refusals.isEmpty()) {
-      refusals.remove(producerOf(batch), sequence);
+      refusals.remove(producerOf(batch));
     }
   }
 

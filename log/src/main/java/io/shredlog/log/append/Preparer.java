@@ -1,5 +1,6 @@
 package io.shredlog.log.append;
 
+import io.shredlog.log.replica.Sequence;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
@@ -51,6 +52,10 @@ final class Preparer {
   private static final long NO_TIMESTAMP = -1;
   private static final String NO_LEASE =
       "The key registry is unreachable, so nothing was written. Try again.";
+  private static final Result FUTURE =
+      Result.failed(
+          Outcome.INVALID_TIMESTAMP,
+          "The stream keeps events for a time, and one is stamped over an hour ahead. Timestamps are in milliseconds.");
   private static final Result UNTIMED =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -241,6 +246,10 @@ final class Preparer {
     decodedBytes += draft.events.heldBytes();
     if (partition.expiresByTime() && hasUntimed(draft.events)) {
       batch.reject(UNTIMED);
+    } else if (partition.expiresByTime()
+        && batch.offer().origin() instanceof Sequence
+        && hasFuture(draft.events)) {
+      batch.reject(FUTURE);
     }
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
@@ -265,6 +274,11 @@ final class Preparer {
       }
     }
     checked.add(new Checked(batch, draft, policy));
+  }
+
+  private boolean hasFuture(EventBatch events) {
+    long latest = env.clock().epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
+    return IntStream.range(0, events.count()).anyMatch(event -> events.timestamp(event) > latest);
   }
 
   private static boolean hasUntimed(EventBatch events) {

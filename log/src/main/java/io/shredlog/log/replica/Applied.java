@@ -1,5 +1,11 @@
 package io.shredlog.log.replica;
 
+import java.util.stream.Stream;
+import java.util.HashSet;
+import io.shredlog.log.StoredBatch;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.ArrayList;
 import io.shredlog.consensus.core.Terms;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
@@ -13,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param markerIndexes the entry of each generation's marker, generation 1 first
  * @param keepFrom no entry before this one will be read again
  * @param appendTerm the term of the last entry that a producer appended, or 0
+ * @param kept all that is left below the expired offset, in order of offset
+ * @param spent the large copies that are in force no more, and still take room in the log
+ * @param trimOwed whether events have been dropped since the files last were
  */
 record Applied(
     PartitionState state,
@@ -21,7 +30,14 @@ record Applied(
     long keepFrom,
     long maxTimestamp,
     Tally tally,
-    long appendTerm) {
+    long appendTerm,
+    List<KeptEvents> kept, List<KeptEvents> spent, boolean trimOwed) {
+  /** Release 0.1.0 stored no kept events. */
+  Applied {
+    kept = Objects.requireNonNullElse(kept, List.of());
+ spent = Objects.requireNonNullElse(spent, List.of());
+  }
+
 
   /** Whether any producer has appended, as against a load. */
   boolean hasClientEvents() {
@@ -36,12 +52,12 @@ record Applied(
   /** A founding policy never changes, so every replica starts from the same state. */
   static Applied initial(@Nullable String foundingPolicy) {
     if (foundingPolicy == null) {
-      var state = new PartitionState(0, 0, List.of(), List.of(), 0);
-      return new Applied(state, 0, List.of(), 1, -1, Tally.ZERO, 0);
+      var state = new PartitionState(0, 0, List.of(), List.of(), 0, 0);
+      return new Applied(state, 0, List.of(), 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
     }
     var policies = List.of(new AttachedPolicy(1, 1, foundingPolicy));
-    var state = new PartitionState(0, 0, policies, List.of(0L), 1);
-    return new Applied(state, 0, List.of(1L), 1, -1, Tally.ZERO, 0);
+    var state = new PartitionState(0, 0, policies, List.of(0L), 1, 0);
+    return new Applied(state, 0, List.of(1L), 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
   }
 
   long markerIndex(int generation) {
@@ -59,17 +75,53 @@ record Applied(
         keepFrom,
         Math.max(maxTimestamp, events.maxTimestamp()),
         tally.plus(events.tally()),
-        events.loaded() ? appendTerm : term);
+        events.loaded() ? appendTerm : term, kept, spent, trimOwed);
   }
 
   Applied after(long entryIndex, Control control) {
     PartitionState next = control.applyTo(state);
     boolean marked = next.generation() > state.generation();
     long keep = Math.max(keepFrom, markerIndex(next.oldestGeneration()));
-    if (control instanceof Control.Trim trim && next.startOffset() > state.startOffset()) {
-      keep = Math.max(keep, next.startOffset() == next.endOffset() ? entryIndex : trim.index());
+    List<KeptEvents> left = kept;
+    boolean owed = trimOwed;
+    if (next.oldestGeneration() > state.oldestGeneration()) {
+      left = List.of();
+      owed = false;
+    } else if (control instanceof Control.Keep copy && copy.fits(state)) {
+      left = keptAfter(entryIndex, copy);
+      owed = true;
+    } else if (control instanceof Control.Trim trim && trim.fits(state)) {
+      long unneeded = trim.offset() == next.endOffset() ? entryIndex : trim.index();
+      keep = Math.max(keep, kept.stream().mapToLong(KeptEvents::index).reduce(unneeded, Math::min));
+      owed = false;
     }
+    long expired = next.expiredOffset();
+    next = next.expiring(left.isEmpty() ? expired : left.getFirst().from(), expired);
     List<Long> indexes = marked ? Control.plus(markerIndexes, entryIndex) : markerIndexes;
-    return new Applied(next, entryIndex, indexes, keep, maxTimestamp, tally, appendTerm);
+    return new Applied(next, entryIndex, indexes, keep, maxTimestamp, tally, appendTerm, left, spentAfter(left, keep), owed);
+  }
+
+  private List<KeptEvents> spentAfter(List<KeptEvents> left, long firstIndex) {
+    var inForce = new HashSet<>(left);
+    return Stream.concat(spent.stream(), kept.stream().filter(copy -> !inForce.contains(copy)))
+        .filter(copy -> copy.index() >= firstIndex && copy.bytes() >= KeptEvents.SMALL_BYTES)
+        .toList();
+  }
+
+  /** Every copy of held events that counts for something in the size of the log. */
+  Stream<KeptEvents> copies() {
+    return Stream.concat(kept.stream(), spent.stream());
+  }
+
+  private List<KeptEvents> keptAfter(long entryIndex, Control.Keep copy) {
+    var after = new ArrayList<>(kept);
+    after.removeIf(old -> old.from() >= copy.from() && old.from() < copy.to());
+    List<StoredBatch> batches = copy.stored();
+    if (!batches.isEmpty()) {
+      long from = batches.getFirst().baseOffset();
+      after.add(new KeptEvents(from, batches.getLast().endOffset(), entryIndex, copy.batches().length));
+      after.sort(Comparator.comparingLong(KeptEvents::from));
+    }
+    return after;
   }
 }

@@ -1,5 +1,8 @@
 package io.shredlog.log.replica;
 
+import io.shredlog.sealing.Form;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.log.StoredBatch;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.consensus.Entry;
 import io.shredlog.log.PartitionState;
@@ -59,8 +62,7 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           plus(state.policies(), policy),
-          state.markers(),
-          state.oldestGeneration());
+          state.markers(), state.oldestGeneration(), state.expiredOffset());
     }
   }
 
@@ -74,8 +76,7 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           state.policies(),
-          plus(state.markers(), state.endOffset()),
-          state.oldestGeneration());
+          plus(state.markers(), state.endOffset()), state.oldestGeneration(), state.expiredOffset());
     }
   }
 
@@ -86,24 +87,61 @@ sealed interface Control {
         return state;
       }
       return new PartitionState(
-          state.startOffset(), state.endOffset(), state.policies(), state.markers(), before);
+          state.startOffset(), state.endOffset(), state.policies(), state.markers(), before, state.startOffset());
     }
   }
 
   /**
-   * Drops the events before an offset, unless a migration is reading them.
+   * Drops the events before an offset, but for those that were kept, unless a migration is reading them.
    *
    * @param index no entry before this one holds a later offset
    * @param all whether it was the log's end when the trim was decided
    */
   record Trim(long offset, long index, boolean all) implements Control {
+    /** Drops nothing, and starts a file. */
+    static final Trim NEW_FILE = new Trim(-1, 0, true);
+
+    boolean fits(PartitionState state) {
+      return offset >= state.expiredOffset() && offset <= state.endOffset() && !state.migrating();
+    }
+
     @Override
     public PartitionState applyTo(PartitionState state) {
-      if (offset <= state.startOffset() || offset > state.endOffset() || state.migrating()) {
-        return state;
-      }
-      return new PartitionState(
-          offset, state.endOffset(), state.policies(), state.markers(), state.oldestGeneration());
+      return fits(state) ? state.expiring(state.startOffset(), offset) : state;
+    }
+  }
+
+  /**
+   * Drops the events from one offset up to another, all but the sealed batches given. It leaves no
+   * unexpired events before it, and splits no earlier one's batches.
+   */
+  record Keep(int generation, long from, long to, byte[] batches) implements Control {
+    boolean fits(PartitionState state) {
+      return generation == state.oldestGeneration()
+          && from <= state.expiredOffset()
+          && to <= state.endOffset()
+          && !state.migrating();
+    }
+
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return fits(state)
+          ? state.expiring(state.startOffset(), Math.max(to, state.expiredOffset()))
+          : state;
+    }
+
+    List<StoredBatch> stored() {
+      return BatchHeader.split(ByteBuffer.wrap(batches)).stream()
+          .map(batch -> new StoredBatch(batch, Form.SEALED))
+          .toList();
+    }
+  }
+
+  /** Forgets the idempotent producers whose last batch began below an offset. */
+  record Forget(long offset) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
     }
   }
 

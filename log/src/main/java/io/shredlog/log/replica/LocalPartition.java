@@ -61,6 +61,8 @@ public final class LocalPartition implements Partition {
   /** Present while this replica leads. */
   private volatile @Nullable Sequencer sequencer;
 
+  private @Nullable Trimmer trimmer;
+
   private volatile long leasedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
   private CompletableFuture<Void> compaction = Futures.done();
@@ -79,7 +81,7 @@ public final class LocalPartition implements Partition {
     reader = new LogReader(log);
     repair = new Repair(host.node, this, log);
     Applied initial = Applied.initial(stream == null ? null : stream.foundingPolicy());
-    machine = new PartitionMachine(new MachineOwner(), initial);
+    machine = new PartitionMachine(new MachineOwner(), initial, host.producerRoom);
   }
 
   void open(PartitionHistory.Factory histories, boolean foundedOnThisDisk) {
@@ -224,8 +226,10 @@ public final class LocalPartition implements Partition {
         || offset >= state.endOffset()) {
       return CompletableFuture.failedFuture(LogReader.lacking());
     }
-    return offset < state.marker(generation)
-        ? history().read(generation, offset, maxBytes, workers)
+    if (offset < state.storedFrom(generation)) {
+      return workers.submit(() -> reader.readKept(applied, offset));
+    }
+    return offset < state.marker(generation) ? history().read(generation, offset, maxBytes, workers)
         : workers.submit(() -> reader.read(applied, offset, endOffset, maxBytes));
   }
 
@@ -460,10 +464,17 @@ public final class LocalPartition implements Partition {
   void tick(@Nullable StreamInfo stream) {
     repair.tick();
     compactIfDue();
-    if (stream != null && serves()) {
-      Retention.due(stream, machine.applied(), log.spans(), history(), env.clock().epochMillis())
-          .ifPresent(this::propose);
+    Sequencer leader = sequencer;
+    if (stream != null && leader != null && trimmer != null && serves()) {
+      trimmer.tick(stream);
+      leader.forgetIdleProducers(env.clock().nanos());
     }
+  }
+
+  /** The replica is about to be deleted. Call it on its loop. */
+  void close() {
+    history().close();
+    machine.producers().close();
   }
 
   private void compactIfDue() {
@@ -505,19 +516,21 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void leading(long term) {
-      sequencer =
-          new Sequencer(
+      var leader = new Sequencer(
               replica(),
               term,
               machine,
-              host.layout.space(),
+              host.layout.space(), host.producerRoom, host::count,
               () -> LostOffsets.marked(host.node.metadata().image(), streamId));
+      trimmer = new Trimmer(env, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
+      sequencer = leader;
       host.onEvents.run();
     }
 
     @Override
     public void following() {
-      sequencer = null;
+ sequencer = null;
+ trimmer = null;
       host.onEvents.run();
     }
   }

@@ -54,6 +54,19 @@ final class LogReader {
     return new StoredPage(batches, next);
   }
 
+  /** The first copy of held events that reaches an expired offset, and the gap after it. */
+  StoredPage readKept(Applied applied, long offset) {
+    List<KeptEvents> next =
+        applied.kept().stream().filter(kept -> kept.to() > offset).limit(2).toList();
+    long end = next.size() == 2 ? next.getLast().from() : applied.state().expiredOffset();
+    if (next.isEmpty()) {
+      return new StoredPage(List.of(), end);
+    }
+    var copy = (Control.Keep) Control.in(entries(next.getFirst().index(), applied, 1).getFirst());
+    return new StoredPage(
+        copy.stored().stream().filter(batch -> batch.endOffset() > offset).toList(), end);
+  }
+
   /** An offset before which no event in the log has this timestamp or a later one. */
   long offsetNear(Applied applied, long timestamp) {
     long index = log.seekTime(timestamp);

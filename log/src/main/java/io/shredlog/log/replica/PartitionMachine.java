@@ -31,16 +31,17 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     void following();
   }
 
-  private record Saved(Applied applied, List<ProducerWindow> producers, byte[] history) {}
+  private record Saved(Applied applied, List<ProducerWindow> producers, byte[] history, boolean forgotProducers) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
 
   private final Owner owner;
   private volatile Applied applied;
-  private Producers producers = new Producers(List.of());
+  private final Producers producers;
 
-  PartitionMachine(Owner owner, Applied initial) {
+  PartitionMachine(Owner owner, Applied initial, ProducerRoom room) {
+    producers = new Producers(room);
     this.owner = owner;
     applied = initial;
   }
@@ -72,6 +73,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     Control control = Control.in(command);
     if (control instanceof Control.Note note) {
       owner.history().apply(note.bytes());
+    } else if (control instanceof Control.Forget forget) {
+      producers.forgetIdleSince(forget.offset());
     }
     applied = before.after(command.index(), control);
     if (!applied.state().equals(before.state())) {
@@ -82,7 +85,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
 
   @Override
   public Snapshot snapshot() {
-    var saved = new Saved(applied, producers.all(), owner.history().snapshot());
+    var saved = new Saved(applied, producers.all(), owner.history().snapshot(), producers.mayHaveForgotten());
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -90,7 +93,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   public Runnable restore(long index, InputStream in) throws IOException {
     Saved saved = SAVED.decode("A partition's snapshot", in.readAllBytes());
     return () -> {
-      producers = new Producers(saved.producers());
+      producers.restore(saved.producers(), saved.forgotProducers());
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

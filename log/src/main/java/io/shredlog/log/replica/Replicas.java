@@ -1,5 +1,6 @@
 package io.shredlog.log.replica;
 
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.NodeContext;
@@ -37,7 +38,10 @@ public final class Replicas {
 
   public final Meter meter = new Meter();
 
+  public final ProducerRoom producerRoom;
+
   final NodeContext node;
+  final LegalHolds holds;
   final PartitionLayout layout;
   final Keys keys;
   final JournaledLogs logs;
@@ -48,7 +52,9 @@ public final class Replicas {
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
 
-  public Replicas(NodeContext node, Keys keys, long segmentBytes) {
+  public Replicas(NodeContext node, Keys keys, long segmentBytes, ProducerRoom producerRoom) {
+    this.producerRoom = producerRoom;
+    holds = new LegalHolds(node);
     this.node = node;
     this.keys = keys;
 
@@ -119,6 +125,10 @@ public final class Replicas {
         .toList();
   }
 
+  int count() {
+ return open.size();
+ }
+
   private LocalPartition require(GroupId group) {
     LocalPartition partition = find(group);
     if (partition == null) {
@@ -167,7 +177,7 @@ public final class Replicas {
     public CompletableFuture<Void> delete() {
       open.remove(key, partition);
       upkeep.cancel();
-      return replica().loop().run(partition.history()::close).thenCompose(_ -> replica().delete());
+      return replica().loop().run(partition::close).thenCompose(_ -> replica().delete());
     }
 
     @Override

@@ -1,49 +1,69 @@
 package io.shredlog.log.replica;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.log.Appender;
 import io.shredlog.log.PartitionHistory;
 import io.shredlog.log.PartitionState;
+import io.shredlog.runtime.Clock;
 import io.shredlog.storage.Layout;
 import io.shredlog.storage.Span;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides how much of a partition has outlived its stream's retention. It drops whole files. */
+/**
+ * Decides how much of a partition has outlived its stream's retention. It drops whole files. One
+ * with a timestamp far in the future goes by how long it has been here instead.
+ */
 final class Retention {
-  private Retention() {}
+  private final OffsetAge age = new OffsetAge();
 
   /** The trim that is due, if any. */
-  static Optional<Control.Trim> due(
-      StreamInfo stream,
-      Applied applied,
-      List<Span> files,
-      PartitionHistory history,
-      long nowMillis) {
+  Optional<Control.Trim> due(
+      StreamInfo stream, Applied applied, List<Span> files, PartitionHistory history, Clock clock) {
     PartitionState state = applied.state();
-    boolean limited = stream.retentionMillis() > 0 || stream.retentionBytes() > 0;
-    if (!limited || stream.migrating() || state.migrating()) {
+    long cutoff = Layout.NONE;
+    long future = clock.epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
+    long aged = 0;
+    if (stream.retentionMillis() > 0) {
+      cutoff = clock.epochMillis() - stream.retentionMillis();
+      Duration period = Duration.ofMillis(stream.retentionMillis());
+      aged = age.olderThan(period, clock.nanos(), state.endOffset());
+    } else if (stream.retentionBytes() == 0 && !applied.trimOwed()) {
       return Optional.empty();
     }
-    long cutoff = stream.retentionMillis() > 0 ? nowMillis - stream.retentionMillis() : Layout.NONE;
     long limit = stream.retentionBytes() > 0 ? stream.retentionBytes() : Long.MAX_VALUE;
     long marker = state.marker(state.generation());
-    long offset = state.startOffset();
+    long offset = state.expiredOffset();
     if (offset < marker && cutoff != Layout.NONE) {
-      offset = Math.clamp(history.offsetNear(state.generation(), cutoff), offset, marker);
+      long unexpired = history.offsetNear(state.generation(), cutoff);
+      boolean misdated = unexpired == history.offsetNear(state.generation(), future);
+      offset = misdated && aged >= marker ? marker : Math.clamp(unexpired, offset, marker);
     }
     long index = applied.keepFrom();
-    long bytes = files.stream().mapToLong(Span::bytes).sum();
+    long bytes =
+        files.stream().mapToLong(Span::bytes).sum()
+            - applied.copies().mapToLong(KeptEvents::bytes).sum();
     for (Span file : files) {
-      bytes -= file.bytes();
-      boolean expired = offset >= marker && file.maxTime() < cutoff;
+      bytes -= file.bytes() - keptBytes(applied, file);
+      boolean old = file.maxTime() > future ? file.endOffset() <= aged : file.maxTime() < cutoff;
+      boolean expired = offset >= marker && old;
       if (file.lastIndex() > applied.index() || !(expired || bytes >= limit)) {
         break;
       }
       offset = Math.max(offset, file.endOffset());
       index = file.lastIndex() + 1;
     }
-    return offset > state.startOffset()
+    return offset > state.expiredOffset() || applied.trimOwed()
         ? Optional.of(new Control.Trim(offset, index, offset == state.endOffset()))
         : Optional.empty();
+  }
+
+  /** Held events don't count toward a limit of size, or they would push live ones out. */
+  private static long keptBytes(Applied applied, Span file) {
+    return applied.copies()
+        .filter(kept -> kept.index() >= file.firstIndex() && kept.index() <= file.lastIndex())
+        .mapToLong(KeptEvents::bytes)
+        .sum();
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.log.replica;
 
+import java.util.function.IntSupplier;
 import io.shredlog.consensus.Replica;
 import io.shredlog.log.Appender.Result;
 import io.shredlog.log.LostOffsets;
@@ -33,6 +34,10 @@ final class Sequencer {
       Result.failed(Outcome.OUT_OF_ORDER, "The producer has already written later sequences.");
   private static final Result FENCED =
       Result.failed(Outcome.OLD_PRODUCER_EPOCH, "The producer has written with a newer epoch.");
+  private static final Result CROWDED =
+      Result.failed(
+          Outcome.TRY_AGAIN,
+          "The node remembers as many producers as it can, until some have been idle for a while. Use fewer, longer-lived producers.");
   private static final Result MISPLACED =
       Result.failed(
           Outcome.OUT_OF_ORDER, "The log does not end there, or producers have appended to it.");
@@ -43,6 +48,10 @@ final class Sequencer {
   private final long term;
   private final PartitionMachine machine;
   private final DiskSpace space;
+  private final ProducerRoom room;
+  private final IntSupplier replicasHere;
+  private final OffsetAge leastIdle = new OffsetAge();
+  private final OffsetAge usualIdle = new OffsetAge();
   private final BooleanSupplier loadedFromLostLog;
 
   /** The windows of producers that have uncommitted batches. */
@@ -57,8 +66,9 @@ final class Sequencer {
       Replica<PartitionState> replica,
       long term,
       PartitionMachine machine,
-      DiskSpace space,
-      BooleanSupplier loadedFromLostLog) {
+      DiskSpace space, ProducerRoom room, IntSupplier replicasHere, BooleanSupplier loadedFromLostLog) {
+    this.room = room;
+    this.replicasHere = replicasHere;
     this.loadedFromLostLog = loadedFromLostLog;
     this.replica = replica;
     this.term = term;
@@ -140,6 +150,20 @@ final class Sequencer {
     };
   }
 
+  /**
+   * Forgets idle producers. Only time in this term counts: a client can't retry while the partition
+   * has no leader.
+   */
+  void forgetIdleProducers(long nowNanos) {
+    long end = machine.applied().state().endOffset();
+    long early = leastIdle.olderThan(room.leastIdle, nowNanos, end);
+    long usual = usualIdle.olderThan(room.usualIdle, nowNanos, end);
+    long offset = room.isCrowded() ? early : usual;
+    if (machine.producers().anyIdleSince(offset)) {
+      propose(new Control.Forget(offset));
+    }
+  }
+
   boolean hasWritten(Sequence sequence) {
     ProducerWindow window = windowOf(sequence.producerId());
     return window != null && window.find(sequence) != null;
@@ -158,7 +182,10 @@ final class Sequencer {
     }
     if (window == null) {
       boolean forgotten = machine.producers().mayHaveForgotten() && !followsRefusal;
-      return sequence.first() == 0 || forgotten ? null : GAP;
+      if (sequence.first() != 0 && !forgotten) {
+        return GAP;
+      }
+      return room.admitsTo(machine.producers().size(), replicasHere.getAsInt()) ? null : CROWDED;
     }
     if (sequence.epoch() < window.epoch()) {
       return FENCED;

@@ -67,10 +67,11 @@ final class TimeSearch {
     int generation = state.oldestGeneration();
     long marker = state.marker(generation);
     long offset = earliest;
-    if (offset < marker) {
+    boolean indexed = offset >= state.expiredOffset();
+    if (indexed && offset < marker) {
       offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, marker);
     }
-    if (offset >= marker) {
+    if (indexed && offset >= marker) {
       offset = Math.max(offset, log.offsetNear(applied, timestamp));
     }
     if (offset >= state.endOffset()) {

@@ -1,0 +1,14 @@
+# Forgetting producers
+
+Each partition remembered its 10,000 latest idempotent producers for ever. That took 2 MB a partition, with no bound for a node. It was also unsafe
+in a crowd: 10,000 short-lived producers could push out one that was about to retry, and its batch was stored twice.
+
+Any rule that forgets by count has that fault, so a lower count was no answer. Looking a forgotten producer up in the log would be exact, but ids are random, and so
+every new producer would cost a scan of the whole partition. Record timestamps are the producers' own, and can't be trusted.
+
+So a producer is forgotten only by time, and when the room is full a new producer waits. The leader measures the time on its own clock, from the start of its
+term, and puts the decision in the log as `Forget`. All replicas then agree, and an outage in which nobody could retry uses none of the time. The least is 15 minutes, three times the longest default
+delivery timeout of the stock clients. What remains is a client that is told to retry for longer, and is cut off for all that time while the node is crowded.
+
+Expiry woke an older trap. A connection remembered a refused sequence until it came again on that connection. If it was sent through another node, and the producer was later
+forgotten, the first connection would refuse that producer for ever. That memory now lapses after the same 15 minutes.
