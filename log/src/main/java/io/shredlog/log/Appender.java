@@ -1,7 +1,7 @@
 package io.shredlog.log;
 
-import java.time.Duration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,9 @@ public interface Appender {
    */
   long REUSES_SEQUENCES = 1L << 62;
 
-  /** How far in the future a timestamp may be, where retention goes by it. It is Kafka's default. */
+  /**
+   * How far in the future a timestamp may be, where retention goes by it. It is Kafka's default.
+   */
   Duration FURTHEST_AHEAD = Duration.ofHours(1);
 
   /** The largest batch accepted, as received. */

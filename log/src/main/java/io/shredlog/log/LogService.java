@@ -1,12 +1,12 @@
 package io.shredlog.log;
 
-import io.shredlog.log.replica.ProducerRoom;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.append.AppendPath;
 import io.shredlog.log.fetch.FetchPath;
 import io.shredlog.log.replica.LocalPartition;
+import io.shredlog.log.replica.ProducerRoom;
 import io.shredlog.log.replica.Replicas;
 import io.shredlog.log.watch.ConsumerWatch;
 import io.shredlog.log.watch.Survey;
@@ -37,7 +37,12 @@ public final class LogService implements Partitions {
     return start(node, keys, histories, segmentBytes, ProducerRoom.within(node.memoryBytes()));
   }
 
-  static Partitions start(NodeContext node, Keys keys, PartitionHistory.Factory histories, long segmentBytes, ProducerRoom producers) {
+  static Partitions start(
+      NodeContext node,
+      Keys keys,
+      PartitionHistory.Factory histories,
+      long segmentBytes,
+      ProducerRoom producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
     service.replicas.start(histories, service.fetches::changed);
     new ConsumerWatch(node, service.replicas, service.fetches).start();

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param policies every policy attached, oldest first
  * @param markers where each generation's sealing began, generation 1 first
  * @param oldestGeneration the generations before this one are retired
- * @param expiredOffset retention has left nothing of the oldest generation below this but the events of people under a legal hold
+ * @param expiredOffset retention has left nothing of the oldest generation below this but the
+ *     events of people under a legal hold
  */
 public record PartitionState(
     long startOffset,
@@ -27,7 +28,6 @@ public record PartitionState(
   public PartitionState {
     expiredOffset = Math.max(expiredOffset, startOffset);
   }
-
 
   /** A policy's text, its version in the stream (from 1), and the generation that it seals. */
   public record AttachedPolicy(int generation, int version, String text) {}
@@ -68,7 +68,8 @@ public record PartitionState(
 
   /** This state after more events. */
   public PartitionState endingAt(long offset) {
-    return new PartitionState(startOffset, offset, policies, markers, oldestGeneration, expiredOffset);
+    return new PartitionState(
+        startOffset, offset, policies, markers, oldestGeneration, expiredOffset);
   }
 
   /** This state after retention. */

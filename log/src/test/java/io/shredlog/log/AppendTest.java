@@ -16,7 +16,6 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
-
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.shredlog.log;
 
-import io.shredlog.log.replica.ProducerRoom;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.KeyService;
 import io.shredlog.keys.Keys;
+import io.shredlog.log.replica.ProducerRoom;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
@@ -109,7 +109,11 @@ final class LogWorld {
         new Services(
             keys,
             LogService.start(
-                withPlantedFault(node), keys, _ -> new NotedHistory(), SEGMENT_BYTES, new ProducerRoom(MOST_PRODUCERS, Duration.ofSeconds(30), Duration.ofMinutes(2)))));
+                withPlantedFault(node),
+                keys,
+                _ -> new NotedHistory(),
+                SEGMENT_BYTES,
+                new ProducerRoom(MOST_PRODUCERS, Duration.ofSeconds(30), Duration.ofMinutes(2)))));
   }
 
   private static NodeContext withPlantedFault(NodeContext node) {

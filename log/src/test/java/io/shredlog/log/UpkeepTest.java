@@ -1,6 +1,5 @@
 package io.shredlog.log;
 
-import java.util.stream.Stream;
 import static io.shredlog.log.LogWorld.NODES;
 import static io.shredlog.log.LogWorld.ORDERS;
 import static io.shredlog.log.LogWorld.POLICY;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UpkeepTest {
@@ -199,7 +199,6 @@ class UpkeepTest {
                 log.partitions(log.leader()).offsetAt(ORDERS, Partitions.MAX_TIMESTAMP)))
         .isEqualTo(new Partitions.FoundOffset(Outcome.OK, 55, 7000));
   }
-
 
   @Test
   void anEventStampedInMicrosecondsIsRefusedAndOneThatIsStoredStopsNoExpiry() {

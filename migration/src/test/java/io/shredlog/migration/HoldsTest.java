@@ -3,7 +3,6 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.StreamInfo;
@@ -57,8 +56,16 @@ class HoldsTest {
                       StreamInfo.TABLE,
                       STREAM,
                       new StreamInfo(
-                          s.name(), s.id(), s.partitions(), s.contents(), s.foundingPolicy(),
-                          s.policy(), s.oldestGeneration(), s.newestGeneration(), 1000, 0));
+                          s.name(),
+                          s.id(),
+                          s.partitions(),
+                          s.contents(),
+                          s.foundingPolicy(),
+                          s.policy(),
+                          s.oldestGeneration(),
+                          s.newestGeneration(),
+                          1000,
+                          0));
                 }));
   }
 
@@ -71,8 +78,11 @@ class HoldsTest {
         .filter(
             event ->
                 IntStream.of(people)
-                    .anyMatch(p -> String.valueOf(event.valueText()).contains("{\"id\":" + p + ",")
-                    || String.valueOf(event.valueText()).contains("{\"id\":" + p + "}")))
+                    .anyMatch(
+                        p ->
+                            String.valueOf(event.valueText()).contains("{\"id\":" + p + ",")
+                                || String.valueOf(event.valueText())
+                                    .contains("{\"id\":" + p + "}")))
         .toList();
   }
 
@@ -111,7 +121,10 @@ class HoldsTest {
     Event third = about(events, 7, 9).get(2);
     assertEquals(
         third.offset(),
-        quayside.world.await(quayside.partitions(quayside.leader(0)).offsetAt(FIRST, third.timestamp())).offset());
+        quayside
+            .world
+            .await(quayside.partitions(quayside.leader(0)).offsetAt(FIRST, third.timestamp()))
+            .offset());
 
     release(quayside, 9);
     awaitOnly(quayside, about(events, 7));
@@ -216,5 +229,4 @@ class HoldsTest {
     quayside.cluster.startAll();
     awaitOnly(quayside, List.of());
   }
-
 }

@@ -1,11 +1,11 @@
 package io.shredlog.policies;
 
-import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.policies.PolicyRoutes.Destruction;
@@ -47,13 +47,12 @@ final class QuarantineDesk {
         .serve(
             PolicyRoutes.DESTROY_QUARANTINE,
             (principal, request) ->
-                node.metadata()
-                    .latest()
-                    .thenCompose(image -> destroy(image, request, principal)));
+                node.metadata().latest().thenCompose(image -> destroy(image, request, principal)));
     loop.every(SWEEP_EVERY, this::sweep);
   }
 
-  private CompletableFuture<Destruction> destroy(Rows rows, PolicyRoutes.Destroy request, String principal) {
+  private CompletableFuture<Destruction> destroy(
+      Rows rows, PolicyRoutes.Destroy request, String principal) {
     String name = request.stream();
     StreamInfo stream = rows.get(StreamInfo.TABLE, name);
     if (stream != null && stream.migrating()) {

@@ -22,7 +22,8 @@ final class HoldCommands {
 
   @Command(
       name = "add",
-      description = "Hold people. Their events outlive retention, and a request to erase them waits.")
+      description =
+          "Hold people. Their events outlive retention, and a request to erase them waits.")
   static final class Add extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
 
@@ -131,7 +132,10 @@ final class HoldCommands {
         .reduce(
             (a, b) ->
                 new HoldsChanged(
-                    a.held() + b.held(), a.erasing() + b.erasing(), a.free() + b.free(), b.stillExpiring()))
+                    a.held() + b.held(),
+                    a.erasing() + b.erasing(),
+                    a.free() + b.free(),
+                    b.stillExpiring()))
         .orElseThrow();
   }
 }

@@ -138,7 +138,9 @@ public final class PolicyCommands {
               + stream
               + "'s events that name nobody will be unreadable for ever.");
       Destruction done =
-          client().call(PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds));
+          client()
+              .call(
+                  PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds));
       print(
           done,
           () ->

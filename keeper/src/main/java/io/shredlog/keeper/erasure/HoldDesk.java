@@ -1,13 +1,10 @@
 package io.shredlog.keeper.erasure;
 
-import java.util.stream.Stream;
-import java.util.List;
-import io.shredlog.runtime.Futures;
-import io.shredlog.keeper.LegalHolds;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.erasure.ErasureRoutes.HoldRow;
 import io.shredlog.keeper.erasure.ErasureRoutes.HoldsChanged;
@@ -15,12 +12,15 @@ import io.shredlog.keeper.erasure.People.Named;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Words;
 import java.time.Instant;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@code hold} commands. */
@@ -86,7 +86,8 @@ public final class HoldDesk {
               int held = named.count(person -> named.held(person, found));
               int erasing =
                   named.count(person -> named.state(person, found).reached(ErasureState.ACCEPTED));
-              return new HoldsChanged(held, erasing, named.count() - held - erasing, stillExpiring());
+              return new HoldsChanged(
+                  held, erasing, named.count() - held - erasing, stillExpiring());
             });
   }
 

@@ -1,6 +1,5 @@
 package io.shredlog.log.append;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.log.Appender;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionId;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares one connection's requests side by side, and lets them into the logs in turn. A request

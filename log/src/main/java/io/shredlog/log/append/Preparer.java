@@ -1,6 +1,5 @@
 package io.shredlog.log.append;
 
-import io.shredlog.log.replica.Sequence;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
@@ -15,6 +14,7 @@ import io.shredlog.log.replica.EventsEntry;
 import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.log.replica.Offer;
 import io.shredlog.log.replica.Origin;
+import io.shredlog.log.replica.Sequence;
 import io.shredlog.log.replica.Tally;
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;

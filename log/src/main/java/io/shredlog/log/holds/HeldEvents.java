@@ -66,7 +66,10 @@ public final class HeldEvents {
             .toList();
   }
 
-  /** Reads up to an offset, or stops sooner, but past what has expired, once it has picked or read much. */
+  /**
+   * Reads up to an offset, or stops sooner, but past what has expired, once it has picked or read
+   * much.
+   */
   public CompletableFuture<HeldEvents> readTo(long to, Workers workers) {
     return Repeat.on(
             workers,

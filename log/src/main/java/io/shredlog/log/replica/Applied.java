@@ -1,15 +1,15 @@
 package io.shredlog.log.replica;
 
-import java.util.stream.Stream;
-import java.util.HashSet;
-import io.shredlog.log.StoredBatch;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.ArrayList;
 import io.shredlog.consensus.core.Terms;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.StoredBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +31,14 @@ record Applied(
     long maxTimestamp,
     Tally tally,
     long appendTerm,
-    List<KeptEvents> kept, List<KeptEvents> spent, boolean trimOwed) {
+    List<KeptEvents> kept,
+    List<KeptEvents> spent,
+    boolean trimOwed) {
   /** Release 0.1.0 stored no kept events. */
   Applied {
     kept = Objects.requireNonNullElse(kept, List.of());
- spent = Objects.requireNonNullElse(spent, List.of());
+    spent = Objects.requireNonNullElse(spent, List.of());
   }
-
 
   /** Whether any producer has appended, as against a load. */
   boolean hasClientEvents() {
@@ -75,7 +76,10 @@ record Applied(
         keepFrom,
         Math.max(maxTimestamp, events.maxTimestamp()),
         tally.plus(events.tally()),
-        events.loaded() ? appendTerm : term, kept, spent, trimOwed);
+        events.loaded() ? appendTerm : term,
+        kept,
+        spent,
+        trimOwed);
   }
 
   Applied after(long entryIndex, Control control) {
@@ -98,7 +102,17 @@ record Applied(
     long expired = next.expiredOffset();
     next = next.expiring(left.isEmpty() ? expired : left.getFirst().from(), expired);
     List<Long> indexes = marked ? Control.plus(markerIndexes, entryIndex) : markerIndexes;
-    return new Applied(next, entryIndex, indexes, keep, maxTimestamp, tally, appendTerm, left, spentAfter(left, keep), owed);
+    return new Applied(
+        next,
+        entryIndex,
+        indexes,
+        keep,
+        maxTimestamp,
+        tally,
+        appendTerm,
+        left,
+        spentAfter(left, keep),
+        owed);
   }
 
   private List<KeptEvents> spentAfter(List<KeptEvents> left, long firstIndex) {
@@ -119,7 +133,8 @@ record Applied(
     List<StoredBatch> batches = copy.stored();
     if (!batches.isEmpty()) {
       long from = batches.getFirst().baseOffset();
-      after.add(new KeptEvents(from, batches.getLast().endOffset(), entryIndex, copy.batches().length));
+      after.add(
+          new KeptEvents(from, batches.getLast().endOffset(), entryIndex, copy.batches().length));
       after.sort(Comparator.comparingLong(KeptEvents::from));
     }
     return after;

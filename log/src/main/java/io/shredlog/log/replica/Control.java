@@ -1,14 +1,14 @@
 package io.shredlog.log.replica;
 
-import io.shredlog.sealing.Form;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.log.StoredBatch;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.consensus.Entry;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.StoredBatch;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.StoredFormat.NewerFormatException;
+import io.shredlog.sealing.Form;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +62,9 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           plus(state.policies(), policy),
-          state.markers(), state.oldestGeneration(), state.expiredOffset());
+          state.markers(),
+          state.oldestGeneration(),
+          state.expiredOffset());
     }
   }
 
@@ -76,7 +78,9 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           state.policies(),
-          plus(state.markers(), state.endOffset()), state.oldestGeneration(), state.expiredOffset());
+          plus(state.markers(), state.endOffset()),
+          state.oldestGeneration(),
+          state.expiredOffset());
     }
   }
 
@@ -87,12 +91,18 @@ sealed interface Control {
         return state;
       }
       return new PartitionState(
-          state.startOffset(), state.endOffset(), state.policies(), state.markers(), before, state.startOffset());
+          state.startOffset(),
+          state.endOffset(),
+          state.policies(),
+          state.markers(),
+          before,
+          state.startOffset());
     }
   }
 
   /**
-   * Drops the events before an offset, but for those that were kept, unless a migration is reading them.
+   * Drops the events before an offset, but for those that were kept, unless a migration is reading
+   * them.
    *
    * @param index no entry before this one holds a later offset
    * @param all whether it was the log's end when the trim was decided

@@ -229,7 +229,8 @@ public final class LocalPartition implements Partition {
     if (offset < state.storedFrom(generation)) {
       return workers.submit(() -> reader.readKept(applied, offset));
     }
-    return offset < state.marker(generation) ? history().read(generation, offset, maxBytes, workers)
+    return offset < state.marker(generation)
+        ? history().read(generation, offset, maxBytes, workers)
         : workers.submit(() -> reader.read(applied, offset, endOffset, maxBytes));
   }
 
@@ -516,21 +517,26 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void leading(long term) {
-      var leader = new Sequencer(
+      var leader =
+          new Sequencer(
               replica(),
               term,
               machine,
-              host.layout.space(), host.producerRoom, host::count,
+              host.layout.space(),
+              host.producerRoom,
+              host::count,
               () -> LostOffsets.marked(host.node.metadata().image(), streamId));
-      trimmer = new Trimmer(env, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
+      trimmer =
+          new Trimmer(
+              env, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
       sequencer = leader;
       host.onEvents.run();
     }
 
     @Override
     public void following() {
- sequencer = null;
- trimmer = null;
+      sequencer = null;
+      trimmer = null;
       host.onEvents.run();
     }
   }

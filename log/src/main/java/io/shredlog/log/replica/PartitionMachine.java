@@ -31,7 +31,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     void following();
   }
 
-  private record Saved(Applied applied, List<ProducerWindow> producers, byte[] history, boolean forgotProducers) {}
+  private record Saved(
+      Applied applied, List<ProducerWindow> producers, byte[] history, boolean forgotProducers) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
@@ -85,7 +86,9 @@ final class PartitionMachine implements StateMachine<PartitionState> {
 
   @Override
   public Snapshot snapshot() {
-    var saved = new Saved(applied, producers.all(), owner.history().snapshot(), producers.mayHaveForgotten());
+    var saved =
+        new Saved(
+            applied, producers.all(), owner.history().snapshot(), producers.mayHaveForgotten());
     return out -> out.write(SAVED.encode(saved));
   }
 

@@ -1,6 +1,5 @@
 package io.shredlog.log.replica;
 
-import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.NodeContext;
@@ -8,6 +7,7 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.Replica;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LargeEvents;
 import io.shredlog.log.PartitionHistory;
@@ -126,8 +126,8 @@ public final class Replicas {
   }
 
   int count() {
- return open.size();
- }
+    return open.size();
+  }
 
   private LocalPartition require(GroupId group) {
     LocalPartition partition = find(group);

@@ -61,7 +61,8 @@ final class Retention {
 
   /** Held events don't count toward a limit of size, or they would push live ones out. */
   private static long keptBytes(Applied applied, Span file) {
-    return applied.copies()
+    return applied
+        .copies()
         .filter(kept -> kept.index() >= file.firstIndex() && kept.index() <= file.lastIndex())
         .mapToLong(KeptEvents::bytes)
         .sum();

@@ -1,6 +1,5 @@
 package io.shredlog.log.replica;
 
-import java.util.function.IntSupplier;
 import io.shredlog.consensus.Replica;
 import io.shredlog.log.Appender.Result;
 import io.shredlog.log.LostOffsets;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,10 @@ final class Sequencer {
       Replica<PartitionState> replica,
       long term,
       PartitionMachine machine,
-      DiskSpace space, ProducerRoom room, IntSupplier replicasHere, BooleanSupplier loadedFromLostLog) {
+      DiskSpace space,
+      ProducerRoom room,
+      IntSupplier replicasHere,
+      BooleanSupplier loadedFromLostLog) {
     this.room = room;
     this.replicasHere = replicasHere;
     this.loadedFromLostLog = loadedFromLostLog;

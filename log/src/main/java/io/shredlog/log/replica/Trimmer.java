@@ -29,8 +29,6 @@ final class Trimmer {
   private static final int REST_PER_WORK = 2;
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
 
-  
-
   private final Env env;
   private final LocalPartition partition;
   private final PartitionMachine machine;
@@ -55,8 +53,9 @@ final class Trimmer {
       LocalPartition partition,
       PartitionMachine machine,
       Sequencer sequencer,
-      LegalHolds holds, long segmentBytes) {
- smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, segmentBytes / 8);
+      LegalHolds holds,
+      long segmentBytes) {
+    smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, segmentBytes / 8);
     this.env = env;
     this.partition = partition;
     this.machine = machine;
@@ -70,7 +69,10 @@ final class Trimmer {
   void tick(StreamInfo stream) {
     Applied applied = machine.applied();
     long began = env.clock().nanos();
-    if (running || began - endedAtNanos < restNanos || stream.migrating() || applied.state().migrating()) {
+    if (running
+        || began - endedAtNanos < restNanos
+        || stream.migrating()
+        || applied.state().migrating()) {
       return;
     }
     Optional<Control.Trim> due =
@@ -160,7 +162,9 @@ final class Trimmer {
             return new HeldEvents(partition, held, from)
                 .readTo(offset, env.threads().bulk())
                 .thenCompose(
-                    read -> propose(new Control.Keep(generation, from, read.endOffset(), read.batches())))
+                    read ->
+                        propose(
+                            new Control.Keep(generation, from, read.endOffset(), read.batches())))
                 .thenApply(_ -> true);
           });
     }

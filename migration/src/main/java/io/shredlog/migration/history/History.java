@@ -73,7 +73,9 @@ public final class History implements PartitionHistory {
   /** Every file that this replica should have. */
   public Stream<RangeRef> namedFiles() {
     PartitionState state = partition.state();
-    return builds.stream().flatMap(Build::files).filter(file -> file.to() > state.storedFrom(file.generation()));
+    return builds.stream()
+        .flatMap(Build::files)
+        .filter(file -> file.to() > state.storedFrom(file.generation()));
   }
 
   /** Deletes the files that the log has passed by. Blocks on the disk. */
@@ -87,7 +89,8 @@ public final class History implements PartitionHistory {
     Build build = build(name.generation());
     return name.generation() < state.oldestGeneration()
         || (build != null
-            && (build.disowns(name) || build.to(name.index()) <= state.storedFrom(name.generation())));
+            && (build.disowns(name)
+                || build.to(name.index()) <= state.storedFrom(name.generation())));
   }
 
   public boolean isClosed() {

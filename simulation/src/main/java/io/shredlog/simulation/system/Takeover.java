@@ -3,15 +3,26 @@ package io.shredlog.simulation.system;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.erasure.ErasureRoutes;
+import io.shredlog.log.Appender;
+import io.shredlog.log.Outcome;
+import io.shredlog.log.PartitionId;
+import io.shredlog.node.Node;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.simulation.Fault;
 import io.shredlog.simulation.Nemesis;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -26,12 +37,18 @@ import java.util.function.Supplier;
  * must be fenced. Then someone is erased whose key was made after the backup.
  */
 final class Takeover implements Nemesis.Target {
+  private static final PartitionId PLAIN = new PartitionId("no-policy", 0);
+  private static final String PLAIN_ID = "f".repeat(32);
+
   private final Site old;
   private final Site heir;
   private final Truth truth;
   private final Repository repository;
   private final SimWorld world;
   private boolean fenced;
+
+  /** Whether the old cluster runs on where it can't hear of the takeover. */
+  private boolean cutOff;
 
   Takeover(Site old, Site heir, Truth truth, Repository repository) {
     this.old = old;
@@ -62,8 +79,20 @@ final class Takeover implements Nemesis.Target {
         Orders.keyIds(Site.keys(old.logNodes().getFirst()).hasher(), truth.events());
     if (world.random().nextBoolean()) {
       old.members(Role.LOG).forEach(node -> old.remove(node.id()));
+    } else if (world.random().nextBoolean()) {
+      cutOff = true;
+      var stream = new Streams.NewStream(PLAIN.stream(), 1, Contents.NO_PERSONAL_DATA, null, 0, 0);
+      new Terminal(old)
+          .persist(
+              () ->
+                  old.ask(
+                      old.pickFor(PLAIN),
+                      node -> node.context().streams().create(stream, PLAIN_ID)));
     }
     takeOverInStorm();
+    if (cutOff) {
+      requireNoAcknowledgement();
+    }
     old.logNodes()
         .forEach(
             node ->
@@ -91,11 +120,39 @@ final class Takeover implements Nemesis.Target {
     }
   }
 
+  /** The heir would lack whatever the old cluster acknowledged now. */
+  private void requireNoAcknowledgement() {
+    ByteBuffer batch =
+        new BatchWriter(Compression.NONE)
+            .addAll(EventBatch.of(List.of(Event.of(0, null, "late"))))
+            .buffer();
+    for (Node node : old.logNodes()) {
+      var request = List.of(new Appender.Batch(PLAIN, batch.duplicate()));
+      Outcome outcome =
+          world.await(
+              old.ask(node, _ -> Site.partitions(node).appender().append(request))
+                  .handle(
+                      (results, _) ->
+                          results == null ? Outcome.TIMED_OUT : results.getFirst().outcome()));
+      old.violations()
+          .require(
+              outcome != Outcome.OK,
+              () -> "P5: the old cluster acknowledged an append after a takeover");
+      old.coverage().reached("backup: an append after a takeover got " + outcome);
+    }
+  }
+
   private void takeOverInStorm() {
     var faults = EnumSet.allOf(Fault.class);
     faults.removeIf(Fault::losesData);
     var nemesis = new Nemesis(world, this, faults, heir.coverage());
     Duration length = Duration.ofSeconds(world.random().nextInt(1, 10));
+    if (cutOff) {
+      // A storm's healing would let the old cluster hear the keepers' refusal.
+      old.members(Role.LOG).forEach(node -> old.cutOff(node.id(), Role.KEEPER));
+      takeOver(new Terminal(heir));
+      return;
+    }
     nemesis.storm(
         length,
         () -> {
