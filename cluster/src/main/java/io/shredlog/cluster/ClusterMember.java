@@ -23,7 +23,9 @@ import io.shredlog.cluster.placement.Founding;
 import io.shredlog.cluster.placement.LeaderFinder;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.placement.ReplicaKeeper;
+import io.shredlog.cluster.recovery.DiskWatch;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.cluster.streams.ConsumerRouter;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.PolicyReader;
@@ -41,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a process a member of its cluster, which is all that its services then need. */
@@ -103,9 +106,22 @@ public final class ClusterMember {
     }
   }
 
-  /** The present keepers for a keeper, and the present controllers for any other node. */
+  /**
+   * The present controllers. The controllers and keepers all witness each other, because they fail
+   * apart, unless the keepers were founded by another cluster.
+   */
   private static List<NodeId> witnesses(Setup setup, Image image) {
-    GroupKind kind = setup.self().has(Role.KEEPER) ? GroupKind.LEDGER : GroupKind.CONTROLLER;
+    boolean keeper = setup.self().has(Role.KEEPER);
+    List<NodeId> controllers = hostsOf(GroupKind.CONTROLLER, setup, image);
+    List<NodeId> keepers = hostsOf(GroupKind.LEDGER, setup, image);
+    if (setup.settings().borrowedKeepers().isEmpty()
+        && (keeper || controllers.contains(setup.self().id()))) {
+      return Stream.concat(controllers.stream(), keepers.stream()).distinct().toList();
+    }
+    return keeper ? keepers : controllers;
+  }
+
+  private static List<NodeId> hostsOf(GroupKind kind, Setup setup, Image image) {
     Placement placed = Placement.find(image, kind.group(0));
     return placed != null ? placed.replicas() : setup.settings().firstHostsOf(kind);
   }
@@ -145,13 +161,8 @@ public final class ClusterMember {
           return null;
         });
     groups
-        .diskWasRolledBack()
-        .thenAccept(
-            old -> {
-              if (old) {
-                persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId()));
-              }
-            });
+        .whenDiskFoundOld()
+        .thenRun(() -> persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId())));
     return current
         .thenCompose(_ -> known)
         .thenApplyAsync(
@@ -206,6 +217,8 @@ public final class ClusterMember {
     ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
     AuditTrail.start(context, setup.logs());
     PartitionRecovery.serve(context);
+    DiskWatch.start(context);
+    Vouching.serve(context);
     NodeRoutes.serve(context.admin(), metadata, health);
     StatusRoutes.serve(context, health);
     return context;

@@ -14,9 +14,8 @@ public interface GroupHost {
   /**
    * Reads or draws the disk's id, and starts serving. Blocks on the disk.
    *
-   * @param witnesses the nodes that remember how new this disk is: the controllers, or for a keeper
-   *     the keepers. The list may include this node. Every host can be a witness. It is asked for
-   *     every second, on the control loop.
+   * @param witnesses the nodes that remember how new this disk is. The list may include this node.
+   *     Every host can be a witness. It is asked for every second, on the control loop.
    */
   static GroupHost start(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
     return new Host(env, logs, witnesses);
@@ -33,11 +32,28 @@ public interface GroupHost {
   LogStore.Factory logs();
 
   /**
-   * Completes once enough witnesses have answered: true if this data folder was ever found to be an
-   * old copy of itself, so that anything it once confirmed, a deletion for instance, may have been
-   * undone. It stays true, because the process that found out may have died before it could act.
+   * Completes if this data folder is, or ever was, found to be an old copy of itself, so that
+   * anything it once confirmed, a deletion for instance, may have been undone. It does so at every
+   * later start too, because the process that found out may have died before it could act.
    */
-  CompletableFuture<Boolean> diskWasRolledBack();
+  CompletableFuture<Void> whenDiskFoundOld();
+
+  /**
+   * Whether the disk is neither trusted nor known to be old. Meanwhile a replica is {@link
+   * Standing#UNPROVEN} until it has caught up from a leader, or a unanimous election.
+   */
+  boolean diskIsInDoubt();
+
+  /**
+   * Durably ends the doubt. Call it once every replica that belongs here is past being unproven.
+   */
+  CompletableFuture<Void> trustDisk();
+
+  /**
+   * Takes an operator's word that the disk has forgotten nothing, so that unproven replicas count
+   * again. Those that are known to be behind stay so, and nothing is deleted.
+   */
+  CompletableFuture<Void> vouchForDisk();
 
   /**
    * Opens a replica. Blocks on the disk, so on a running node call it from a worker. The state

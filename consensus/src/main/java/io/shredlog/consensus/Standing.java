@@ -7,5 +7,7 @@ public enum Standing {
   /** It may have forgotten. It counts only in an election that every voter joins. */
   UNPROVEN,
   /** It is empty, old or damaged. It counts again once it has caught up from a confirmed leader. */
-  BEHIND
+  BEHIND,
+  /** A leader contradicted its committed entries. It keeps them, and takes no part in the group. */
+  CONTRADICTED
 }

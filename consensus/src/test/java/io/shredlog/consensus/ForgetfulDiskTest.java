@@ -35,7 +35,7 @@ class ForgetfulDiskTest {
   void oldDiskDoesNotElectStaleReplica() {
     group.restartOn(2, oldImage, Origin.FOUNDER);
 
-    assertThat(group.world.await(group.host(2).diskWasRolledBack())).isTrue();
+    group.world.await(group.host(2).whenDiskFoundOld());
     expectNoLeaderUntilNodeOneReturns();
   }
 

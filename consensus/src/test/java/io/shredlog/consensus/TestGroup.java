@@ -22,12 +22,18 @@ final class TestGroup {
   static final List<NodeId> FOUNDERS = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
   final SimWorld world;
+  private final List<NodeId> witnesses;
   private final Map<Integer, GroupHost> hosts = new TreeMap<>();
   private final Map<Integer, Replica<Integer>> replicas = new TreeMap<>();
   private final Map<Integer, Journal> journals = new TreeMap<>();
 
   TestGroup(long seed) {
+    this(seed, List.of(new NodeId(WITNESS)));
+  }
+
+  TestGroup(long seed, List<NodeId> witnesses) {
     world = new SimWorld(seed);
+    this.witnesses = witnesses;
     startHost(WITNESS);
   }
 
@@ -40,9 +46,7 @@ final class TestGroup {
   }
 
   GroupHost startHost(int node) {
-    hosts.put(
-        node,
-        GroupHost.start(machine(node).boot(), WholeFileLog::new, List.of(new NodeId(WITNESS))));
+    hosts.put(node, GroupHost.start(machine(node).boot(), WholeFileLog::new, witnesses));
     return host(node);
   }
 

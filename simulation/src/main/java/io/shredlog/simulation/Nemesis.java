@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Makes storms of faults, with calms between them.
  *
  * <p>It stays within what the product promises to survive: a storm loses synced data on one machine
- * at most, and an old disk is older than a calm in which its witnesses heard from it. Each run uses
- * its own subset of the faults, since a fault that is always on hides the others.
+ * at most, and no image is taken as its node is cut off from witnesses that stay awake. Each run
+ * uses its own subset of the faults, since a fault that is always on hides the others.
  */
 public final class Nemesis {
   /** The system under test. */
@@ -42,6 +42,10 @@ public final class Nemesis {
     /** A fault is about to be injected. */
     default void struck(Fault fault) {}
   }
+
+  /** What a long run must have reached. */
+  public static final String OLD_DISK_OVERLAP =
+      "an old disk returned while those that knew better were down or frozen";
 
   private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
   private static final Duration WITNESSING = Duration.ofSeconds(3);
@@ -83,11 +87,55 @@ public final class Nemesis {
   public void storm(Duration length, Runnable meanwhile) {
     victim = null;
     rolledBack.clear();
+    if (faults.contains(Fault.OLD_DISK) && !images.isEmpty() && random.nextInt(3) == 0) {
+      rollBackBehindWitnesses();
+    }
     long end = world.nanos() + length.toNanos();
     stormEndNanos = end;
     strikeUntil(end);
     meanwhile.run();
     world.runFor(Duration.ofNanos(Math.max(0, end - world.nanos())));
+  }
+
+  /**
+   * Some machines go down or freeze, and a disk is imaged at that moment. The rest work on, and
+   * then leave in their turn, as the first return to meet the image.
+   */
+  private void rollBackBehindWitnesses() {
+    SimMachine old = pick(machines);
+    List<SimMachine> others = machines.stream().filter(other -> !other.equals(old)).toList();
+    // Were every witness to stop as the image is taken, it would pass for a power cut.
+    List<SimMachine> stale =
+        others.subList(0, others.size() - 1).stream().filter(_ -> random.nextBoolean()).toList();
+    LOG.info("{} s: image {} without {}", world.nanos() / 1e9, old.id(), ids(stale));
+    stale.forEach(this::takeAway);
+    images.put(old.id(), old.disk().copy());
+    world.runFor(WITNESSING.plus(upTo(4000)));
+    inject(Fault.OLD_DISK, old);
+    List<SimMachine> current = others.stream().filter(other -> !stale.contains(other)).toList();
+    current.forEach(this::takeAway);
+    stale.forEach(this::bringBack);
+    revive(old);
+    coverage.reached(OLD_DISK_OVERLAP);
+    world.runFor(WITNESSING.plus(upTo(7000)));
+    current.forEach(machine -> world.after(upTo(4000), () -> bringBack(machine)));
+  }
+
+  private void takeAway(SimMachine machine) {
+    switch (random.nextInt(3)) {
+      case 0 -> machine.kill();
+      case 1 -> machine.cutPower();
+      default -> machine.pause();
+    }
+  }
+
+  private void bringBack(SimMachine machine) {
+    machine.resume();
+    revive(machine);
+  }
+
+  private static List<NodeId> ids(List<SimMachine> some) {
+    return some.stream().map(SimMachine::id).toList();
   }
 
   private void strikeUntil(long endNanos) {

@@ -4,6 +4,7 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.recovery.RecoveryCommands;
+import io.shredlog.cli.recovery.VouchCommand;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
@@ -33,7 +34,8 @@ public final class ClusterCommands {
             NodeCommands.Run.class,
             NodeCommands.Add.class,
             NodeCommands.Drain.class,
-            NodeCommands.Remove.class));
+            NodeCommands.Remove.class,
+            VouchCommand.class));
     tree.add("audit", "Read the audit trail.", List.of(AuditCommand.class));
     tree.add(List.of(Alarms.class));
   }

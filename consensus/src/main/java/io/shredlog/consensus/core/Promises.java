@@ -71,9 +71,20 @@ final class Promises {
   /** The witnesses have said which era the disk is in. */
   void witnessed(long diskEra) {
     witnessed = true;
-    if (diskEra != record.diskEra()) {
+    if (diskEra != record.diskEra() && record.standing() != Standing.CONTRADICTED) {
       change(record.withStanding(readmitted ? Standing.SOUND : Standing.BEHIND, diskEra));
     }
+  }
+
+  /** An operator says that the bad bytes at the end of the log were only a torn write. */
+  void vouchedFor() {
+    if (record.standing() == Standing.UNPROVEN && record.everVoted()) {
+      change(record.withStanding(Standing.SOUND, record.diskEra()));
+    }
+  }
+
+  void contradicted() {
+    change(record.withStanding(Standing.CONTRADICTED, record.diskEra()));
   }
 
   /** Counts again. Any vote of this term may be forgotten, so it is spent on the leader. */

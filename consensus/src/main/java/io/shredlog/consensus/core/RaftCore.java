@@ -37,6 +37,7 @@ public final class RaftCore {
   private final Context context;
   private final RaftLog log;
   private final Promises promises;
+  private final CommittedEntries committedEntries;
   private final RandomGenerator random;
   private @Nullable Role role;
 
@@ -67,6 +68,7 @@ public final class RaftCore {
     VoteRecord current = record.term() < seen ? record.inTerm(seen) : record;
     promises = new Promises(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, promises, effects);
+    committedEntries = new CommittedEntries(log);
     log.onSynced(this::synced);
     tickNanos = clock.nanos();
     graceUntilNanos = tickNanos;
@@ -80,6 +82,10 @@ public final class RaftCore {
 
   public RaftLog log() {
     return log;
+  }
+
+  public CommittedEntries committedEntries() {
+    return committedEntries;
   }
 
   public long term() {
@@ -114,6 +120,13 @@ public final class RaftCore {
     if (role instanceof Ballot) {
       resign();
       campaignAtNanos = context.now();
+    }
+  }
+
+  /** An operator says that this replica has forgotten nothing. */
+  public void vouchedFor() {
+    if (log.lastIndex() > 0) {
+      promises.vouchedFor();
     }
   }
 
@@ -176,10 +189,14 @@ public final class RaftCore {
 
   private boolean mayStand() {
     return log.membership().voters().contains(context.self())
+        && standing() != Standing.CONTRADICTED
         && log.lastIndex() >= log.snapshot().index();
   }
 
   public void receive(NodeId from, Message message) {
+    if (standing() == Standing.CONTRADICTED) {
+      return;
+    }
     // Heartbeats change nothing in the log, and keep the leader in place meanwhile.
     if (log.isBusy() && !(message instanceof Heartbeat || message instanceof HeartbeatReply)) {
       log.defer(() -> receive(from, message));
@@ -248,6 +265,10 @@ public final class RaftCore {
 
   private void dispatch(NodeId from, Message message) {
     switch (message) {
+      case Append append when committedEntries.areContradictedBy(append) -> {
+        resign();
+        promises.contradicted();
+      }
       case Append append -> follow(from).on(append, () -> receive(from, append));
       case Heartbeat beat -> follow(from).on(beat);
       case Committed committed -> follow(from).commit(committed.commitIndex());

@@ -11,10 +11,8 @@ import io.shredlog.runtime.StoredFormat.DamagedException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -24,15 +22,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds out whether this disk is an old copy of itself.
  *
- * <p>The disk syncs a rising count and then tells its witnesses. A witness that knows a higher
- * count than the disk does at boot proves a rollback, which starts a new era. The count stands
- * still until the witnesses have answered, or an old disk would catch up with their record
- * unnoticed.
+ * <p>The disk syncs a rising count and then tells its witnesses. One that heard a higher count than
+ * the disk has at boot proves a rollback, which starts a new era. Otherwise the disk is in doubt
+ * until half of the witnesses, or an operator, vouch for it. The doubt is synced with the first
+ * count, so that it outlives a restart and is part of any copy.
  */
 final class DiskCounter {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCounter.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration ASK_AGAIN = Duration.ofMillis(100);
+
+  /** A slower witness may know more than those that vouch, so it is given this long to answer. */
+  private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(1);
+
+  /** After this long, a disk in doubt asks only with each count. */
+  private static final Duration EAGERNESS = Duration.ofSeconds(10);
+
   // Twice, because no peer can give it back.
   private static final List<String> ID_PATHS = List.of("disk-id", "disk-id.spare");
   private static final String COUNT_PATH = "disk-count";
@@ -41,20 +46,40 @@ final class DiskCounter {
   private static final StoredFormat<Count> COUNT =
       new StoredFormat<>("SLDC", 1, Codec.cbor(Count.class));
 
-  /** The era is 0 until the first rollback, and random after it. */
-  record Count(long count, long era) {}
+  /**
+   * What is stored.
+   *
+   * @param era 0 until the first rollback, and random after it
+   * @param inDoubt the disk has started, and is neither trusted nor known to be old
+   * @param foundOldLate it proved to be old after it had been trusted
+   */
+  record Count(long count, long era, boolean inDoubt, boolean foundOldLate) {
+    Count atLeast(long least) {
+      return new Count(Math.max(count, least), era, inDoubt, foundOldLate);
+    }
+
+    Count judged(long judgedEra) {
+      return new Count(count, judgedEra, false, foundOldLate);
+    }
+  }
 
   private final Env env;
   private final Loop loop;
   private final Supplier<List<NodeId>> appointed;
   private final DiskId id;
   private final long eraAtBoot;
-  private final Map<NodeId, Long> answers = new TreeMap<>();
+  private final Witness.Run run;
+  private final Set<NodeId> answered = new HashSet<>();
+  private final Set<NodeId> vouchers = new HashSet<>();
   private final Set<NodeId> asking = new HashSet<>();
   private final CompletableFuture<Long> era = new CompletableFuture<>();
+  private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
   private Count stored;
   private CompletableFuture<Void> writes = Futures.done();
-  private boolean decided;
+  private boolean counted;
+  private boolean waitingForAll;
+  private boolean judged;
+  private boolean provedOld;
   private boolean stopped;
 
   /** Blocks on the disk. */
@@ -69,27 +94,33 @@ final class DiskCounter {
       stored = readCount();
     } else {
       id = new DiskId(env.entropy().hex(8));
-      stored = new Count(0, 0);
+      stored = new Count(0, 0, false, false);
       COUNT.write(env.disk(), COUNT_PATH, stored);
     }
     ID_PATHS.stream()
         .filter(path -> idIn(path).isEmpty())
         .forEach(path -> ID.write(env.disk(), path, id));
     eraAtBoot = stored.era();
-    if (known.isEmpty() || witnesses().isEmpty()) {
+    run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt());
+    judged = known.isEmpty() || witnesses().isEmpty();
+    stored = new Count(Math.max(0, stored.count()), eraAtBoot, !judged, stored.foundOldLate());
+    if (judged) {
       era.complete(eraAtBoot);
+    }
+    if (eraAtBoot != 0 || stored.foundOldLate()) {
+      foundOld.complete(null);
     }
   }
 
   void start() {
-    loop.execute(era.isDone() ? this::count : this::ask);
+    loop.execute(this::count);
   }
 
   DiskId id() {
     return id;
   }
 
-  /** The era, once the witnesses have spoken and it is durable. */
+  /** The era, once the disk is durably trusted, or known to be old. */
   CompletableFuture<Long> era() {
     return era;
   }
@@ -99,8 +130,17 @@ final class DiskCounter {
     return era.getNow(eraAtBoot);
   }
 
-  CompletableFuture<Boolean> wasRolledBack() {
-    return era.thenApply(found -> found != 0);
+  CompletableFuture<Void> whenFoundOld() {
+    return foundOld.copy();
+  }
+
+  /** Ends the doubt, if there is any, without the witnesses. */
+  CompletableFuture<Void> trust() {
+    return loop.compose(
+        () -> {
+          judge(old -> old.judged(old.era()));
+          return era.thenRun(() -> {});
+        });
   }
 
   /** Counts once more, so that no copy made while the node ran passes for the disk. */
@@ -108,7 +148,10 @@ final class DiskCounter {
     return loop.compose(
         () -> {
           stopped = true;
-          return era.isDone() ? advance() : Futures.done();
+          return advance()
+              .thenCompose(_ -> Futures.all(witnesses().stream().map(this::tell).toList()))
+              .handle((_, _) -> true)
+              .thenRun(() -> {});
         });
   }
 
@@ -133,74 +176,111 @@ final class DiskCounter {
       return COUNT.read(env.disk(), COUNT_PATH).orElseThrow(() -> new DamagedException(COUNT_PATH));
     } catch (DamagedException damage) {
       LOG.warn("{} The disk is treated as an old copy.", damage.getMessage());
-      return new Count(-1, witnesses().isEmpty() ? 0 : newEra());
+      return new Count(-1, witnesses().isEmpty() ? 0 : newEra(), false, false);
     }
-  }
-
-  private void ask() {
-    if (decided || stopped) {
-      return;
-    }
-    for (NodeId witness : witnesses()) {
-      if (asking.add(witness)) {
-        var reply = env.rpc().call(witness, Witness.REPORT, new Witness.Report(id, 0), PERIOD);
-        loop.when(reply, report -> answered(witness, report.count()), _ -> asking.remove(witness));
-      }
-    }
-    loop.after(ASK_AGAIN, this::ask);
   }
 
   private List<NodeId> witnesses() {
     return appointed.get().stream().filter(node -> !node.equals(env.self())).toList();
   }
 
-  private void answered(NodeId witness, long count) {
-    if (decided) {
-      return;
-    }
-    answers.put(witness, count);
-    if (answers.size() >= (witnesses().size() + 1) / 2) {
-      decided = true;
-      decide(answers.values().stream().mapToLong(Long::longValue).max().orElseThrow());
-    }
-  }
-
-  private void decide(long witnessed) {
-    if (witnessed <= stored.count()) {
-      era.complete(stored.era());
-      count();
-      return;
-    }
-    LOG.warn("This data folder is an old copy. Its replicas will not vote until they catch up.");
-    loop.when(
-        write(_ -> new Count(witnessed, newEra())),
-        _ -> {
-          era.complete(stored.era());
-          count();
-        },
-        error -> {
-          throw env.halt().now("The disk's count can't be saved.", error);
-        });
-  }
-
   private void count() {
     if (!stopped) {
-      advance().whenComplete((_, _) -> loop.after(PERIOD, this::count));
+      loop.when(advance(), _ -> report(), _ -> loop.after(PERIOD, this::count));
     }
   }
 
   private CompletableFuture<Void> advance() {
-    return write(old -> new Count(old.count() + 1, old.era()))
-        .thenCompose(
-            _ -> {
-              var report = new Witness.Report(id, stored.count());
-              return Futures.all(
-                  witnesses().stream()
-                      .map(node -> env.rpc().call(node, Witness.REPORT, report, PERIOD))
-                      .toList());
-            })
-        .handle((_, _) -> true)
-        .thenRun(() -> {});
+    return write(old -> old.atLeast(old.count() + 1));
+  }
+
+  private void report() {
+    witnesses().forEach(this::tell);
+    loop.after(PERIOD, this::count);
+    if (!counted) {
+      counted = true;
+      askUntil(env.clock().nanos() + EAGERNESS.toNanos());
+    }
+  }
+
+  private void askUntil(long endNanos) {
+    if (!judged && !stopped && env.clock().nanos() < endNanos) {
+      witnesses().stream()
+          .filter(witness -> !vouchers.contains(witness) && !asking.contains(witness))
+          .forEach(this::tell);
+      loop.after(ASK_AGAIN, () -> askUntil(endNanos));
+    }
+  }
+
+  private CompletableFuture<Witness.Answer> tell(NodeId witness) {
+    asking.add(witness);
+    var report = new Witness.Report(id, stored.count(), run, stored.inDoubt());
+    var reply = env.rpc().call(witness, Witness.REPORT, report, PERIOD);
+    loop.when(reply, answer -> heard(witness, answer), _ -> asking.remove(witness));
+    return reply;
+  }
+
+  private void heard(NodeId witness, Witness.Answer answer) {
+    asking.remove(witness);
+    answered.add(witness);
+    if (answer.vouches()) {
+      vouchers.add(witness);
+    }
+    if (answer.earlierCount() > run.foundCount() && !provedOld) {
+      provedOld = true;
+      recordRollback();
+    }
+    if (answer.earlierCount() >= stored.count()) {
+      write(old -> old.atLeast(answer.earlierCount() + 1));
+    }
+    weighVouchers();
+  }
+
+  private void recordRollback() {
+    if (judged) {
+      LOG.warn("This data folder was trusted, but a witness now shows that it was an old copy.");
+      record(old -> new Count(old.count(), old.era(), old.inDoubt(), true), () -> {});
+    } else {
+      LOG.warn("This data folder is an old copy. Its replicas will not vote until they catch up.");
+      judge(old -> old.judged(newEra()));
+    }
+  }
+
+  private void weighVouchers() {
+    if (judged) {
+      return;
+    }
+    List<NodeId> witnesses = witnesses();
+    if (2 * witnesses.stream().filter(vouchers::contains).count() < witnesses.size()) {
+      return;
+    }
+    if (answered.containsAll(witnesses)) {
+      judge(old -> old.judged(old.era()));
+    } else if (!waitingForAll) {
+      waitingForAll = true;
+      askUntil(env.clock().nanos() + WAIT_FOR_ALL.toNanos());
+      loop.after(WAIT_FOR_ALL, () -> judge(old -> old.judged(old.era())));
+    }
+  }
+
+  private void judge(UnaryOperator<Count> verdict) {
+    if (!judged) {
+      judged = true;
+      record(verdict, () -> era.complete(stored.era()));
+    }
+  }
+
+  /** Writes a change that must not be dropped, however long the disk stays full. */
+  private void record(UnaryOperator<Count> change, Runnable then) {
+    loop.when(
+        write(change),
+        _ -> {
+          then.run();
+          if (stored.era() != 0 || stored.foundOldLate()) {
+            foundOld.complete(null);
+          }
+        },
+        _ -> loop.after(PERIOD, () -> record(change, then)));
   }
 
   /** Writes after any earlier write, and completes on the loop. */

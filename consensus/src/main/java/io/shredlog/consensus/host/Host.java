@@ -29,6 +29,7 @@ public final class Host implements GroupHost {
   private final Commons commons;
   private final DiskCounter counter;
   private final NavigableMap<String, HostedReplica<?>> replicas = new ConcurrentSkipListMap<>();
+  private final CommitMarks marks;
   private final Timer ticks;
 
   /** See {@link GroupHost#start}. */
@@ -43,6 +44,7 @@ public final class Host implements GroupHost {
             new ElectionLimit(),
             new FitnessExchange(env, this::peers));
     counter = new DiskCounter(env, witnesses);
+    marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
@@ -62,8 +64,23 @@ public final class Host implements GroupHost {
   }
 
   @Override
-  public CompletableFuture<Boolean> diskWasRolledBack() {
-    return counter.wasRolledBack();
+  public CompletableFuture<Void> whenDiskFoundOld() {
+    return counter.whenFoundOld();
+  }
+
+  @Override
+  public boolean diskIsInDoubt() {
+    return !counter.era().isDone();
+  }
+
+  @Override
+  public CompletableFuture<Void> trustDisk() {
+    return counter.trust();
+  }
+
+  @Override
+  public CompletableFuture<Void> vouchForDisk() {
+    return trustDisk().thenRun(() -> replicas.values().forEach(HostedReplica::vouchedFor));
   }
 
   @Override
@@ -72,9 +89,10 @@ public final class Host implements GroupHost {
     requireNotOpen(spec.id());
     LogStore store = spec.log() == null ? logs.open(env, spec.id().logFolder()) : spec.log();
     var replica = new HostedReplica<>(env, commons, spec, store, counter.presumedEra());
-    replica.start(counter.era());
+    replica.start(counter.era(), marks.of(name));
     replicas.put(name, replica);
     replica.whenClosed().whenComplete((_, _) -> replicas.remove(name, replica));
+    replica.whenClosed().thenRun(() -> marks.forget(name));
     return replica;
   }
 
@@ -116,6 +134,7 @@ public final class Host implements GroupHost {
 
   @Override
   public CompletableFuture<Void> close() {
+    marks.close();
     var closing =
         replicas.values().stream()
             .map(
@@ -141,6 +160,10 @@ public final class Host implements GroupHost {
     replicas.values().forEach(replica -> peers.addAll(replica.status().membership().all()));
     peers.remove(env.self());
     return peers;
+  }
+
+  private void noteCommitted(CommitMarks into) {
+    replicas.values().forEach(replica -> replica.noteCommitted(into));
   }
 
   private void deliver(NodeId from, List<Wire.Addressed> batch) {

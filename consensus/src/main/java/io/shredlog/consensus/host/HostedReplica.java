@@ -6,7 +6,9 @@ import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.LogStore;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.ReplicaStatus;
+import io.shredlog.consensus.Standing;
 import io.shredlog.consensus.StateMachine;
+import io.shredlog.consensus.core.CommittedEntries.Mark;
 import io.shredlog.consensus.core.Effects;
 import io.shredlog.consensus.core.Leader;
 import io.shredlog.consensus.core.MembershipChange;
@@ -88,9 +90,13 @@ final class HostedReplica<R> implements Replica<R> {
     publish();
   }
 
-  void start(CompletableFuture<Long> diskEra) {
+  void start(CompletableFuture<Long> diskEra, Mark committed) {
     chores.post(
         () -> {
+          // One that is behind may have forgotten its term, and so may meet a deposed leader.
+          if (core.standing() != Standing.BEHIND) {
+            core.committedEntries().recall(committed);
+          }
           machine.attach(this);
           snapshots.restore();
         });
@@ -120,6 +126,17 @@ final class HostedReplica<R> implements Replica<R> {
     chores.run(() -> core.receive(from, message));
   }
 
+  /** Called on the loop. */
+  void noteCommitted(CommitMarks marks) {
+    if (!chores.isClosed()) {
+      marks.set(id().name(), core.committedEntries().latest());
+    }
+  }
+
+  void vouchedFor() {
+    chores.post(core::vouchedFor);
+  }
+
   CompletableFuture<Void> whenClosed() {
     return closed;
   }
@@ -133,6 +150,9 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   CompletableFuture<PeerCalls.Entries> serve(PeerCalls.EntriesRequest request) {
+    if (status.standing() == Standing.CONTRADICTED) {
+      throw Refusal.unavailable("This replica of " + id() + " differs from its leader.");
+    }
     return onLoop(() -> reads.serve(request));
   }
 

@@ -12,29 +12,98 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Remembers the highest count that each other node's disks have reported. */
+/**
+ * Remembers the highest count that each other node's disks have reported, and vouches for a disk
+ * that starts where this node saw it stop.
+ *
+ * <p>An old copy also agrees with a witness that has been away since the copy was made. So a
+ * witness vouches only if it has been awake since the disk's last report, or if nothing happened
+ * while it was away, because every node that it was hearing stopped when it did.
+ */
 final class Witness {
-  /** Tells a disk's count, and gives the highest known. A count of 0 only asks. */
-  static final Method<Report, Report> REPORT =
-      Method.of("raft.witness", Method.Lane.CONTROL, Report.class, Report.class);
+  static final Method<Report, Answer> REPORT =
+      Method.of("raft.disk", Method.Lane.CONTROL, Report.class, Answer.class);
 
   private static final int DISKS_PER_NODE = 8;
-  private static final Duration SAVE_DELAY = Duration.ofMillis(500);
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** A longer gap between two rounds shows that this process was frozen. */
+  private static final long PAUSE_NANOS = Duration.ofMillis(1500).toNanos();
+
+  /** The time to read the reports that queued up during a pause, which are no news. */
+  private static final long WAKING_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A node that has been silent for this long is taken to have stopped. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A disk can stop between syncing a count and reporting it. */
+  private static final long UNREPORTED_COUNTS = 1;
+
+  /** In a power cut the latest reports are not yet saved, and machines stop a moment apart. */
+  private static final long UNSAVED_COUNTS = 3;
+
   private static final String PATH = "witnessed-disks";
-  private static final StoredFormat<Reports> FORMAT =
-      new StoredFormat<>("SLWI", 1, Codec.cbor(Reports.class));
+  private static final StoredFormat<Stored> FORMAT =
+      new StoredFormat<>("SLWI", 1, Codec.cbor(Stored.class));
 
-  record Report(DiskId disk, long count) {}
+  /**
+   * One start of a node.
+   *
+   * @param id drawn at random, and never 0
+   * @param foundCount the count that was on the disk
+   * @param foundInDoubt whether the run before ended before the disk was trusted
+   */
+  record Run(long id, long foundCount, boolean foundInDoubt) {}
 
-  /** By node number, the latest to report last. */
-  record Reports(Map<Integer, List<Report>> nodes) {}
+  /** A disk that is still in doubt has taken part in no ordinary election. */
+  record Report(DiskId disk, long count, Run run, boolean inDoubt) {}
+
+  /**
+   * What a witness can say of a run's disk.
+   *
+   * @param earlierCount the highest that it heard before that run, or 0
+   */
+  record Answer(long earlierCount, boolean vouches) {}
+
+  record Heard(DiskId disk, long count, long run) {}
+
+  /**
+   * By node number.
+   *
+   * @param nodes the latest disk to report is last
+   * @param running those that were not known to have stopped; absent from release 0.1.0's files
+   */
+  record Stored(Map<Integer, List<Heard>> nodes, @Nullable List<Integer> running) {}
+
+  /** How much this node knows of the time before another's present run. */
+  private enum Gap {
+    /** It heard the run before to its end, and has been awake since. */
+    WATCHED,
+    /** That node stopped when this one did, and has done nothing since but wait. */
+    SHARED,
+    UNKNOWN
+  }
+
+  private record Arrival(long run, long earlierCount, Gap gap) {}
 
   private final Env env;
   private final Loop loop;
-  private final Map<Integer, List<Report>> nodes = new TreeMap<>();
+  private final Map<Integer, List<Heard>> nodes = new TreeMap<>();
+  private final Map<Integer, Arrival> arrivals = new TreeMap<>();
+  private final Map<Integer, Long> heardNanos = new TreeMap<>();
+
+  // Were running when this node's last run ended, and have yet to show that they stopped then too.
+  private final Set<Integer> awaited = new TreeSet<>();
+
+  private List<Integer> running = List.of();
+  private long awakeNanos;
+  private long roundNanos;
   private boolean changed;
   private boolean saving;
 
@@ -43,54 +112,122 @@ final class Witness {
     this.env = env;
     loop = env.threads().controlLoop();
     try {
-      FORMAT.read(env.disk(), PATH).ifPresent(stored -> nodes.putAll(stored.nodes()));
+      FORMAT.read(env.disk(), PATH).ifPresent(this::restore);
     } catch (DamagedException _) {
       changed = true; // Every running node reports again within a second.
     }
+    awakeNanos = env.clock().nanos();
+    roundNanos = awakeNanos;
+    loop.every(PERIOD, this::round);
   }
 
-  CompletableFuture<Report> hear(NodeId from, Report report) {
-    return loop.submit(() -> record(from, report));
+  CompletableFuture<Answer> hear(NodeId from, Report report) {
+    return loop.submit(() -> answer(from.value(), report));
   }
 
-  private Report record(NodeId from, Report report) {
-    var disks = new ArrayList<>(nodes.getOrDefault(from.value(), List.of()));
-    Report known =
-        disks.stream()
+  private void restore(Stored stored) {
+    nodes.putAll(stored.nodes());
+    running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
+    awaited.addAll(running);
+  }
+
+  private Answer answer(int node, Report report) {
+    noticePause();
+    long run = report.run().id();
+    Heard known =
+        disksOf(node).stream()
             .filter(old -> old.disk().equals(report.disk()))
             .findFirst()
-            .orElse(new Report(report.disk(), 0));
-    if (report.count() <= known.count()) {
-      return known;
+            .orElse(new Heard(report.disk(), 0, 0));
+    if (known.run() != run) {
+      if (report.count() <= known.count()) {
+        return new Answer(known.count(), false);
+      }
+      Gap gap = gapBefore(node, report, known);
+      arrivals.put(node, new Arrival(run, known.count(), gap));
+      if (gap == Gap.SHARED) {
+        awaited.remove(node);
+      }
     }
-    disks.remove(known);
-    disks.add(report);
-    nodes.put(
-        from.value(),
-        List.copyOf(disks.subList(Math.max(0, disks.size() - DISKS_PER_NODE), disks.size())));
-    changed = true;
-    saveSoon();
-    return report;
+    if (report.count() > known.count()) {
+      var disks = new ArrayList<>(disksOf(node));
+      disks.remove(known);
+      disks.add(new Heard(report.disk(), report.count(), run));
+      int first = Math.max(0, disks.size() - DISKS_PER_NODE);
+      nodes.put(node, List.copyOf(disks.subList(first, disks.size())));
+      heardNanos.put(node, env.clock().nanos());
+      changed = true;
+    }
+    Arrival arrival = arrivals.get(node);
+    return arrival == null || arrival.run() != run
+        ? new Answer(0, false)
+        : new Answer(arrival.earlierCount(), vouchesFor(arrival));
   }
 
-  private void saveSoon() {
-    if (!saving && changed) {
-      saving = true;
-      loop.after(SAVE_DELAY, this::save);
+  private Gap gapBefore(int node, Report report, Heard known) {
+    Run run = report.run();
+    long unheard = run.foundCount() - known.count();
+    List<Heard> disks = disksOf(node);
+    if (disks.isEmpty() || !disks.getLast().equals(known) || unheard < 0) {
+      return Gap.UNKNOWN;
     }
+    Long lastNanos = heardNanos.get(node);
+    if (lastNanos == null) {
+      boolean idle = report.inDoubt() && !run.foundInDoubt() && unheard <= UNSAVED_COUNTS;
+      return idle ? Gap.SHARED : Gap.UNKNOWN;
+    }
+    Arrival before = arrivals.get(node);
+    if (lastNanos < awakeNanos || unheard > UNREPORTED_COUNTS) {
+      return Gap.UNKNOWN;
+    }
+    if (!run.foundInDoubt()) {
+      return Gap.WATCHED;
+    }
+    return before == null ? Gap.UNKNOWN : before.gap();
+  }
+
+  private boolean vouchesFor(Arrival arrival) {
+    return arrival.gap() == Gap.WATCHED || (arrival.gap() == Gap.SHARED && awaited.isEmpty());
+  }
+
+  private List<Heard> disksOf(int node) {
+    return nodes.getOrDefault(node, List.of());
+  }
+
+  private void noticePause() {
+    long now = env.clock().nanos();
+    if (now - roundNanos > PAUSE_NANOS) {
+      awakeNanos = now + WAKING_NANOS;
+    }
+    roundNanos = now;
+  }
+
+  private void round() {
+    noticePause();
+    List<Integer> now = nodes.keySet().stream().filter(this::mayBeRunning).toList();
+    changed |= !now.equals(running);
+    running = now;
+    if (changed && !saving) {
+      save();
+    }
+  }
+
+  private boolean mayBeRunning(int node) {
+    long silentSince = Math.max(awakeNanos, heardNanos.getOrDefault(node, awakeNanos));
+    return env.clock().nanos() - silentSince < SILENCE_NANOS;
   }
 
   private void save() {
     changed = false;
-    var reports = new Reports(new TreeMap<>(nodes));
+    saving = true;
+    var stored = new Stored(new TreeMap<>(nodes), running);
     env.threads()
         .disk()
-        .run(() -> FORMAT.write(env.disk(), PATH, reports))
+        .run(() -> FORMAT.write(env.disk(), PATH, stored))
         .whenCompleteAsync(
             (_, error) -> {
               saving = false;
               changed |= error != null;
-              saveSoon();
             },
             loop);
   }

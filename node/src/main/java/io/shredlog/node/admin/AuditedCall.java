@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.node.Documents;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Words;
@@ -79,7 +80,7 @@ final class AuditedCall {
       return node.admin().call(principal, route, request);
     }
     var call = new AuditedCall(node, principal, route, request);
-    if (route.equals(PartitionRecovery.RECOVER_CONTROLLER)) {
+    if (route.equals(PartitionRecovery.RECOVER_CONTROLLER) || route.equals(Vouching.VOUCH)) {
       // It is what makes the trail writable again, so it can only be recorded afterwards.
       return node.admin()
           .call(principal, route, request)

@@ -153,8 +153,19 @@ public final class RaftScenario implements Nemesis.Target {
     LogStore log = openLog(env);
     members.put(
         node, new Member(host.open((keepsLog ? spec.asOneOfMany() : spec).withLog(log)), log));
-    host.diskWasRolledBack()
-        .thenAccept(old -> coverage.reached(old ? "old disk found out" : "disk vouched for"));
+    host.whenDiskFoundOld().thenRun(() -> coverage.reached("old disk found out"));
+    env.threads().controlLoop().every(Duration.ofSeconds(1), () -> watch(node, host));
+  }
+
+  /** Does what a node does for all of its groups. */
+  private void watch(NodeId node, GroupHost host) {
+    Standing standing = status(node).standing();
+    violations.require(
+        standing != Standing.CONTRADICTED,
+        () -> "a leader contradicts the committed entries of node " + node);
+    if (standing != Standing.UNPROVEN && host.diskIsInDoubt()) {
+      count(host.trustDisk(), "disk trusted with no witness");
+    }
   }
 
   /** A log that is kept is stored as a partition's is: indexed, and synced through the journal. */

@@ -3,6 +3,7 @@ package io.shredlog.simulation.system;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
@@ -85,6 +86,10 @@ final class RegistryStagings {
     site.members().stream()
         .filter(node -> !node.zone().equals(lost))
         .forEach(node -> site.boot(world.machine(node.id())));
+    // Nobody can tell a node that is lost in the cut from one that ran on beside an old disk.
+    long back = site.members().stream().filter(node -> !node.zone().equals(lost)).count();
+    site.demand("the other zones start", () -> site.nodes().size() == back, site::describeReplicas);
+    new Terminal(site).call(Vouching.VOUCH, new Vouching.Vouch(null, true));
     cast.clients().demandAppendsFrom(cast.truth().events());
     cast.clients().demandReadersCatchUp(site::describeReplicas);
     site.coverage().reached("the master key was opened without one zone");

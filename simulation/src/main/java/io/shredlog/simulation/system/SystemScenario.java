@@ -1,6 +1,7 @@
 package io.shredlog.simulation.system;
 
 import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.Standing;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;
 import io.shredlog.runtime.Futures;
@@ -62,6 +63,7 @@ public final class SystemScenario implements Nemesis.Target {
             new Clients(site, truth));
     var roots = new RootWatch(site, machine -> nemesis.victim().equals(Optional.of(machine)));
     LeaseWatch.start(site);
+    site.repeat(1000, this::checkStandings);
     blackouts = new Blackouts(cast, roots);
     swaps = new KeeperSwaps(cast, roots);
     registry = new RegistryStagings(cast, new KeyWatch(site, roots));
@@ -82,6 +84,7 @@ public final class SystemScenario implements Nemesis.Target {
             Blackouts.required(),
             RoleCuts.required(),
             Stream.of(
+                Nemesis.OLD_DISK_OVERLAP,
                 "migration: retired",
                 "migration: retired again",
                 "migration: migrate/pause",
@@ -196,6 +199,16 @@ public final class SystemScenario implements Nemesis.Target {
     if (operator.isCutOver()) {
       sometimes(30, log::loseRanges);
     }
+  }
+
+  private CompletableFuture<?> checkStandings() {
+    for (Replica<?> replica : site.replicas()) {
+      site.violations()
+          .require(
+              replica.status().standing() != Standing.CONTRADICTED,
+              () -> "P1: a leader contradicts committed entries of " + replica.id());
+    }
+    return Futures.done();
   }
 
   /** A run writes too little for any group to take a snapshot by itself. */

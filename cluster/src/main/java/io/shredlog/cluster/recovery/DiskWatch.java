@@ -1,0 +1,97 @@
+package io.shredlog.cluster.recovery;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.ReplicaStatus;
+import io.shredlog.consensus.Standing;
+import io.shredlog.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Raises an alarm while this node's replicas wait for someone to vouch for its disk, or hold
+ * entries that their leaders contradict. It ends the doubt about a disk whose replicas have all
+ * caught up.
+ */
+public final class DiskWatch {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration ALARM_LASTS = Duration.ofSeconds(3);
+
+  /** Long enough for the witnesses to answer, or for a leader to readmit a replica. */
+  private static final int PATIENT_ROUNDS = 5;
+
+  private final NodeContext context;
+  private final GroupHost groups;
+  private final String name;
+  private int unprovenRounds;
+  private CompletableFuture<?> trusting = Futures.done();
+
+  private DiskWatch(NodeContext context) {
+    this.context = context;
+    groups = context.groups();
+    name = context.self().name();
+  }
+
+  public static void start(NodeContext context) {
+    context.env().threads().controlLoop().every(PERIOD, new DiskWatch(context)::look);
+  }
+
+  /** The replicas that an operator's word would make sound. */
+  static int awaitingVouch(GroupHost groups) {
+    boolean inDoubt = groups.diskIsInDoubt();
+    return (int)
+        groups.replicas().stream()
+            .map(Replica::status)
+            .filter(status -> isUnproven(status) && (inDoubt || status.lastIndex() > 0))
+            .count();
+  }
+
+  private void look() {
+    int unproven = awaitingVouch(groups);
+    unprovenRounds = unproven == 0 ? 0 : unprovenRounds + 1;
+    if (unprovenRounds >= PATIENT_ROUNDS) {
+      raise(
+          "disk-unvouched",
+          "Nobody can vouch that %s's disk is as it was when it stopped, so %d of its replicas count only when all of their group votes. Start the nodes that are down. If one is lost, and this disk was not restored from a copy, run `shredlog node vouch %s`, or `shredlog node vouch --all` for every node that is up."
+              .formatted(name, unproven, name));
+    }
+    List<Replica<?>> contradicted =
+        groups.replicas().stream()
+            .filter(replica -> replica.status().standing() == Standing.CONTRADICTED)
+            .toList();
+    if (!contradicted.isEmpty()) {
+      raise(
+          "replica-contradicted",
+          "%s has committed entries that the leaders of %d groups lack, %s among them, so an old disk has voted. It keeps them, and has stopped taking part in those groups. Copy its data folder, and see docs/replication.md to choose which history goes on."
+              .formatted(name, contradicted.size(), contradicted.getFirst().id()));
+    }
+    if (unproven == 0 && groups.diskIsInDoubt() && trusting.isDone()) {
+      // The disk may have forgotten whole groups, and its own copy of the metadata with them.
+      trusting =
+          context
+              .metadata()
+              .latest()
+              .thenCompose(image -> hasCaughtUp(image) ? groups.trustDisk() : Futures.done());
+    }
+  }
+
+  private boolean hasCaughtUp(Image image) {
+    return image.all(Placement.TABLE).stream()
+        .filter(placement -> placement.hosts().contains(context.self().id()))
+        .map(placement -> groups.find(placement.group()))
+        .allMatch(found -> found.filter(replica -> !isUnproven(replica.status())).isPresent());
+  }
+
+  private static boolean isUnproven(ReplicaStatus status) {
+    return status.standing() == Standing.UNPROVEN;
+  }
+
+  private void raise(String kind, String message) {
+    context.alarms().raise(Alarm.of(kind, message).about(name), ALARM_LASTS);
+  }
+}

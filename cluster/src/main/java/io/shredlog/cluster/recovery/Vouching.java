@@ -1,0 +1,88 @@
+package io.shredlog.cluster.recovery;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.consensus.GroupHost;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Refusal;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an operator's word for disks that no witness can vouch for. It needs no controller. */
+public final class Vouching {
+  /** Either some nodes, by name, or all. */
+  public record Vouch(@Nullable List<String> names, boolean all) {}
+
+  /**
+   * What became of one node.
+   *
+   * @param replicas how many were waiting, and now count
+   */
+  public record Vouched(String name, boolean answered, int replicas) {}
+
+  public static final Route<Vouch, Vouched[]> VOUCH =
+      Route.action(
+          "node/vouch",
+          "Say that nodes' disks were not restored from copies, so that they may vote.",
+          Grant.ADMIN,
+          Vouch.class,
+          Vouched[].class);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Method<Nothing, Integer> TAKE_WORD =
+      Method.of("recovery.vouch", Method.Lane.CONTROL, Nothing.class, Integer.class);
+
+  private Vouching() {}
+
+  /** Serves the route, and answers for this node's disk. */
+  public static void serve(NodeContext context) {
+    context.env().rpc().serve(TAKE_WORD, (_, _) -> takeWord(context.groups()));
+    context
+        .admin()
+        .serve(
+            VOUCH,
+            (_, request) ->
+                Futures.all(
+                        chosen(context.metadata().image().all(NodeInfo.TABLE), request).stream()
+                            .map(node -> tell(context, node))
+                            .toList())
+                    .thenApply(results -> results.toArray(Vouched[]::new)));
+  }
+
+  private static List<NodeInfo> chosen(List<NodeInfo> nodes, Vouch request) {
+    List<String> names = request.names() == null ? List.of() : request.names();
+    if (names.isEmpty() != request.all()) {
+      throw Refusal.invalid("Give either the nodes' names or --all.");
+    }
+    for (String name : names) {
+      if (nodes.stream().noneMatch(node -> node.name().equals(name))) {
+        throw Refusal.notFound("There is no node " + name + ". See `shredlog cluster status`.");
+      }
+    }
+    return nodes.stream()
+        .filter(node -> request.all() || names.contains(node.name()))
+        .sorted(Comparator.comparing(NodeInfo::id))
+        .toList();
+  }
+
+  private static CompletableFuture<Vouched> tell(NodeContext context, NodeInfo node) {
+    return context
+        .env()
+        .rpc()
+        .call(node.id(), TAKE_WORD, Nothing.NOTHING, TIMEOUT)
+        .thenApply(replicas -> new Vouched(node.name(), true, replicas))
+        .exceptionally(_ -> new Vouched(node.name(), false, 0));
+  }
+
+  private static CompletableFuture<Integer> takeWord(GroupHost groups) {
+    int waiting = DiskWatch.awaitingVouch(groups);
+    return groups.vouchForDisk().thenApply(_ -> waiting);
+  }
+}
