@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.Admin;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Host;
+import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.RestoreJob;
 import io.shredlog.backup.client.TakeoverJob;
@@ -32,12 +34,15 @@ import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.KeyService;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Appender;
+import io.shredlog.log.EventPage;
 import io.shredlog.log.Fetch;
 import io.shredlog.log.LogService;
 import io.shredlog.log.LostOffsets;
 import io.shredlog.log.Outcome;
+import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
+import io.shredlog.log.View;
 import io.shredlog.migration.MigrationService;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
@@ -48,6 +53,8 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Opening;
 import io.shredlog.simulator.SimWorld;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -239,6 +246,21 @@ final class Site implements Admin, Host {
     return this;
   }
 
+  /** Runs {@code key-shard recover} up to its last question. */
+  KeyRecoveryJob beginKeyRecovery(MemoryStore newestKeys) {
+    var job = new KeyRecoveryJob(this, this, call(KeyRecoveryRoutes.SURVEY, NOTHING));
+    if (newestKeys != null) {
+      var repository = new Repository(newestKeys);
+      job.load(repository, repository.newest());
+    }
+    return job;
+  }
+
+  boolean hasAlarm(String kind) {
+    return world.await(node().alarms().list()).stream()
+        .anyMatch(alarm -> alarm.kind().equals(kind));
+  }
+
   /** Gives the operator's word on what no backup could tell of the old cluster's disks. */
   Site writeOffOldDisks() {
     return writeOff("old-disks-");
@@ -353,6 +375,41 @@ final class Site implements Admin, Host {
           return !events.isEmpty() && after(events) >= part.highWatermark();
         });
     return events;
+  }
+
+  /** The first page of events, as an open consumer is served them. */
+  List<Event> fetchOnce() {
+    return eventsOf(fetch(leader(), 0));
+  }
+
+  /** Every event as it is stored, as a sealed consumer might keep them. */
+  List<Event> readSealed() {
+    var events = new ArrayList<Event>();
+    Partition partition = services(leader()).partitions.find(PARTITION).orElseThrow();
+    var view = new View(partition.state().generation(), false, false);
+    for (long end = partition.state().endOffset(); after(events) < end; ) {
+      var page = new EventPage();
+      world.await(partition.readInto(page, view, after(events), end, 1 << 20));
+      events.addAll(page.events().events());
+    }
+    return events;
+  }
+
+  /** Opens sealed events with the keys that a node has now. */
+  List<Event> open(List<Event> sealed) {
+    var opening = new Opening();
+    var people = new KeyBatch();
+    var opened = new EventBatch();
+    opening.collect(EventBatch.of(sealed), people);
+    world.await(services(leader()).keys.resolve(people, Keys.Need.FIND, Keys.Urgency.LIVE));
+    opening.open(true, opened);
+    return opened.events();
+  }
+
+  private static List<Event> eventsOf(Fetch.Part part) {
+    return part.batches().stream()
+        .flatMap(batch -> new EventBatch().read(batch.duplicate()).events().stream())
+        .toList();
   }
 
   private static long after(List<Event> events) {

@@ -5,7 +5,7 @@ package io.shredlog.keeper;
  *
  * @param registryId drawn when the keepers were founded; a backup names it, and fits no others
  * @param hashKey the secret under which people's ids are hashed; it never changes
- * @param epoch how many takeovers there have been
+ * @param epoch how many takeovers and recoveries of key shards there have been
  * @param owner whether the cluster that asked may make keys and erase; a drill may not
  */
 public record Identity(String registryId, byte[] hashKey, int shards, int epoch, boolean owner) {

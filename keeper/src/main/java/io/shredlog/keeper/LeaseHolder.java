@@ -8,8 +8,11 @@ package io.shredlog.keeper;
  */
 public interface LeaseHolder extends AutoCloseable {
 
-  /** Takes in the ledger. Calls come one at a time, on a loop. */
+  /** Takes in the ledger. Calls come one at a time, on a loop, unless they say otherwise. */
   interface Sink {
+    /** Told the keepers' epoch before each renewal takes effect, on another loop. */
+    default void heardOfEpoch(int epoch) {}
+
     /** Takes in these tombstones, which follow the last. */
     void apply(Tombstones tombstones);
 

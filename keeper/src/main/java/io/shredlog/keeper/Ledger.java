@@ -3,6 +3,7 @@ package io.shredlog.keeper;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.runtime.Timer;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,6 +70,15 @@ public interface Ledger {
 
   /** Feeds a shard its tombstones, and has their slots punctured, until cancelled. */
   Timer feed(int shard, Shard target);
+
+  /** Records how far a shard's committed table has got, and gives the furthest that it has been. */
+  CompletableFuture<ShardExtent> witness(int shard, ShardExtent extent);
+
+  /**
+   * Ends the epoch given, if it is the present one, and makes these shards' extents {@link
+   * ShardExtent#recovering}. Completes once every holder of a lease knows of the new epoch.
+   */
+  CompletableFuture<Identity> recoverShards(int epoch, List<Integer> shards);
 
   /** Loads a shard's keyring. Hold it only under a lease, and close it on a wipe. */
   CompletableFuture<ShardKeyring> keyring(int shard);

@@ -2,11 +2,12 @@ package io.shredlog.keys;
 
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardExtent;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The key shards' tables as rows of wrapped keys, for backups. Rows are only ever added, so an
- * older copy of a table is a prefix of a newer one. Thread-safe.
+ * The key shards' tables as rows of wrapped keys, for backups. Within an epoch rows are only added,
+ * so an older copy of a table is a prefix of a newer one. Thread-safe.
  */
 public interface KeyTables {
   /**
@@ -15,7 +16,12 @@ public interface KeyTables {
    * @param size how many rows the whole table has
    * @param nextSlot the lowest slot above all that the table has given out
    */
-  record Rows(int size, long nextSlot, byte[] bytes) {}
+  record Rows(int size, long nextSlot, byte[] bytes) {
+    /** How far the whole table has got. */
+    public ShardExtent extent() {
+      return new ShardExtent(nextSlot, size);
+    }
+  }
 
   /** The keepers that the keys are wrapped by. */
   Ledger ledger();
@@ -34,4 +40,18 @@ public interface KeyTables {
    * any that would leave a gap. Gives the table as it then is, with no bytes.
    */
   CompletableFuture<Rows> load(int shard, int first, byte[] rows);
+
+  /** How far the leader's table has got, even if it has lost rows. */
+  CompletableFuture<ShardExtent> extent(int shard);
+
+  /** Drops all but a table's first rows, unless it has entered that epoch or a later one. */
+  CompletableFuture<Rows> cut(int shard, int epoch, int rowsKept);
+
+  /**
+   * As {@link #load}, for a shard that is being recovered into an epoch and has yet to enter it.
+   */
+  CompletableFuture<Rows> mend(int shard, int epoch, int first, byte[] rows);
+
+  /** Ends a recovery: a table of that many rows enters the epoch, and goes on under its slots. */
+  CompletableFuture<Rows> enter(int shard, int epoch, int rows);
 }

@@ -50,6 +50,9 @@ public interface Keys {
    */
   boolean readOnly();
 
+  /** See {@link KeyBatch#keysWereLost}. Current for as long as the node holds a lease. */
+  boolean keysWereLost();
+
   /**
    * Gives every id in the batch its outcome. The future is already complete if the cache knew
    * everyone. Check the ticket after using the keys, just before the result leaves the node.

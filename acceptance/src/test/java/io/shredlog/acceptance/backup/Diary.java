@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -59,18 +60,26 @@ record Diary(String bootstrap) {
 
   /** Every page's text, or {@code null}. */
   List<String> texts() {
-    var texts = new ArrayList<String>();
+    return pages().stream().map(page -> textOf(page.value())).toList();
+  }
+
+  static String textOf(String page) {
+    return page.replaceAll(".*\"text\":\"?([\\w-]+).*", "$1");
+  }
+
+  List<ConsumerRecord<String, String>> pages() {
+    var pages = new ArrayList<ConsumerRecord<String, String>>();
     try (var consumer = consumer()) {
       consumer.seek(PAGES, 0);
       long end = consumer.endOffsets(List.of(PAGES)).get(PAGES);
       for (int polls = 0; consumer.position(PAGES) < end; polls++) {
         assertThat(polls).as("polls before the end").isLessThan(300);
         for (var page : consumer.poll(Duration.ofMillis(200))) {
-          texts.add(page.value().replaceAll(".*\"text\":\"?([\\w-]+).*", "$1"));
+          pages.add(page);
         }
       }
     }
-    return texts;
+    return pages;
   }
 
   void commit(long offset) {

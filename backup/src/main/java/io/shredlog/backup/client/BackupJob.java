@@ -192,7 +192,9 @@ public final class BackupJob {
 
   private List<Chunk> earlierKeys(Outline outline, int shard) {
     Manifest earlier = parent;
-    return earlier != null && earlier.outline().clusterId().equals(outline.clusterId())
+    return earlier != null
+            && earlier.outline().clusterId().equals(outline.clusterId())
+            && earlier.outline().epoch() == outline.epoch()
         ? earlier.keys().get(shard).chunks()
         : List.of();
   }

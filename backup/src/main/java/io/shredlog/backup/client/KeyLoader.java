@@ -11,29 +11,49 @@ import io.shredlog.backup.api.RestoreRoutes.LoadRows;
 import io.shredlog.keys.KeyTables;
 import io.shredlog.keys.shard.ShardTable;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
-/** Extends a restored cluster's key tables from longer copies of them. */
+/** Extends a cluster's key tables from longer copies of them. */
 final class KeyLoader {
   private KeyLoader() {}
 
-  /** Loads a backup's rows, short of any whose slots a later takeover destroyed. */
+  /**
+   * The tables of some shards, and the calls that give one's size, and add rows and then give it.
+   */
+  record Target(List<Integer> shards, IntUnaryOperator size, ToIntFunction<LoadRows> add) {}
+
+  /** Loads a backup's rows into a cluster that is being restored. */
   static void load(Admin admin, Repository from, Manifest manifest, Standing standing, Host host) {
-    host.stage("Loading keys", manifest.keys().stream().mapToLong(Run::end).sum());
+    List<Integer> shards = IntStream.range(0, manifest.keys().size()).boxed().toList();
+    load(
+        new Target(shards, shard -> sizeOf(admin, shard), rows -> add(admin, rows)),
+        from,
+        manifest,
+        standing,
+        host);
+  }
+
+  /** Loads a backup's rows, short of any whose slots a later takeover or recovery destroyed. */
+  static void load(Target into, Repository from, Manifest manifest, Standing standing, Host host) {
+    host.stage(
+        "Loading keys", into.shards.stream().map(manifest.keys()::get).mapToLong(Run::end).sum());
     host.all(
-        IntStream.range(0, manifest.keys().size())
-            .<Supplier<Integer>>mapToObj(
+        into.shards.stream()
+            .<Supplier<Integer>>map(
                 shard ->
                     () -> {
                       long limit = standing.keyRowLimits().get(shard);
-                      int size = sizeOf(admin, shard);
+                      int size = into.size.applyAsInt(shard);
                       for (Chunk chunk : manifest.keys().get(shard).chunks()) {
                         long end = Math.min(chunk.to(), limit);
                         if (end > size && end > chunk.from()) {
                           int bytes = (int) (end - chunk.from()) * ShardTable.ROW_BYTES;
                           byte[] rows = Arrays.copyOf(from.read(chunk), bytes);
-                          size = add(admin, new LoadRows(shard, (int) chunk.from(), rows));
+                          size = into.add.applyAsInt(new LoadRows(shard, (int) chunk.from(), rows));
                         }
                         host.advance(chunk.to() - chunk.from());
                       }

@@ -34,6 +34,7 @@ public final class BackupService {
     admin.serve(
         BackupRoutes.NEW_ID,
         (_, asked) -> CompletableFuture.completedFuture(backups.newId(asked.after())));
+    new KeyRecovery(node, keys).serve(admin);
     admin.serve(BackupRoutes.BEGIN, backups::begin);
     admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
     admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));

@@ -89,13 +89,19 @@ final class Backups {
     var done =
         new Fact.Done(finish.backup(), finish.manifestSha256(), finish.bytes(), finish.keyRows());
     return Catalogue.read(ledger)
-        .thenCompose(
-            catalogue -> {
+        .thenAcceptBoth(
+            keys.tables().identity(),
+            (catalogue, identity) -> {
               if (!catalogue.has(done)) {
-                catalogue.requireOpen(catalogue.require(finish.backup()).backup());
+                Begun begun = catalogue.require(finish.backup());
+                catalogue.requireOpen(begun.backup());
+                if (begun.epoch() != identity.epoch()) {
+                  throw Refusal.conflict(
+                      "Key shards were recovered during the backup. Run it again.");
+                }
               }
-              return Catalogue.write(ledger, done);
             })
+        .thenCompose(_ -> Catalogue.write(ledger, done))
         .thenCompose(_ -> copies.review())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenApply(catalogue -> info(catalogue, finish.backup()));
@@ -148,12 +154,19 @@ final class Backups {
     long now = node.env().clock().epochMillis();
     String id = request.backup();
     List<Held> held = streams.stream().map(stream -> Held.of(stream, image)).toList();
+    // After a takeover or a recovery, the same streams may have other events at the same offsets.
+    Outline earlier = request.parent();
+    Outline parent =
+        earlier != null
+                && earlier.clusterId().equals(node.settings().clusterId())
+                && earlier.epoch() == identity.epoch()
+            ? earlier
+            : null;
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
     return Catalogue.write(
             ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
         .thenCompose(_ -> copies.review())
-        .thenCompose(
-            _ -> Futures.all(streams.stream().map(s -> save(id, s, request.parent())).toList()))
+        .thenCompose(_ -> Futures.all(streams.stream().map(s -> save(id, s, parent)).toList()))
         .thenApply(
             saved ->
                 new Outline(
@@ -170,8 +183,7 @@ final class Backups {
 
   private CompletableFuture<SavedStream> save(
       String id, StreamInfo stream, @Nullable Outline parent) {
-    // A restored cluster has the same streams, with other events at the same offsets.
-    if (parent != null && parent.clusterId().equals(node.settings().clusterId())) {
+    if (parent != null) {
       for (SavedStream earlier : parent.streams()) {
         if (earlier.info().id().equals(stream.id())
             && earlier.info().newestGeneration() == stream.newestGeneration()) {

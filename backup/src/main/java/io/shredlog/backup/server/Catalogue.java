@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The ledger's facts about backups, at one moment. */
 final class Catalogue {
@@ -122,7 +123,7 @@ final class Catalogue {
     return new Standing(
         info(backup, rows),
         laterPolicies(backup),
-        info(newestKeys(), rows),
+        info(newestKeys().orElseThrow(), rows),
         keyRowLimits(backup, identity));
   }
 
@@ -142,28 +143,37 @@ final class Catalogue {
         .max(Comparator.comparingInt(Fact.PolicyAttached::generation));
   }
 
+  /** The backup with the newest key tables, unless every one is revoked or unfinished. */
+  @Nullable BackupInfo newestCompleteKeys(Rows rows) {
+    return newestKeys()
+        .filter(backup -> state(backup) == State.COMPLETE)
+        .map(backup -> info(backup, rows))
+        .orElse(null);
+  }
+
+  /** How many rows of a table from that epoch were kept by the epochs after it. */
+  int keyRowLimit(int shard, int epoch) {
+    return all(Fact.TakenOver.class).stream()
+        .filter(later -> later.epoch() > epoch)
+        .mapToInt(later -> later.keyRows().get(shard))
+        .min()
+        .orElse(Integer.MAX_VALUE);
+  }
+
   // Tables only grow, so no clock is needed. A revoked backup's files may well have been deleted.
-  private Begun newestKeys() {
+  private Optional<Begun> newestKeys() {
     return all(Begun.class).stream()
         .filter(backup -> done(backup).isPresent())
         .max(
             Comparator.comparing((Begun backup) -> state(backup) == State.COMPLETE)
                 .thenComparingInt(Begun::epoch)
                 .thenComparingLong(backup -> done(backup).orElseThrow().keyRows())
-                .thenComparingLong(Begun::createdAtMillis))
-        .orElseThrow();
+                .thenComparingLong(Begun::createdAtMillis));
   }
 
   private List<Integer> keyRowLimits(Begun backup, Identity identity) {
-    List<Fact.TakenOver> later =
-        all(Fact.TakenOver.class).stream().filter(t -> t.epoch() > backup.epoch()).toList();
     return IntStream.range(0, identity.shards())
-        .mapToObj(
-            shard ->
-                later.stream()
-                    .mapToInt(t -> t.keyRows().get(shard))
-                    .min()
-                    .orElse(Integer.MAX_VALUE))
+        .mapToObj(shard -> keyRowLimit(shard, backup.epoch()))
         .toList();
   }
 

@@ -92,7 +92,10 @@ sealed interface Fact {
     }
   }
 
-  /** How many rows of each shard the takeover that began an epoch kept. The rest were destroyed. */
+  /**
+   * How many rows of each shard the takeover or recovery that began an epoch kept. The rest were
+   * destroyed.
+   */
   record TakenOver(int epoch, List<Integer> keyRows) implements Fact {
     @Override
     public String name() {

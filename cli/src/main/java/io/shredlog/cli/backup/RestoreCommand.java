@@ -101,7 +101,7 @@ abstract class RestoreCommand extends ClusterCommand {
       BackupRoutes.Standing standing = check(job);
       if (standing.lostKeysOf(manifest)) {
         say(
-            "An earlier takeover gave up keys that only this backup had. Open readers will stop, with an alarm, at the first event under one.");
+            "An earlier takeover or recovery gave up keys that only this backup had. The values under them are served marked as lost.");
       }
       job.run(skipStreams);
       List<Unaccounted> destroyed =
@@ -152,32 +152,14 @@ abstract class RestoreCommand extends ClusterCommand {
     String location = here.ids().contains(newest.id()) ? here.location() : newest.destination();
     try (ObjectStore store = ObjectStore.at(Objects.requireNonNullElse(keysFrom, location))) {
       var repository = new Repository(store);
-      Stored keys = newestKeys(repository, newest);
+      Stored keys = NewestKeys.in(repository, newest, keysFrom != null, this::say);
       var job = new TakeoverJob(admin, workshop);
       List<Unaccounted> lost = job.fence(repository, keys, survivorsOf(keys.manifest()));
-      say(
-          Text.table(
-              List.of("KEY SHARD", "ROWS LOADED", "UNACCOUNTED FROM SLOT", "UP TO"),
-              lost,
-              slots ->
-                  List.of(slots.shard(), (long) slots.keys(), slots.fromSlot(), slots.toSlot())));
+      say(NewestKeys.describe(lost));
       confirmation.require(
           "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");
       return job.complete();
     }
-  }
-
-  private Stored newestKeys(Repository repository, BackupInfo newest) {
-    if (repository.ids().contains(newest.id())) {
-      return repository.manifest(newest.id());
-    }
-    if (keysFrom == null) {
-      throw Refusal.notFound(
-          "Backup %s has the newest keys, and is not at %s. Run this again with --keys-from, naming where it is now or, if it is lost, the newest that you have."
-              .formatted(newest.id(), newest.destination()));
-    }
-    say("Backup %s is not there, so keys that only it has are given up.".formatted(newest.id()));
-    return repository.newest();
   }
 
   private @Nullable Admin survivorsOf(Manifest keys) {

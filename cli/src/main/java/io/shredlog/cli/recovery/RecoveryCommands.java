@@ -4,6 +4,7 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
+import io.shredlog.cli.backup.KeyShardRecoverCommand;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.cluster.recovery.PartitionRecovery.Target;
@@ -27,6 +28,7 @@ public final class RecoveryCommands {
         "partition",
         "Look at a partition's replicas, or recover it.",
         List.of(Show.class, Recover.class));
+    tree.add("key-shard", "Recover the key shards.", List.of(KeyShardRecoverCommand.class));
   }
 
   private static String describe(Survey survey) {

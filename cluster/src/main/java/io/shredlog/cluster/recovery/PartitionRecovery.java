@@ -25,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's way out for a group that has lost a majority of its replicas for good. There is
- * none for a key shard: its survivor can't know who was given a key that it lacks.
+ * The operator's way out for a group that has lost a majority of its replicas for good. For a key
+ * shard it is only one step, since the survivor can't know who was given a key that it lacks.
  */
 public final class PartitionRecovery {
   /** A stream's partition or, with no stream, a shard of the consumer groups. */
@@ -86,7 +86,7 @@ public final class PartitionRecovery {
 
   private final NodeContext context;
 
-  private PartitionRecovery(NodeContext context) {
+  public PartitionRecovery(NodeContext context) {
     this.context = context;
   }
 
@@ -111,6 +111,16 @@ public final class PartitionRecovery {
         .metadata()
         .latest()
         .thenCompose(image -> survey(image, placement(image, target)));
+  }
+
+  /** Asks the replicas of a group, wherever this node last heard that they are. */
+  public CompletableFuture<Survey> survey(GroupId group) {
+    Rows rows = context.metadata().image();
+    Placement placement = Placement.find(rows, group);
+    return placement == null
+        ? CompletableFuture.failedFuture(
+            Refusal.unavailable(group + " is not placed yet. Try again."))
+        : survey(rows, placement);
   }
 
   private CompletableFuture<Survey> survey(Rows rows, Placement placement) {
@@ -148,7 +158,8 @@ public final class PartitionRecovery {
         .thenApply(recovered -> recovered.toArray(Survey[]::new));
   }
 
-  private static boolean lostMajority(Survey survey) {
+  /** Whether the group has no leader, and too few sound replicas answer to elect one. */
+  public static boolean lostMajority(Survey survey) {
     List<ReplicaView> views = survey.replicas();
     return sound(views) <= views.size() / 2 && views.stream().noneMatch(ReplicaView::hasLeader);
   }
@@ -167,7 +178,8 @@ public final class PartitionRecovery {
     return views.stream().filter(view -> view.standing() == Standing.SOUND).count();
   }
 
-  private CompletableFuture<Survey> recover(Survey survey) {
+  /** Makes the best replica of a group that has lost its majority the only voter. */
+  public CompletableFuture<Survey> recover(Survey survey) {
     List<ReplicaView> views = survey.replicas();
     if (!lostMajority(survey)) {
       throw Refusal.conflict(

@@ -118,6 +118,7 @@ final class Lease implements LeaseHolder {
         ledger.renew(holder, reportedPosition),
         reply -> {
           renewalsInFlight--;
+          sink.heardOfEpoch(reply.epoch());
           if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {
             renewedAtNanos = askedAtNanos;
             wiped = false;

@@ -8,6 +8,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
@@ -22,6 +23,7 @@ import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +129,17 @@ public final class LedgerClient implements Ledger {
   @Override
   public Timer feed(int shard, Shard target) {
     return ShardFeed.start(env.threads().controlLoop(), this, shard, target);
+  }
+
+  @Override
+  public CompletableFuture<ShardExtent> witness(int shard, ShardExtent extent) {
+    return submit(new Command.Witness(shard, extent))
+        .thenApply(outcome -> Objects.requireNonNull(outcome.extent()));
+  }
+
+  @Override
+  public CompletableFuture<Identity> recoverShards(int epoch, List<Integer> shards) {
+    return submit(new Command.RecoverShards(epoch, shards)).thenCompose(_ -> identity());
   }
 
   @Override

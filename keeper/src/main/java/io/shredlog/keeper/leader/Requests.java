@@ -36,7 +36,7 @@ final class Requests {
   private static final int MOST_STORIES = 1000;
   private static final int MOST_NOTICE_BYTES = 16 << 20;
   private static final int LARGEST_NOTE_BYTES = 1 << 20;
-  private static final int MOST_TAKEOVERS = 255;
+  private static final int LAST_EPOCH = 255;
 
   final Leadership leadership;
 
@@ -64,7 +64,7 @@ final class Requests {
                                 registry.id(),
                                 hashKey,
                                 registry.shards(),
-                                registry.fenced().size(),
+                                registry.epoch(),
                                 registry.owner().equals(caller.cluster()))));
   }
 
@@ -80,9 +80,12 @@ final class Requests {
     }
     return confirmed(
         () -> {
-          admit(renewal.cluster());
+          int epoch = admit(renewal.cluster()).epoch();
           return new LedgerCalls.Renewed(
-              granted && renewal.position() <= state.end(), state.end(), leadership.leases.size());
+              granted && renewal.position() <= state.end(),
+              state.end(),
+              leadership.leases.size(),
+              epoch);
         });
   }
 
@@ -222,7 +225,7 @@ final class Requests {
     if (outcome.equals(Outcome.NOT_THE_OWNER)) {
       throw LedgerCalls.notTheOwner();
     }
-    if (request instanceof Command.TakeOver) {
+    if (request instanceof Command.TakeOver || request instanceof Command.RecoverShards) {
       return term.replica().loop().sleep(LedgerCalls.LONGEST_LEASE).thenApply(_ -> outcome);
     }
     return term.await(
@@ -242,14 +245,26 @@ final class Requests {
     if (request instanceof Command.DestroySlots(int shard, long from, long to)) {
       requireShard(registry, shard);
       // The present epoch's slots are being handed out, and go only through tombstones.
-      if (from < 0 || from >= to || to > registry.fenced().size() * Identity.SLOTS_PER_EPOCH) {
+      if (from < 0 || from >= to || to > registry.epoch() * Identity.SLOTS_PER_EPOCH) {
         throw Refusal.invalid(
-            "Only slots from before the last takeover can be destroyed by range.");
+            "Only slots from before the last takeover or recovery can be destroyed by range.");
       }
     } else if (request instanceof Command.Note note && note.content().length > LARGEST_NOTE_BYTES) {
       throw Refusal.invalid("A note in the ledger holds 1 MiB at most.");
-    } else if (request instanceof Command.TakeOver && registry.fenced().size() == MOST_TAKEOVERS) {
-      throw Refusal.conflict("This registry has been taken over as often as it can be.");
+    } else if (request instanceof Command.Witness witness) {
+      requireShard(registry, witness.shard());
+    } else if (request instanceof Command.RecoverShards recover) {
+      recover.shards().forEach(shard -> requireShard(registry, shard));
+      requireAnotherEpoch(recover.epoch());
+    } else if (request instanceof Command.TakeOver) {
+      requireAnotherEpoch(registry.epoch());
+    }
+  }
+
+  private static void requireAnotherEpoch(int epoch) {
+    if (epoch >= LAST_EPOCH) {
+      throw Refusal.conflict(
+          "This registry has been taken over or recovered as often as it can be.");
     }
   }
 

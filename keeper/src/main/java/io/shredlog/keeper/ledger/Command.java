@@ -1,6 +1,7 @@
 package io.shredlog.keeper.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.StoredFormat;
 import java.util.List;
@@ -21,6 +22,7 @@ public sealed interface Command {
     default boolean slow() {
       return this instanceof DestroySecret
           || this instanceof DestroySlots
+          || this instanceof RecoverShards
           || this instanceof TakeOver;
     }
   }
@@ -82,6 +84,12 @@ public sealed interface Command {
   record Note(String name, byte[] content) implements Request {}
 
   record TakeOver() implements Request {}
+
+  /** Records how far a shard has got, unless it has been further. */
+  record Witness(int shard, ShardExtent extent) implements Request {}
+
+  /** Ends an epoch, and stops these shards until they have been recovered into the next. */
+  record RecoverShards(int epoch, List<Integer> shards) implements Request {}
 
   /** The operator's word that the disks of former keepers are destroyed. */
   record WriteOffShares(String reason) implements Request {}

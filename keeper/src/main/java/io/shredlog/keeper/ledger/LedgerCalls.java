@@ -5,6 +5,7 @@ import static io.shredlog.runtime.Method.Lane.CONTROL;
 import static io.shredlog.runtime.Method.Lane.LIVE;
 
 import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.OpenPage;
@@ -55,8 +56,11 @@ public final class LedgerCalls {
 
   public record Renewal(String cluster, String holder, long position) {}
 
-  /** A holder that is behind the barrier is not granted its lease. It is told how many hold one. */
-  public record Renewed(boolean granted, long end, int holders) {}
+  /**
+   * A holder that is behind the barrier is not granted its lease. It is told how many hold one, and
+   * the epoch.
+   */
+  public record Renewed(boolean granted, long end, int holders, int epoch) {}
 
   /** With {@code await}, a request for tombstones that don't exist yet waits a second for them. */
   public record Range(long after, long through, boolean await) {}
@@ -80,8 +84,13 @@ public final class LedgerCalls {
    * @param changed how many tombstones or holds it wrote or lifted
    * @param held how many of its people are under a hold
    * @param position the last tombstone of any of its people; for a destruction, its cut's number
+   * @param extent for a witness, the furthest that the shard has been
    */
-  public record Outcome(int changed, int held, long position) {
+  public record Outcome(int changed, int held, long position, @Nullable ShardExtent extent) {
+    public Outcome(int changed, int held, long position) {
+      this(changed, held, position, null);
+    }
+
     public static final Outcome DONE = new Outcome(0, 0, 0);
     public static final Outcome NOT_THE_OWNER = new Outcome(0, 0, -1);
   }

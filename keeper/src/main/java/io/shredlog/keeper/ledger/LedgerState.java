@@ -1,6 +1,7 @@
 package io.shredlog.keeper.ledger;
 
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.runtime.Codec;
@@ -12,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,7 +28,12 @@ public final class LedgerState {
       new StoredFormat<>("SLLS", 1, Codec.cbor(Stored.class));
 
   /** The registry and the cluster that owns it. Each takeover fences one owner. */
-  public record Registry(String id, int shards, String owner, List<String> fenced) {}
+  public record Registry(String id, int shards, String owner, List<String> fenced, int recoveries) {
+    /** Each takeover and each recovery of key shards begins an epoch, with slots of its own. */
+    public int epoch() {
+      return fenced.size() + recoveries;
+    }
+  }
 
   /** Leaves to destroy that are no person's: from one, up to but not including another. */
   public record Cut(long from, long to) {}
@@ -48,6 +55,7 @@ public final class LedgerState {
       SortedMap<String, Secret> secrets,
       SortedMap<String, byte[]> notes,
       List<String> sharesWrittenOff,
+      @Nullable SortedMap<Integer, ShardExtent> extents,
       Erasures.Stored erasures) {}
 
   private final Erasures erasures;
@@ -55,6 +63,7 @@ public final class LedgerState {
   private final SortedMap<String, Secret> secrets;
   private final SortedMap<String, byte[]> notes;
   private final List<String> sharesWrittenOff;
+  private final SortedMap<Integer, ShardExtent> extents;
   private @Nullable Registry registry;
   private Roots roots;
   private int cutsDestroyed;
@@ -69,6 +78,7 @@ public final class LedgerState {
             new TreeMap<>(),
             new TreeMap<>(),
             List.of(),
+            null,
             Erasures.Stored.EMPTY),
         new TombstoneTable());
   }
@@ -81,6 +91,7 @@ public final class LedgerState {
     secrets = stored.secrets;
     notes = stored.notes;
     sharesWrittenOff = new ArrayList<>(stored.sharesWrittenOff);
+    extents = Objects.requireNonNullElseGet(stored.extents, TreeMap::new);
     erasures = new Erasures(tombstones, stored.erasures);
   }
 
@@ -101,6 +112,7 @@ public final class LedgerState {
             new TreeMap<>(secrets),
             new TreeMap<>(notes),
             List.copyOf(sharesWrittenOff),
+            new TreeMap<>(extents),
             erasures.freeze());
     TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
@@ -167,7 +179,7 @@ public final class LedgerState {
       }
       case Command.Found(String id, String owner, int shards, Custody custody) -> {
         if (registry == null) {
-          registry = new Registry(id, shards, owner, List.of());
+          registry = new Registry(id, shards, owner, List.of(), 0);
           roots = roots.withCustody(custody);
         }
       }
@@ -221,7 +233,11 @@ public final class LedgerState {
       }
       case Command.Note(String name, byte[] content) ->
           notes.compute(name, (_, _) -> content.length == 0 ? null : content);
-      case Command.TakeOver() -> registry = takenOver(registry, cluster);
+      case Command.TakeOver() -> takeOver(registry, cluster);
+      case Command.Witness(int shard, ShardExtent extent) -> {
+        return new Outcome(0, 0, 0, extents.merge(shard, extent, (a, b) -> a.shortOf(b) ? b : a));
+      }
+      case Command.RecoverShards recover -> recover(registry, recover);
       case Command.WriteOffShares(String reason) -> {
         return new Outcome(writeOffShares(reason) ? 1 : 0, 0, 0);
       }
@@ -274,12 +290,25 @@ public final class LedgerState {
         Stream.concat(claim.writtenOff().stream(), sharesWrittenOff.stream()).toList());
   }
 
-  private static Registry takenOver(Registry old, String cluster) {
+  private void takeOver(Registry old, String cluster) {
     if (old.owner.equals(cluster)) {
-      return old;
+      return;
     }
     List<String> fenced = Stream.concat(old.fenced.stream(), Stream.of(old.owner)).toList();
-    return new Registry(old.id, old.shards, cluster, fenced);
+    registry = new Registry(old.id, old.shards, cluster, fenced, old.recoveries);
+    extents.clear();
+  }
+
+  /** A recovery that is run again before it has ended stays in its epoch. */
+  private void recover(Registry old, Command.RecoverShards request) {
+    var begun = ShardExtent.recovering(old.epoch());
+    if (request.epoch() == old.epoch()
+        && !request.shards().stream().allMatch(shard -> begun.equals(extents.get(shard)))) {
+      registry = new Registry(old.id, old.shards, old.owner, old.fenced, old.recoveries + 1);
+      request
+          .shards()
+          .forEach(shard -> extents.put(shard, ShardExtent.recovering(old.epoch() + 1)));
+    }
   }
 
   private static <V> SortedMap<String, V> withPrefix(SortedMap<String, V> map, String prefix) {

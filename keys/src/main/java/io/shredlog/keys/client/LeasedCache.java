@@ -36,6 +36,11 @@ final class LeasedCache implements LeaseHolder.Sink {
   }
 
   @Override
+  public void heardOfEpoch(int epoch) {
+    wipe();
+  }
+
+  @Override
   public void wipe() {
     wipes.incrementAndGet();
     cache.wipe();

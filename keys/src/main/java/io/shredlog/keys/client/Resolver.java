@@ -70,6 +70,8 @@ public final class Resolver implements Keys {
     long[] ids = idsOf(batch);
     // The position is read first, so whatever is erased during the look-up makes the ticket stale.
     KeyTicket ticket = new Ticket(view, ids, view.position());
+    int epoch = view.epoch();
+    batch.setKeysWereLost(epoch > 0);
     int[] misses =
         need == Need.ERASED_OR_NOT
             ? markErased(batch)
@@ -89,7 +91,7 @@ public final class Resolver implements Keys {
     }
     return asked.thenApplyAsync(
         parts -> {
-          fill(batch, parts, cache);
+          fill(batch, parts, cache, epoch);
           return ticket;
         },
         urgency == Urgency.LIVE ? threads.live() : threads.bulk());
@@ -122,6 +124,11 @@ public final class Resolver implements Keys {
   @Override
   public boolean readOnly() {
     return view.readOnly();
+  }
+
+  @Override
+  public boolean keysWereLost() {
+    return view.epoch() > 0;
   }
 
   @Override
@@ -161,13 +168,14 @@ public final class Resolver implements Keys {
       batch.add(ids[at], ids[at + 1]);
     }
     long[] distinct = idsOf(batch);
+    int epoch = view.epoch();
     return shards
         .ask(
             distinct,
             fillFromCache(batch, distinct, liveCache.keys()),
             Question.Kind.FIND,
             Urgency.BULK)
-        .thenAcceptAsync(parts -> fill(batch, parts, liveCache), threads.live())
+        .thenAcceptAsync(parts -> fill(batch, parts, liveCache, epoch), threads.live())
         .whenComplete((_, _) -> batch.clear());
   }
 
@@ -253,9 +261,12 @@ public final class Resolver implements Keys {
     cache.put(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE, admission);
   }
 
-  private void fill(KeyBatch batch, List<Part> parts, LeasedCache cache) {
+  private void fill(KeyBatch batch, List<Part> parts, LeasedCache cache, int askedInEpoch) {
     try {
       KeyCache.Admission admission = cache.admission();
+      if (view.epoch() != askedInEpoch) {
+        throw Refusal.unavailable("Key shards are being recovered. Try again.");
+      }
       for (Part part : parts) {
         for (int i = 0; i < part.indexes().length; i++) {
           int entry = part.indexes()[i];

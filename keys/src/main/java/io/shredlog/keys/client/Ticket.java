@@ -8,6 +8,7 @@ final class Ticket implements KeyTicket {
   private final LedgerView view;
   private final long[] ids;
   private final long position;
+  private final int epoch;
   // Racing checks may set it back, which only repeats a search.
   private volatile long clearThrough;
   private volatile boolean stale;
@@ -17,6 +18,7 @@ final class Ticket implements KeyTicket {
     this.view = view;
     this.ids = ids;
     this.position = position;
+    this.epoch = view.epoch();
     this.clearThrough = position;
   }
 
@@ -31,7 +33,7 @@ final class Ticket implements KeyTicket {
         clearThrough = latest;
       }
     }
-    return stale ? State.STALE : leased ? State.VALID : State.NO_LEASE;
+    return stale || epoch != view.epoch() ? State.STALE : leased ? State.VALID : State.NO_LEASE;
   }
 
   @Override

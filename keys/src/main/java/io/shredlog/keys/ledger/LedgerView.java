@@ -46,6 +46,7 @@ public final class LedgerView {
   private volatile @Nullable Identity identity;
   private volatile long registryTag;
   private volatile boolean fenced;
+  private volatile int epoch;
   private volatile @Nullable LeaseHolder lease;
   // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
   private volatile long position;
@@ -119,6 +120,14 @@ public final class LedgerView {
     return position;
   }
 
+  /**
+   * The keepers' epoch, as of this node's lease or later. Each one gives up some keys, so no key
+   * that was cached in an earlier one is used.
+   */
+  public int epoch() {
+    return epoch;
+  }
+
   public boolean leased() {
     LeaseHolder held = lease;
     return held != null && held.valid();
@@ -174,7 +183,9 @@ public final class LedgerView {
   /** A drill may become the owner, and a node with no lease may have been fenced. */
   private void watchForTakeover() {
     CompletableFuture<?> asked =
-        identity().owner() && leased() ? Futures.done() : refreshIdentity();
+        identity().owner() && identity().epoch() >= epoch && leased()
+            ? Futures.done()
+            : refreshIdentity();
     asked.whenComplete((_, _) -> loop.after(TAKEOVER_POLL, this::watchForTakeover));
   }
 
@@ -194,10 +205,24 @@ public final class LedgerView {
     Identity newest = known == null || heard.epoch() > known.epoch() ? heard : known;
     identity = newest;
     registryTag = tagOf(newest);
+    enter(newest.epoch());
     return newest;
   }
 
+  // The epoch changes first, so that a cache refuses the keys that are on their way to it.
+  private void enter(int heard) {
+    if (heard > epoch) {
+      epoch = heard;
+      keyHolders.forEach(holder -> holder.heardOfEpoch(heard));
+    }
+  }
+
   private final class Intake implements LeaseHolder.Sink {
+    @Override
+    public void heardOfEpoch(int heard) {
+      enter(heard);
+    }
+
     @Override
     public void apply(Tombstones tombstones) {
       erased.add(tombstones);

@@ -30,6 +30,9 @@ public final class HostedShards implements LeaseHolder.Sink {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(10);
   private static final Duration TEND_EVERY = Duration.ofMillis(100);
 
+  /** However many shards grow at once, the keepers record no more than this many a second. */
+  private static final int RECORDS_PER_SECOND = 32;
+
   private interface Attempt {
     boolean settles(ShardMachine shard, int entry);
   }
@@ -52,6 +55,12 @@ public final class HostedShards implements LeaseHolder.Sink {
     node.hosting().register(GroupKind.KEY_SHARD, this::open);
     env.threads().controlLoop().every(TEND_EVERY, () -> forEach(this::tend));
     env.threads().controlLoop().every(WEIGH_EVERY, this::weigh);
+    var rest = Duration.ofSeconds(Math.ceilDiv(shards.length(), RECORDS_PER_SECOND));
+    env.threads()
+        .controlLoop()
+        .every(TEND_EVERY, () -> forEach(shard -> shard.record(env.clock().nanos(), rest)));
+    var losses = new LossAlarm(node);
+    env.threads().controlLoop().every(LossAlarm.CHECK_EVERY, () -> forEach(losses::check));
   }
 
   /**
@@ -143,7 +152,9 @@ public final class HostedShards implements LeaseHolder.Sink {
   }
 
   private Hosting.Hosted open(Placement placement, boolean foundedOnThisDisk) {
-    var shard = new ShardMachine(placement.number(), view, node.env().threads().disk());
+    var shard =
+        new ShardMachine(
+            placement.number(), view, node.env().threads().disk(), node.env().clock().nanos());
     var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, shard);
     Replica<?> replica = node.groups().open(spec);
     replica.loop().execute(() -> shards.set(shard.number(), shard));

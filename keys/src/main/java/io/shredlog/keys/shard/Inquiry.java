@@ -36,16 +36,13 @@ final class Inquiry {
     view.requireLease();
     CompletableFuture<?> settled;
     if (question.kind() == Question.Kind.INSPECT) {
-      settled = shard.replica().confirmLeadership();
+      settled = confirmWhole();
     } else {
       long[] strangers = strangers();
       if (strangers.length == 0) {
         return CompletableFuture.completedFuture(read());
       }
-      settled =
-          question.kind() == Question.Kind.CREATE
-              ? create(strangers)
-              : shard.replica().confirmLeadership();
+      settled = question.kind() == Question.Kind.CREATE ? create(strangers) : confirmWhole();
     }
     return settled.thenApplyAsync(_ -> read(), workers);
   }
@@ -67,13 +64,19 @@ final class Inquiry {
     return Arrays.copyOf(ids, length);
   }
 
+  private CompletableFuture<?> confirmWhole() {
+    return shard.requireWhole().thenCompose(_ -> shard.replica().confirmLeadership());
+  }
+
   private CompletableFuture<?> create(long[] ids) {
     if (view.readOnly()) {
       throw Refusal.denied(
           "This cluster is a read-only drill, and makes no keys."
               + " Write to the cluster that owns the keepers.");
     }
-    return shard.propose(ShardFormat.create(view.identity(), ids, env.entropy()));
+    return shard
+        .requireWhole()
+        .thenCompose(_ -> shard.propose(ShardFormat.create(view.identity(), ids, env.entropy())));
   }
 
   private Answers read() {

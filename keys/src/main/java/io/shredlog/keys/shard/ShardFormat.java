@@ -19,8 +19,10 @@ public final class ShardFormat {
   private static final byte CREATE = 1;
   private static final byte ERASE = 2;
   private static final byte LOAD = 3;
+  private static final byte CUT = 4;
+  private static final byte MEND = 5;
   private static final int HEADER_BYTES = 2 + 2 * Long.BYTES;
-  private static final int ROWS_PER_COPY = 16_384;
+  static final int ROWS_PER_COPY = 16_384;
   private static final long[] NO_SLOTS = {};
 
   private ShardFormat() {}
@@ -48,8 +50,32 @@ public final class ShardFormat {
     return command(LOAD, identity, firstRow, rows.length).put(rows).array();
   }
 
+  /** Drops all but the first rows of a table that has yet to enter an epoch. */
+  static byte[] cut(Identity identity, int epoch, int rowsKept) {
+    return command(CUT, identity, epoch, Integer.BYTES).putInt(rowsKept).array();
+  }
+
+  /** Adds rows to a table that has yet to enter an epoch. */
+  static byte[] mend(Identity identity, int epoch, int firstRow, byte[] rows) {
+    return command(MEND, identity, epoch, Integer.BYTES + rows.length)
+        .putInt(firstRow)
+        .put(rows)
+        .array();
+  }
+
   static boolean isLoad(byte[] command) {
-    return command[1] == LOAD;
+    return command[1] == LOAD || command[1] == MEND;
+  }
+
+  /** The table to apply a command to. Others are reading this one, so a cut makes another. */
+  static ShardTable tableFor(byte[] command, ShardTable table) {
+    if (command[0] != VERSION || command[1] != CUT) {
+      return table;
+    }
+    var in = ByteBuffer.wrap(command).position(2);
+    boolean due = in.getLong() == table.registry() && table.extent().epoch() < in.getLong();
+    int rowsKept = in.getInt(HEADER_BYTES);
+    return due && rowsKept < table.size() ? table.prefix(rowsKept) : table;
   }
 
   /**
@@ -67,6 +93,12 @@ public final class ShardFormat {
     switch (kind) {
       case CREATE -> table.create(number, in);
       case LOAD -> table.load(Math.toIntExact(number), in);
+      case CUT -> {}
+      case MEND -> {
+        if (table.extent().epoch() < number) {
+          table.load(in.getInt(), in);
+        }
+      }
       case ERASE -> {
         long[] packed = new long[in.remaining() / Long.BYTES];
         in.asLongBuffer().get(packed);

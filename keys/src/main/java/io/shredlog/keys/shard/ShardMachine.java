@@ -4,14 +4,18 @@ import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
+import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +30,16 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private final LedgerView view;
   private final Executor helper;
   private final HeldKeyring keyring;
-  private final Regulars regulars = new Regulars();
+  private volatile Regulars regulars = new Regulars();
   private volatile ShardTable table = new ShardTable();
   private volatile @Nullable Replica<Optional<long[]>> replica;
-  private boolean leading;
+  private volatile @Nullable Witnessing leading;
+  private CompletableFuture<?> recording = Futures.done();
+  private long restUntilNanos;
   private @Nullable Timer feed;
 
-  ShardMachine(int number, LedgerView view, Executor helper) {
+  ShardMachine(int number, LedgerView view, Executor helper, long nowNanos) {
+    this.restUntilNanos = nowNanos;
     this.number = number;
     this.helper = helper;
     table.prepareOn(helper);
@@ -89,6 +96,38 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     }
   }
 
+  /** Whether this replica leads a shard that is known to have lost rows. */
+  boolean lacksRows() {
+    Witnessing witnessing = leading;
+    return witnessing != null && witnessing.lacksRows();
+  }
+
+  /** Comes before making a key, or saying that someone has none. */
+  CompletableFuture<Void> requireWhole() {
+    return requireRecorded(ShardExtent.EMPTY);
+  }
+
+  /** See {@link Witnessing#requireRecorded}. */
+  CompletableFuture<Void> requireRecorded(ShardExtent extent) {
+    Witnessing witnessing = leading;
+    if (witnessing == null) {
+      return CompletableFuture.failedFuture(Refusal.notLeader(replica().status().leader()));
+    }
+    return foreign()
+        ? CompletableFuture.failedFuture(foreignRefusal())
+        : witnessing.requireRecorded(extent);
+  }
+
+  /**
+   * Tells the keepers if the table has grown, and then rests that long. Called often, on one loop.
+   */
+  void record(long nowNanos, Duration rest) {
+    if (leading != null && view.leased() && recording.isDone() && nowNanos - restUntilNanos >= 0) {
+      recording = requireRecorded(table.extent());
+      restUntilNanos = recording.isDone() ? nowNanos : nowNanos + rest.toNanos();
+    }
+  }
+
   void close() {
     becameFollower();
     keyring.close();
@@ -114,7 +153,14 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   // "no key" of someone to whom its successor has just given one.
   @Override
   public CompletableFuture<long[]> erase(Tombstones tombstones) {
-    return eraseFrom(0, tombstones, new long[tombstones.size()]);
+    return requireWhole()
+        .thenCompose(_ -> eraseFrom(0, tombstones, new long[tombstones.size()]))
+        .thenCompose(slots -> requireRecorded(extentThrough(slots)).thenApply(_ -> slots));
+  }
+
+  /** No slot is punctured before the keepers know that it was given out, so none is given again. */
+  private static ShardExtent extentThrough(long[] slots) {
+    return new ShardExtent(Arrays.stream(slots).max().orElse(Ledger.NO_SLOT) + 1, 0);
   }
 
   /** A storm goes in one small entry at a time, since appends wait while an entry is applied. */
@@ -138,11 +184,17 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   @Override
   public Optional<long[]> apply(Entry command) {
+    ShardTable cut = ShardFormat.tableFor(command.payload(), table);
+    if (!cut.equals(table)) {
+      replace(cut);
+    }
+    int epoch = table.extent().epoch();
     Optional<long[]> slots = ShardFormat.apply(command.payload(), table);
     if (slots.isPresent() && slots.get().length > 0) {
       keyring.puncture(slots.get());
     }
     if (ShardFormat.isLoad(command.payload())) {
+      forgetSlotsDestroyedSince(epoch);
       keyring.recheck();
     }
     return slots;
@@ -156,24 +208,42 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
     ShardTable restored = ShardFormat.restore(in);
-    return () -> {
-      restored.prepareOn(helper);
-      table = restored;
-      keyring.recheck();
-    };
+    return () -> replace(restored);
+  }
+
+  private void replace(ShardTable next) {
+    int epoch = table.extent().epoch();
+    if (next.size() < table.size()) {
+      regulars = new Regulars();
+    }
+    next.prepareOn(helper);
+    table = next;
+    forgetSlotsDestroyedSince(epoch);
+    keyring.recheck();
+  }
+
+  /** No tombstone names the slots that a recovery destroys, so the keyring is loaded again. */
+  private void forgetSlotsDestroyedSince(int epoch) {
+    if (table.extent().epoch() > epoch) {
+      keyring.wipe();
+    }
   }
 
   @Override
   public void becameLeader(long term) {
     synchronized (this) {
-      leading = true;
+      leading = new Witnessing(number, view, replica(), () -> table);
     }
     tend();
   }
 
   @Override
   public synchronized void becameFollower() {
-    leading = false;
+    leading = null;
+    stopFeed();
+  }
+
+  private synchronized void stopFeed() {
     if (feed != null) {
       feed.cancel();
       feed = null;
@@ -187,7 +257,9 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   }
 
   private synchronized void feedIfLeading() {
-    if (leading && feed == null && !view.readOnly()) {
+    if (lacksRows()) {
+      stopFeed();
+    } else if (leading != null && feed == null && !view.readOnly()) {
       feed = view.ledger().feed(number, this);
     }
   }

@@ -4,6 +4,8 @@ import static io.shredlog.keeper.Ledger.NO_SLOT;
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.table.ReadAhead;
@@ -96,6 +98,35 @@ public final class ShardTable {
   /** The lowest slot above all that have been given out. */
   public long nextSlot() {
     return nextSlot;
+  }
+
+  /** How far the table has got, or had a moment ago. */
+  public ShardExtent extent() {
+    // Rows first: a row's slot is counted before the row is.
+    int size = size();
+    return new ShardExtent(nextSlot, size);
+  }
+
+  /**
+   * A key's row that is nobody's, and uses up the first slot of the epoch that a recovery began.
+   */
+  static byte[] rowThatEnters(int epoch) {
+    return ByteBuffer.allocate(ROW_BYTES)
+        .putLong(0)
+        .putLong(epoch)
+        .putLong(epoch * Identity.SLOTS_PER_EPOCH)
+        .array();
+  }
+
+  /** A table of this one's first rows, which must be given the ledger's tombstones again. */
+  ShardTable prefix(int count) {
+    var shorter = new ShardTable();
+    shorter.bind(registry);
+    for (int row = 0; row < count; row += ShardFormat.ROWS_PER_COPY) {
+      shorter.load(
+          row, ByteBuffer.wrap(copy(row, Math.min(ShardFormat.ROWS_PER_COPY, count - row))));
+    }
+    return shorter;
   }
 
   /** A copy of consecutive rows. */

@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keys.KeyTables;
 import io.shredlog.keys.Restoring;
 import io.shredlog.keys.ledger.LedgerView;
@@ -29,6 +30,16 @@ public final class TableCopier implements KeyTables {
 
   private record Load(int shard, int first, byte[] rows) {}
 
+  private record Cut(int shard, int epoch, int rowsKept) {}
+
+  private record Mend(int shard, int epoch, int first, byte[] rows) {}
+
+  private static final Method<Integer, ShardExtent> EXTENT =
+      Method.of("keys.extent", Method.Lane.BULK, Integer.class, ShardExtent.class);
+  private static final Method<Cut, Rows> CUT =
+      Method.of("keys.cut-rows", Method.Lane.BULK, Cut.class, Rows.class);
+  private static final Method<Mend, Rows> MEND =
+      Method.of("keys.mend-rows", Method.Lane.BULK, Mend.class, Rows.class);
   private static final Method<Read, Rows> READ =
       Method.of("keys.read-rows", Method.Lane.BULK, Read.class, Rows.class);
   private static final Method<Load, Rows> LOAD =
@@ -51,13 +62,32 @@ public final class TableCopier implements KeyTables {
             READ,
             (_, read) -> {
               ShardMachine shard = hosted.require(read.shard);
-              CompletableFuture<?> current =
-                  read.confirmed ? shard.replica().confirmLeadership() : Futures.done();
-              return current.thenApplyAsync(_ -> rowsOf(shard, read.first, read.count), workers);
+              return read.confirmed
+                  ? readConfirmed(shard, read, workers)
+                  : workers.submit(() -> rowsOf(shard, read.first, read.count));
             });
     node.env()
         .rpc()
         .serve(LOAD, (_, load) -> workers.compose(() -> load(hosted.require(load.shard), load)));
+    node.env().rpc().serve(EXTENT, (_, number) -> extentOf(hosted.require(number)));
+    node.env()
+        .rpc()
+        .serve(
+            CUT,
+            (_, cut) ->
+                commit(
+                    hosted.require(cut.shard),
+                    ShardFormat.cut(view.identity(), cut.epoch, cut.rowsKept)));
+    node.env()
+        .rpc()
+        .serve(
+            MEND,
+            (_, mend) ->
+                workers.compose(
+                    () ->
+                        commit(
+                            hosted.require(mend.shard),
+                            ShardFormat.mend(view.identity(), mend.epoch, mend.first, mend.rows))));
   }
 
   @Override
@@ -91,10 +121,56 @@ public final class TableCopier implements KeyTables {
 
   @Override
   public CompletableFuture<Rows> load(int shard, int first, byte[] rows) {
-    if (first < 0 || rows.length % ShardTable.ROW_BYTES != 0) {
-      return CompletableFuture.failedFuture(Refusal.invalid("These are not a key shard's rows."));
-    }
-    return callLeader(shard, LOAD, new Load(shard, first, rows));
+    return areRows(first, rows) ? callLeader(shard, LOAD, new Load(shard, first, rows)) : notRows();
+  }
+
+  @Override
+  public CompletableFuture<ShardExtent> extent(int shard) {
+    return callLeader(shard, EXTENT, shard);
+  }
+
+  @Override
+  public CompletableFuture<Rows> cut(int shard, int epoch, int rowsKept) {
+    return callLeader(shard, CUT, new Cut(shard, epoch, rowsKept));
+  }
+
+  @Override
+  public CompletableFuture<Rows> mend(int shard, int epoch, int first, byte[] rows) {
+    return areRows(first, rows)
+        ? callLeader(shard, MEND, new Mend(shard, epoch, first, rows))
+        : notRows();
+  }
+
+  @Override
+  public CompletableFuture<Rows> enter(int shard, int epoch, int rows) {
+    return cut(shard, epoch, rows)
+        .thenCompose(_ -> mend(shard, epoch, rows, ShardTable.rowThatEnters(epoch)));
+  }
+
+  private static boolean areRows(int first, byte[] rows) {
+    return first >= 0 && rows.length % ShardTable.ROW_BYTES == 0;
+  }
+
+  private static CompletableFuture<Rows> notRows() {
+    return CompletableFuture.failedFuture(Refusal.invalid("These are not a key shard's rows."));
+  }
+
+  /** No backup gets a row whose loss would go unnoticed, or later backups could not build on it. */
+  private static CompletableFuture<Rows> readConfirmed(
+      ShardMachine shard, Read read, Workers workers) {
+    return shard
+        .replica()
+        .confirmLeadership()
+        .thenApplyAsync(_ -> rowsOf(shard, read.first, read.count), workers)
+        .thenCompose(rows -> shard.requireRecorded(rows.extent()).thenApply(_ -> rows));
+  }
+
+  private static CompletableFuture<ShardExtent> extentOf(ShardMachine shard) {
+    return shard.replica().confirmLeadership().thenApply(_ -> shard.table().extent());
+  }
+
+  private static CompletableFuture<Rows> commit(ShardMachine shard, byte[] command) {
+    return shard.propose(command).thenApply(_ -> rowsOf(shard, 0, 0));
   }
 
   private CompletableFuture<Optional<Rows>> tryRead(NodeId host, Read read) {
@@ -104,7 +180,7 @@ public final class TableCopier implements KeyTables {
         .handle((rows, _) -> Optional.ofNullable(rows));
   }
 
-  private <Q> CompletableFuture<Rows> callLeader(int shard, Method<Q, Rows> method, Q request) {
+  private <Q, R> CompletableFuture<R> callLeader(int shard, Method<Q, R> method, Q request) {
     return node.leaders().call(GroupKind.KEY_SHARD.group(shard), method, request, PER_TRY, LIMIT);
   }
 
@@ -112,9 +188,7 @@ public final class TableCopier implements KeyTables {
     if (Restoring.find(node.metadata().image()) == null) {
       throw Refusal.unavailable("Keys are loaded only into a cluster that is being restored.");
     }
-    return shard
-        .propose(ShardFormat.load(view.identity(), load.first, load.rows))
-        .thenApply(_ -> rowsOf(shard, 0, 0));
+    return commit(shard, ShardFormat.load(view.identity(), load.first, load.rows));
   }
 
   private static Rows rowsOf(ShardMachine shard, int first, int count) {

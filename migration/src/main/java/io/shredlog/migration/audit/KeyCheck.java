@@ -62,25 +62,52 @@ public final class KeyCheck {
         .run(
             bulk,
             limit -> {
+              if (keys.keysWereLost()) {
+                return everyEnvelopeOpens(history, file, limit)
+                    .thenCompose(
+                        opens ->
+                            opens
+                                ? confirmAll(
+                                    history, envelopes(history, file, limit, new Opening()))
+                                : Repeat.STOP);
+              }
               DiskFile kept = history.shelf().openKeyIds(file).orElse(null);
               if (kept == null) {
-                return confirmAll(history, envelopes(history, file, limit));
+                return confirmAll(history, envelopes(history, file, limit, new Opening()));
               }
               return confirmAll(history, new KeyIdFile(kept)::readInto)
                   .whenComplete((_, _) -> kept.close())
                   .exceptionallyCompose(
                       error ->
                           Futures.cause(error) instanceof DamagedException
-                              ? confirmAll(history, envelopes(history, file, limit))
+                              ? confirmAll(history, envelopes(history, file, limit, new Opening()))
                               : CompletableFuture.failedFuture(error));
             });
   }
 
+  /** Someone whose key was lost may have a new one by now, which opens nothing of theirs here. */
+  private CompletableFuture<Boolean> everyEnvelopeOpens(
+      History history, RangeRef file, int largestEventBytes) {
+    var opening = new Opening();
+    var opened = new EventBatch();
+    var people = new KeyBatch();
+    Predicate<KeyBatch> addPage = envelopes(history, file, largestEventBytes, opening);
+    return Repeat.on(
+            bulk,
+            () ->
+                opening.metLostKey() || !addPage.test(people.clear())
+                    ? Repeat.STOP
+                    : keys.resolve(people, Keys.Need.FIND, Keys.Urgency.BULK)
+                        .thenRunAsync(() -> opening.open(true, opened.clear()), bulk)
+                        .thenApply(_ -> true))
+        .whenComplete((_, _) -> people.clear())
+        .thenApply(_ -> !opening.metLostKey());
+  }
+
   /** Adds the key ids of the file's next page to a batch, and says whether there was one. */
   private static Predicate<KeyBatch> envelopes(
-      History history, RangeRef file, int largestEventBytes) {
+      History history, RangeRef file, int largestEventBytes, Opening opening) {
     var events = new EventBatch();
-    var opening = new Opening();
     long[] next = {file.from()};
     return people -> {
       if (next[0] >= file.to()) {
@@ -88,10 +115,11 @@ public final class KeyCheck {
       }
       StoredPage page = history.shelf().page(file, next[0], PAGE_BYTES);
       var stored = new StoredEvents(page, next[0], file.to(), largestEventBytes);
+      events.clear();
       if (stored.hasMore()) {
-        stored.decode(events.clear(), EventBatch.WINDOW_BYTES);
-        opening.collect(events, people);
+        stored.decode(events, EventBatch.WINDOW_BYTES);
       }
+      opening.collect(events, people);
       next[0] = stored.position();
       return true;
     };

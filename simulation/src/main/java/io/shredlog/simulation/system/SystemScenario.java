@@ -91,6 +91,7 @@ public final class SystemScenario implements Nemesis.Target {
                 "migration: migrate/rollback",
                 "migration: planted difference reported",
                 "every keeper stopped for longer than a lease",
+                "the nodes were restored together, and the key shards recovered",
                 "backup: restored and read"))
         .flatMap(labels -> labels);
   }
@@ -150,6 +151,7 @@ public final class SystemScenario implements Nemesis.Target {
       stageSomething();
     }
     demandCompletion();
+    sometimes(8, () -> new Rollback(cast).play());
     archivist.drill();
     // Violations are thrown at the next step.
     world.runFor(Duration.ofMillis(1));

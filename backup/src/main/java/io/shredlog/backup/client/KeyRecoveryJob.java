@@ -1,0 +1,59 @@
+package io.shredlog.backup.client;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.KeyRecoveryRoutes;
+import io.shredlog.backup.api.KeyRecoveryRoutes.Damage;
+import io.shredlog.backup.api.KeyRecoveryRoutes.Damaged;
+import io.shredlog.backup.api.KeyRecoveryRoutes.MendRows;
+import io.shredlog.backup.api.KeyRecoveryRoutes.Shards;
+import io.shredlog.backup.api.RestoreRoutes.LoadRows;
+import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.backup.client.Repository.Stored;
+import java.util.List;
+
+/** Recovers key shards in two steps, with the operator's word between them. */
+public final class KeyRecoveryJob {
+  private final Admin admin;
+  private final Host host;
+  private final Shards begun;
+
+  /** Stops the damaged shards, and has each go on from everything that its survivors hold. */
+  public KeyRecoveryJob(Admin admin, Host host, Damage damage) {
+    this.admin = admin;
+    this.host = host;
+    host.stage("Gathering the survivors' keys", 0);
+    List<Integer> shards = damage.shards().stream().map(Damaged::shard).toList();
+    this.begun = admin.call(KeyRecoveryRoutes.BEGIN, new Shards(damage.epoch(), shards));
+  }
+
+  /** Adds whatever more a backup has. */
+  public void load(Repository repository, Stored backup) {
+    var tables =
+        new KeyLoader.Target(
+            begun.shards(), shard -> add(new LoadRows(shard, 0, new byte[0])), this::add);
+    KeyLoader.load(
+        tables,
+        repository,
+        backup.manifest(),
+        admin.call(BackupRoutes.CHECK, backup.claim()),
+        host);
+  }
+
+  /** The slots that no key loaded accounts for. */
+  public List<Unaccounted> unaccounted() {
+    return List.of(admin.call(KeyRecoveryRoutes.UNACCOUNTED, begun));
+  }
+
+  /** Destroys those slots, and lets the shards make keys and finish erasures again. */
+  public List<Unaccounted> complete() {
+    return List.of(admin.call(KeyRecoveryRoutes.COMPLETE, begun));
+  }
+
+  private int add(LoadRows load) {
+    return admin
+        .call(
+            KeyRecoveryRoutes.KEYS,
+            new MendRows(begun.epoch(), load.shard(), load.first(), load.rows()))
+        .size();
+  }
+}
