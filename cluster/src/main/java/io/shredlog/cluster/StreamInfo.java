@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param policy the policy now attached, if any; a partition goes by the one in its own log
  * @param retentionMillis how long events are kept, or 0 for ever
  * @param retentionBytes how much each partition keeps, or 0 for everything
+ * @param appendTime whether an event's timestamp is when it was appended, not its producer's
  */
 public record StreamInfo(
     String name,
@@ -28,7 +29,8 @@ public record StreamInfo(
     int oldestGeneration,
     int newestGeneration,
     long retentionMillis,
-    long retentionBytes) {
+    long retentionBytes,
+    boolean appendTime) {
 
   /** By name. */
   public static final Table<StreamInfo> TABLE = new Table<>("streams", StreamInfo.class);
@@ -111,6 +113,7 @@ public record StreamInfo(
         oldest,
         newest,
         retentionMillis,
-        retentionBytes);
+        retentionBytes,
+        appendTime);
   }
 }

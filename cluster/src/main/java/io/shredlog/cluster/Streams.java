@@ -10,6 +10,7 @@ public interface Streams {
    *
    * @param retentionMillis how long events are kept, or 0 for ever
    * @param retentionBytes how much each partition keeps, or 0 for everything
+   * @param appendTime whether an event's timestamp is when it was appended, not its producer's
    */
   record NewStream(
       String name,
@@ -17,7 +18,20 @@ public interface Streams {
       StreamInfo.Contents contents,
       @Nullable String policy,
       long retentionMillis,
-      long retentionBytes) {}
+      long retentionBytes,
+      boolean appendTime) {
+
+    /** One whose events keep their producers' timestamps. */
+    public NewStream(
+        String name,
+        int partitions,
+        StreamInfo.Contents contents,
+        @Nullable String policy,
+        long retentionMillis,
+        long retentionBytes) {
+      this(name, partitions, contents, policy, retentionMillis, retentionBytes, false);
+    }
+  }
 
   /** Refuses what a user may not {@link #create}, going by this node's image. */
   void check(NewStream stream);

@@ -56,7 +56,7 @@ public final class KafkaService implements AutoCloseable {
     var coordinator = new Coordinator(node);
     var offsets = new OffsetBook(node, coordinator);
     var imports = new ImportService(node, partitions, offsets);
-    var gate = new GroupGate(coordinator, guard, imports::refreshGroups);
+    var gate = new GroupGate(coordinator, guard, imports.voucher());
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
     shared.addAll(new TopicAdminApi(node, guard).apis());
@@ -69,8 +69,7 @@ public final class KafkaService implements AutoCloseable {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(
-              new ProduceApi(partitions.appender(), node.metadata(), guard, node.env().entropy())
-                  .apis());
+              new ProduceApi(partitions.appender(), node.metadata(), guard, node.env()).apis());
           return apis;
         };
     KafkaServer.Security security =

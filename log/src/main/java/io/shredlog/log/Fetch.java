@@ -29,7 +29,7 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
    * asked for. The buffers are shared: don't change their bytes.
    *
    * @param stableOffset the high watermark or, for a reader that takes no empty batches and has
-   *     nothing left to read, its own offset: librdkafka reports the end only on standing at this
+   *     nothing left to read, its own offset, from which it may be moved to the high watermark
    */
   public record Part(
       PartitionId partition,

@@ -65,7 +65,7 @@ class HoldsTest {
                           s.oldestGeneration(),
                           s.newestGeneration(),
                           1000,
-                          0));
+                          0, false));
                 }));
   }
 

@@ -1,8 +1,9 @@
 package io.shredlog.records;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
-/** The two batches that only a filter makes: some of another's records, and none at all. */
+/** The batches that only a filter or a gap makes: some of another's records, and none at all. */
 public final class FilteredBatches {
   private FilteredBatches() {}
 
@@ -13,6 +14,15 @@ public final class FilteredBatches {
     out.putInt(BatchHeader.LENGTH_AT, batch.length - BatchHeader.LEADER_EPOCH_AT);
     out.putInt(BatchHeader.LAST_DELTA_AT, (int) lastDelta).putInt(BatchHeader.COUNT_AT, count);
     return out.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(out));
+  }
+
+  /**
+   * Moves a reader that stalls or fails on an empty batch from one offset to another. Its only
+   * record is blank and lies before the offset that was asked for, so every client drops it.
+   */
+  public static ByteBuffer placeholder(long fromOffset, long endOffset) {
+    var blank = EventBatch.of(List.of(new Event(fromOffset - 1, 0, null, null, List.of())));
+    return ByteBuffer.wrap(BatchWriter.uncompressed(blank, endOffset - 1));
   }
 
   /** A batch with no records, which moves its reader from one offset to another. */

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
@@ -30,6 +31,7 @@ final class ApacheKafka implements AutoCloseable {
 
   private final int port = LocalCluster.freePorts();
   private final Path scratch;
+  private final Path folder;
   private final Path keys;
   private final Path certificate;
   private final List<String> settings = new ArrayList<>();
@@ -37,14 +39,14 @@ final class ApacheKafka implements AutoCloseable {
 
   ApacheKafka(Path scratch, int count) throws IOException {
     this.scratch = scratch;
-    Path folder = Files.createTempDirectory(scratch, "kafka");
+    folder = Files.createTempDirectory(scratch, "kafka");
     keys = folder.resolve("keys.p12");
     certificate = folder.resolve("certificate.pem");
     keytool(keys, "-genkeypair -keyalg EC -dname CN=source -ext SAN=ip:127.0.0.1");
     keytool(keys, "-exportcert -rfc -file " + certificate);
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < count; id++) {
-      settings.add(account("broker").file(configure(id, folder)));
+      settings.add(account("broker").file(configure(id)));
       var format = List.of("format", "-c", settings.getLast(), "-t", clusterId);
       try (Program storage = run("kafka.tools.StorageTool", format)) {
         storage.succeed();
@@ -54,7 +56,7 @@ final class ApacheKafka implements AutoCloseable {
   }
 
   /** The first broker is also the controller. */
-  private Properties configure(int id, Path folder) throws IOException {
+  private Properties configure(int id) throws IOException {
     var broker = new Properties();
     broker.load(
         new StringReader(
@@ -185,6 +187,23 @@ final class ApacheKafka implements AutoCloseable {
           broker.signal("CONT");
         },
         Thread::startVirtualThread);
+  }
+
+  /** Copies the only broker's disk as it is at this moment. */
+  Path image() {
+    Path image = folder.resolve("image-" + Uuid.randomUuid());
+    brokers.getLast().signal("STOP");
+    Folders.copy(folder.resolve("data-0"), image);
+    brokers.getLast().signal("CONT");
+    return image;
+  }
+
+  /** Kills the only broker, and starts it from an image of its disk. */
+  void restore(Path image) throws IOException {
+    close();
+    Folders.delete(folder.resolve("data-0"));
+    Files.move(image, folder.resolve("data-0"));
+    start();
   }
 
   /** Stops the brokers cleanly, keeping their data. */

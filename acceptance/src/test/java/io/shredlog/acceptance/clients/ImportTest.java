@@ -3,13 +3,9 @@ package io.shredlog.acceptance.clients;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.Folders;
-import io.shredlog.benchmark.operator.Http;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
-import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,55 +13,21 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** Bringing topics over from a real Apache Kafka. */
-class ImportTest {
-  private static LocalCluster cluster;
-  private static Shredlog shredlog;
-  private static ApacheKafka kafka;
-  private static Admin source;
-  private static Path policy;
-
-  @BeforeAll
-  static void start() throws Exception {
-    cluster = Clusters.start();
-    shredlog = cluster.shredlog();
-    policy = Orders.policyIn(cluster.scratch());
-    kafka = new ApacheKafka(cluster.scratch(), 1);
-    source = kafka.account("admin").admin();
-  }
-
-  @AfterAll
-  static void stop() {
-    try (var _ = cluster;
-        var _ = kafka) {
-      source.close(Duration.ZERO);
-    }
-  }
-
+class ImportTest extends Importing {
   @Test
   void transactionsLeaveGapsThatSurviveAMigration() throws Exception {
     TopicPartition partition = create("gaps", 1);
@@ -372,37 +334,6 @@ class ImportTest {
     assertThat(read(Account.on(cluster, "r"), "orphan", 1, 51)).hasSize(51);
   }
 
-  private static TopicPartition create(String topic, int partitions) throws Exception {
-    ApacheKafka.create(source, new NewTopic(topic, partitions, (short) 1));
-    return new TopicPartition(topic, 0);
-  }
-
-  private static void importTopic(String topic, Object... options) {
-    String from = kafka.account("").bootstrap();
-    var words =
-        new ArrayList<Object>(List.of("stream", "import", topic, "--from", from, "--topic", topic));
-    words.addAll(List.of(options));
-    shredlog.run(words.toArray());
-  }
-
-  private static ProducerRecord<String, String> order(String topic, int partition, int number) {
-    String value = Orders.order("w", number, topic + "-" + number % 500);
-    return new ProducerRecord<>(topic, partition, 1_600_000_000_000L - number, "k" + number, value);
-  }
-
-  /** Returns the first event's offset. */
-  private static long write(Account account, String topic, int partition, int count)
-      throws Exception {
-    try (var producer = account.producer()) {
-      var sent =
-          IntStream.range(0, count)
-              .mapToObj(n -> producer.send(order(topic, partition, n)))
-              .toList();
-      sent.getLast().get();
-      return sent.getFirst().get().offset();
-    }
-  }
-
   private static int load(String topic, AtomicBoolean stopping) {
     int count = 0;
     var failure = new AtomicReference<Exception>();
@@ -417,79 +348,5 @@ class ImportTest {
     }
     assertThat(failure.get()).as("a send that the source refused").isNull();
     return count;
-  }
-
-  private static void transact(
-      Producer<String, String> producer, String topic, int count, boolean commit) {
-    producer.beginTransaction();
-    for (int i = 0; i < count; i++) {
-      ProducerRecord<String, String> order = order(topic, 0, i);
-      order.headers().add("trace", new byte[] {(byte) i}).add("empty", null);
-      producer.send(order);
-    }
-    producer.flush();
-    if (commit) {
-      producer.commitTransaction();
-    } else {
-      producer.abortTransaction();
-    }
-  }
-
-  /** Everything that a consumer can see of each event, by partition and then as delivered. */
-  private static List<String> read(Account account, String topic, int partitions, int count) {
-    try (var consumer = account.consumer("isolation.level=read_committed")) {
-      consumer.assign(
-          IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList());
-      return Polls.records(consumer, count).stream()
-          .sorted(Comparator.comparingInt(ConsumerRecord::partition))
-          .map(
-              r ->
-                  List.of(r.partition(), r.offset(), r.timestamp(), r.key(), r.value(), r.headers())
-                      .toString())
-          .toList();
-    }
-  }
-
-  private static void commitAtSource(String group, TopicPartition partition, long offset)
-      throws Exception {
-    source
-        .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset)))
-        .all()
-        .get();
-  }
-
-  private static long committedHere(String group, TopicPartition partition) {
-    try (var consumer = Account.on(cluster, group).consumer()) {
-      return consumer.committed(Set.of(partition)).get(partition).offset();
-    }
-  }
-
-  private static JsonNode status(String stream) {
-    return new Http(cluster.profile()).post("stream/import-status", Map.of("name", stream));
-  }
-
-  private static long checked(String stream) {
-    return status(stream).path("events_checked").valueStream().mapToLong(JsonNode::asLong).sum();
-  }
-
-  private static void awaitCaughtUp(String stream) {
-    Program.await(
-        () -> status(stream).path("offsets_behind").asLong(-1) == 0,
-        () -> status(stream).toString());
-  }
-
-  private static List<JsonNode> alarmsOn(String stream) {
-    return new Http(cluster.profile())
-        .post("alarms", Map.of())
-        .valueStream()
-        .filter(alarm -> alarm.path("stream").asString("").equals(stream))
-        .toList();
-  }
-
-  private static String awaitAlarm(String stream, String kind) {
-    Predicate<JsonNode> wanted = alarm -> alarm.path("kind").asString().equals(kind);
-    Program.await(
-        () -> alarmsOn(stream).stream().anyMatch(wanted), () -> kind + ": " + status(stream));
-    return alarmsOn(stream).stream().filter(wanted).toList().toString();
   }
 }

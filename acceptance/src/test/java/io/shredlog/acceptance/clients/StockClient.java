@@ -66,9 +66,10 @@ enum StockClient {
   }
 
   /** Starts kcat printing each value on a line, until it has reached the end of every partition. */
-  static Program kcatToTheEnd(Account account, String topic) {
-    return new Program(
-        account.scratch(), kcat(account, "-Ceq", "-t", topic), account.environment(), List.of());
+  static Program kcatToTheEnd(Account account, String topic, String... options) {
+    List<String> command = kcat(account, "-Ceq", "-t", topic);
+    command.addAll(List.of(options));
+    return new Program(account.scratch(), command, account.environment(), List.of());
   }
 
   private static List<String> consoleConsumer(Account account, String topic, String protocol) {

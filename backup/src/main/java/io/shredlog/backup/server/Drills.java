@@ -162,7 +162,8 @@ final class Drills {
                 stream.policy() == null ? stream.contents() : StreamInfo.Contents.SEALED,
                 stream.policy(),
                 stream.retentionMillis(),
-                stream.retentionBytes()),
+                stream.retentionBytes(),
+                stream.appendTime()),
             stream.id());
   }
 }

@@ -8,7 +8,10 @@ import io.shredlog.kafka.source.ImportRoutes;
 import io.shredlog.kafka.source.ImportRoutes.Status;
 import io.shredlog.node.Documents;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +23,7 @@ public final class ImportCommands {
   private ImportCommands() {}
 
   public static void addTo(CommandTree tree) {
-    tree.extend("stream", List.of(Start.class, Show.class, Promote.class));
+    tree.extend("stream", List.of(Start.class, Show.class, AcceptPositions.class, Promote.class));
   }
 
   /** A command about one import, which ends by showing it. */
@@ -54,7 +57,10 @@ public final class ImportCommands {
               List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
               status.eventsChecked().entrySet(),
               type -> List.of(type.getKey(), type.getValue()));
-      return summary + "\n" + types + (status.problem() == null ? "" : "\n" + status.problem());
+      return Stream.of(List.of(summary, types), status.notCarried())
+              .flatMap(List::stream)
+              .collect(Collectors.joining("\n"))
+          + (status.problem() == null ? "" : "\n" + status.problem());
     }
   }
 
@@ -85,6 +91,9 @@ public final class ImportCommands {
     @Option(names = "--policy", paramLabel = "FILE", description = "Seal events on their way in.")
     @Nullable Path policy;
 
+    @Option(names = "--keep-all", description = "Keep every event, whatever the topic's retention.")
+    boolean keepAll;
+
     @Override
     Status act() {
       return client()
@@ -95,7 +104,8 @@ public final class ImportCommands {
                   from,
                   topic,
                   sourceConfig == null ? null : SourceSettings.read(sourceConfig, this::say),
-                  policy == null ? null : Documents.text(policy)));
+                  policy == null ? null : Documents.text(policy),
+                  keepAll));
     }
   }
 
@@ -104,6 +114,27 @@ public final class ImportCommands {
     @Override
     Status act() {
       return client().call(ImportRoutes.STATUS, new ImportRoutes.Named(name));
+    }
+  }
+
+  @Command(
+      name = "accept-positions",
+      description = "Let groups go on from their positions here, where the source's aren't known.")
+  static final class AcceptPositions extends AboutImport {
+    @Option(names = "--group", paramLabel = "GROUP", description = "A group. It can be repeated.")
+    List<String> groups = new ArrayList<>();
+
+    @Option(names = "--all", description = "Every group, now and later.")
+    boolean all;
+
+    @Mixin Confirmation confirmation = new Confirmation();
+
+    @Override
+    Status act() {
+      confirmation.require(
+          "A group that has read '" + name + "' at the source may repeat or skip events.");
+      return client()
+          .call(ImportRoutes.ACCEPT_POSITIONS, new ImportRoutes.Acceptance(name, groups, all));
     }
   }
 

@@ -87,7 +87,8 @@ public final class StreamCatalog implements Streams {
             generation,
             generation,
             wanted.retentionMillis(),
-            wanted.retentionBytes());
+            wanted.retentionBytes(),
+            wanted.appendTime());
     return health
         .overview()
         .thenCompose(overview -> metadata.update(tx -> add(tx, wanted, stream, overview.nodes())))

@@ -20,6 +20,7 @@ public final class StreamRoutes {
       boolean migrating,
       long retentionMillis,
       long retentionBytes,
+      boolean appendTime,
       @Nullable String policy) {
 
     static StreamView of(StreamInfo stream) {
@@ -30,6 +31,7 @@ public final class StreamRoutes {
           stream.migrating(),
           stream.retentionMillis(),
           stream.retentionBytes(),
+          stream.appendTime(),
           stream.policy());
     }
   }

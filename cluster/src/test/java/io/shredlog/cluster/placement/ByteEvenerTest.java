@@ -98,7 +98,8 @@ class ByteEvenerTest {
     place(1, 40, 40, 40, 40);
     place(2, 1, 1, 1, 1);
     streams.add(
-        new StreamInfo("orders", "s", 8, StreamInfo.Contents.PLAINTEXT, null, "", 0, 1, 0, 0));
+        new StreamInfo(
+            "orders", "s", 8, StreamInfo.Contents.PLAINTEXT, null, "", 0, 1, 0, 0, false));
 
     assertThat(ByteEvener.exchange(rows, Set.of(), sizes)).isEmpty();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
@@ -13,8 +14,11 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.ReplyMemory;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.log.Fetch;
+import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
+import io.shredlog.records.AppendTime;
+import io.shredlog.records.FilteredBatches;
 import io.shredlog.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -116,9 +120,32 @@ public final class FetchApi {
                 new Reply.Perishable(
                     () ->
                         mayRead(request)
-                            ? reply(data, fit(answer.release(), request.consumer()), otherwise)
+                            ? reply(
+                                data,
+                                fit(
+                                    answer.release().stream()
+                                        .map(part -> forClient(part, image))
+                                        .toList(),
+                                    request.consumer()),
+                                otherwise)
                             : denial(data),
                     answer::stillValid));
+  }
+
+  private static Fetch.Part forClient(Fetch.Part part, Image image) {
+    List<ByteBuffer> batches = part.batches();
+    if (part.outcome() == Outcome.OK && part.stableOffset() < part.highWatermark()) {
+      batches = List.of(FilteredBatches.placeholder(part.stableOffset(), part.highWatermark()));
+    } else if (StreamInfo.require(image, part.partition().stream()).appendTime()) {
+      batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
+    }
+    return new Fetch.Part(
+        part.partition(),
+        part.outcome(),
+        part.logStartOffset(),
+        part.highWatermark(),
+        part.highWatermark(),
+        batches);
   }
 
   private boolean mayRead(Request<FetchRequest> request) {

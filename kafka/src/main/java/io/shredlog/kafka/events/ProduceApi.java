@@ -3,6 +3,7 @@ package io.shredlog.kafka.events;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.source.Import;
@@ -11,7 +12,8 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.log.Appender;
 import io.shredlog.log.PartitionId;
-import io.shredlog.runtime.Entropy;
+import io.shredlog.records.AppendTime;
+import io.shredlog.runtime.Env;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,13 +54,13 @@ public final class ProduceApi {
   private final Appender appender;
   private final Metadata metadata;
   private final Guard guard;
-  private final Entropy entropy;
+  private final Env env;
 
-  public ProduceApi(Appender appender, Metadata metadata, Guard guard, Entropy entropy) {
+  public ProduceApi(Appender appender, Metadata metadata, Guard guard, Env env) {
     this.appender = appender;
     this.metadata = metadata;
     this.guard = guard;
-    this.entropy = entropy;
+    this.env = env;
   }
 
   public List<Api<?>> apis() {
@@ -77,7 +79,7 @@ public final class ProduceApi {
     // failure, kafkajs gives the batch's sequence to whichever send comes next.
     long reuses =
         request.requestVersion() < FIRST_VERSION_WITH_EPOCHS ? Appender.REUSES_SEQUENCES : 0;
-    return new InitProducerIdResponseData().setProducerId(reuses | entropy.nextLong() >>> 2);
+    return new InitProducerIdResponseData().setProducerId(reuses | env.entropy().nextLong() >>> 2);
   }
 
   private CompletableFuture<Reply> produce(Request<ProduceRequest> request) {
@@ -85,6 +87,7 @@ public final class ProduceApi {
     Image image = metadata.image();
     List<Appender.Batch> batches = new ArrayList<>();
     List<Line> lines = new ArrayList<>();
+    long now = env.clock().epochMillis();
     for (var topic : data.topicData()) {
       Errors refusal = check(request, image, topic.name());
       for (var partition : topic.partitionData()) {
@@ -98,6 +101,9 @@ public final class ProduceApi {
               partition.records() instanceof MemoryRecords records
                   ? records.buffer()
                   : ByteBuffer.allocate(0);
+          if (hasAppendTime(image, id)) {
+            AppendTime.stamp(bytes, now);
+          }
           batches.add(new Appender.Batch(id, bytes));
         }
       }
@@ -114,10 +120,19 @@ public final class ProduceApi {
         .thenApply(
             results -> {
               for (int i = 0; i < results.size(); i++) {
-                lines.add(line(batches.get(i).partition(), results.get(i)));
+                PartitionId id = batches.get(i).partition();
+                Line line = line(id, results.get(i));
+                if (!line.failed() && hasAppendTime(image, id)) {
+                  line.response().setLogAppendTimeMs(now);
+                }
+                lines.add(line);
               }
               return reply(acks, lines);
             });
+  }
+
+  private static boolean hasAppendTime(Image image, PartitionId id) {
+    return StreamInfo.require(image, id.stream()).appendTime();
   }
 
   private Errors check(Request<ProduceRequest> request, Image image, String topic) {

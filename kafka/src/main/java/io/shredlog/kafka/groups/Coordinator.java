@@ -107,7 +107,11 @@ public final class Coordinator implements AutoCloseable {
 
   /** Whether this node alone may answer for the group. A deposed one would give stale offsets. */
   boolean answersFor(String group) {
-    return logs.leads(shardOf(group));
+    return answersFor(shardOf(group));
+  }
+
+  boolean answersFor(int shard) {
+    return logs.leads(shard);
   }
 
   /** As {@link GroupShard#read}, for a shard that this node leads. */

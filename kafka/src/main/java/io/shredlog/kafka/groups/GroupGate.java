@@ -8,14 +8,17 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/**
- * The checks that stand before every call of the coordinator about one group.
- *
- * @param arrival awaited before a consumer joins or asks for its offsets, so that one which has
- *     just left an import's source finds its last commit here. It never fails.
- */
-public record GroupGate(
-    Coordinator coordinator, Guard guard, Supplier<CompletableFuture<?>> arrival) {
+/** The checks that stand before every call of the coordinator about one group. */
+public record GroupGate(Coordinator coordinator, Guard guard, Voucher voucher) {
+
+  /** Brings positions up to date from imports' sources. Its futures never fail. */
+  public interface Voucher {
+    /** Whether a consumer may resume from what the group now has here on the stream. */
+    CompletableFuture<Boolean> vouches(String group, String stream);
+
+    /** Does what it can for every group and stream. */
+    CompletableFuture<?> refreshAll();
+  }
 
   /** Makes the call if the sender may use the group and this node answers for it. */
   <T> CompletableFuture<T> pass(

@@ -6,16 +6,25 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of the coordinator's records, the same in a log entry and in a snapshot. */
 final class GroupRecords {
   private static final int VERSION = 1;
+  private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
   /** A key and value in Kafka's {@code __consumer_offsets} format. No value deletes the key. */
-  record Row(byte[] key, byte @Nullable [] value) {}
+  record Row(byte[] key, byte @Nullable [] value) {
+    CoordinatorRecord decoded() {
+      return SERDE.deserialize(ByteBuffer.wrap(key), Utils.wrapNullable(value));
+    }
+  }
 
   private GroupRecords() {}
 

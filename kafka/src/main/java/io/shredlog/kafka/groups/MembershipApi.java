@@ -10,7 +10,6 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
-import io.shredlog.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -108,8 +107,8 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            arrive(data.memberId().isEmpty())
-                .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
+            kafka
+                .joinGroup(request, data, NO_CACHING)
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
   }
 
@@ -145,15 +144,6 @@ public final class MembershipApi {
     if (topics != null && !topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
       return completedFuture(request.refuse(Errors.TOPIC_AUTHORIZATION_FAILED));
     }
-    return gate.pass(
-        request,
-        data.groupId(),
-        () ->
-            arrive(data.memberEpoch() == 0)
-                .thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data)));
-  }
-
-  private CompletableFuture<?> arrive(boolean newMember) {
-    return newMember ? gate.arrival().get() : Futures.done();
+    return gate.pass(request, data.groupId(), () -> kafka.consumerGroupHeartbeat(request, data));
   }
 }

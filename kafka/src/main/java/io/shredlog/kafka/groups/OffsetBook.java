@@ -19,11 +19,9 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +37,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 
@@ -58,7 +54,6 @@ public final class OffsetBook {
 
   private static final int COPIED = -2;
   private static final short COMMIT_VERSION = 9;
-  private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
   private static final Method<Integer, Offsets> LIST =
       Method.of("offsets.list", Method.Lane.BULK, Integer.class, Offsets.class);
   private static final Method<Offsets, Nothing> SET =
@@ -87,21 +82,61 @@ public final class OffsetBook {
     return coordinator.answersFor(group);
   }
 
+  /** Refuses unless this node answers for the shard's groups. */
+  public void requireLeading(int shard) {
+    if (!coordinator.answersFor(shard)) {
+      throw Refusal.notLeader(null);
+    }
+  }
+
   /**
    * Copies a source's offsets on one stream into groups that this node {@link #holds}. A group that
-   * has members here, or has ever committed on the stream here, is left alone.
+   * has ever committed on the stream here is left alone.
+   *
+   * @param evenWithMembers the groups to write though they have members here. That counts as a
+   *     member's heartbeat, so it isn't done unasked.
+   * @return the other groups that don't have the source's offsets now
    */
-  public CompletableFuture<?> follow(List<Committed> source) {
-    List<CompletableFuture<List<Errors>>> copies = new ArrayList<>();
+  public CompletableFuture<List<String>> follow(
+      List<Committed> source, Set<String> evenWithMembers) {
+    List<CompletableFuture<List<String>>> missed = new ArrayList<>();
     source.stream()
         .collect(Collectors.groupingBy(offset -> coordinator.shardOf(offset.group())))
         .forEach(
             (shard, offsets) ->
-                copies.add(
+                missed.add(
                     coordinator
-                        .readShard(shard, rows -> followIn(rows, offsets))
-                        .thenCompose(Futures::all)));
-    return Futures.all(copies);
+                        .readShard(shard, rows -> followIn(rows, offsets, evenWithMembers))
+                        .thenCompose(writes -> writes)
+                        .exceptionally(_ -> offsets.stream().map(Committed::group).toList())));
+    return flattened(missed);
+  }
+
+  /** Those of the groups that this node holds, and that have committed on the stream here. */
+  public CompletableFuture<List<String>> movedAmong(Set<String> groups, String stream) {
+    return flattened(
+        groups.stream()
+            .map(coordinator::shardOf)
+            .distinct()
+            .map(
+                shard ->
+                    coordinator
+                        .readShard(shard, rows -> moved(decode(rows), stream))
+                        .thenApply(moved -> moved.stream().filter(groups::contains).toList())
+                        .exceptionally(_ -> List.of()))
+            .toList());
+  }
+
+  private static CompletableFuture<List<String>> flattened(
+      List<CompletableFuture<List<String>>> lists) {
+    return Futures.all(lists).thenApply(all -> all.stream().flatMap(List::stream).toList());
+  }
+
+  private static Set<String> moved(List<Stored> offsets, String stream) {
+    return offsets.stream()
+        .filter(stored -> stored.own() && stored.committed().stream().equals(stream))
+        .map(stored -> stored.committed().group())
+        .collect(Collectors.toSet());
   }
 
   /** Runs a group's own commit, so that no copy from a source can slip in behind it. */
@@ -117,24 +152,26 @@ public final class OffsetBook {
   }
 
   /** Runs on the shard's loop, so an own commit is either among the rows or still counted. */
-  private synchronized List<CompletableFuture<Errors>> followIn(
-      Collection<Row> rows, List<Committed> source) {
-    String stream = source.getFirst().stream();
-    Set<Committed> present = new HashSet<>();
-    Set<String> moved = new HashSet<>(committing.keySet());
-    for (Stored stored : decode(rows)) {
-      present.add(stored.committed());
-      if (stored.own() && stored.committed().stream().equals(stream)) {
-        moved.add(stored.committed().group());
-      }
-    }
-    return source.stream()
+  private synchronized CompletableFuture<List<String>> followIn(
+      Collection<Row> rows, List<Committed> source, Set<String> evenWithMembers) {
+    List<Stored> stored = decode(rows);
+    Set<Committed> present = stored.stream().map(Stored::committed).collect(Collectors.toSet());
+    Set<String> moved = moved(stored, source.getFirst().stream());
+    List<CompletableFuture<List<String>>> missed = new ArrayList<>();
+    source.stream()
         .filter(offset -> !moved.contains(offset.group()) && !present.contains(offset))
         .collect(Collectors.groupingBy(Committed::group))
-        .values()
-        .stream()
-        .map(group -> write(group, COPIED))
-        .toList();
+        .forEach(
+            (group, offsets) -> {
+              Committer as =
+                  evenWithMembers.contains(group) ? Committer.anyIn(group, rows) : Committer.ADMIN;
+              missed.add(
+                  committing.containsKey(group)
+                      ? CompletableFuture.completedFuture(List.of(group))
+                      : write(offsets, COPIED, as)
+                          .handle((error, _) -> error == Errors.NONE ? List.of() : List.of(group)));
+            });
+    return flattened(missed);
   }
 
   private CompletableFuture<Committed[]> list() {
@@ -173,7 +210,7 @@ public final class OffsetBook {
         .forEach(
             (group, some) ->
                 writes.add(
-                    commitOwn(group, () -> write(some, OWN))
+                    commitOwn(group, () -> write(some, OWN, Committer.ADMIN))
                         .thenAccept(error -> requireWritten(group, error))));
     return Futures.all(writes).thenApply(_ -> NOTHING);
   }
@@ -190,10 +227,14 @@ public final class OffsetBook {
     }
   }
 
-  /** Commits one group's offsets, as an admin client would. */
-  private CompletableFuture<Errors> write(List<Committed> offsets, int origin) {
+  /** Commits one group's offsets, as a client would. */
+  private CompletableFuture<Errors> write(List<Committed> offsets, int origin, Committer as) {
     Image image = node.metadata().image();
-    var data = new OffsetCommitRequestData().setGroupId(offsets.getFirst().group());
+    var data =
+        new OffsetCommitRequestData()
+            .setGroupId(offsets.getFirst().group())
+            .setMemberId(as.memberId())
+            .setGenerationIdOrMemberEpoch(as.epoch());
     for (Committed offset : offsets) {
       StreamInfo stream = StreamInfo.require(image, offset.stream());
       if (!Topics.hasPartition(image, stream.name(), offset.partition())) {
@@ -235,7 +276,7 @@ public final class OffsetBook {
     Image image = node.metadata().image();
     List<Stored> offsets = new ArrayList<>();
     for (Row row : rows) {
-      var record = SERDE.deserialize(ByteBuffer.wrap(row.key()), Utils.wrapNullable(row.value()));
+      var record = row.decoded();
       if (record.key() instanceof OffsetCommitKey key
           && record.value().message() instanceof OffsetCommitValue value) {
         StreamInfo stream = image.get(StreamInfo.TABLE, key.topic());

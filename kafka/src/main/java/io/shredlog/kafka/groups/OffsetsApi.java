@@ -123,12 +123,32 @@ public final class OffsetsApi {
         request,
         group.groupId(),
         () ->
-            gate.arrival()
-                .get()
+            awaitPositions(request, group)
                 .thenCompose(
                     _ -> kafka.fetchOffsets(request, group, request.body().requireStable()))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
+  }
+
+  /**
+   * Fails with an error that every client retries, unless each position asked for can be vouched
+   * for. Only tools that list a group's positions ask for all, and they are shown what there is.
+   */
+  private CompletableFuture<?> awaitPositions(Request<?> request, OffsetFetchRequestGroup group) {
+    if (group.topics() == null) {
+      return gate.voucher().refreshAll();
+    }
+    return Futures.all(
+            group.topics().stream()
+                .filter(topic -> guard.maySee(request, topic.name()))
+                .map(topic -> gate.voucher().vouches(group.groupId(), topic.name()))
+                .toList())
+        .thenAccept(
+            vouched -> {
+              if (vouched.contains(false)) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+            });
   }
 
   private OffsetFetchResponseGroup forClient(

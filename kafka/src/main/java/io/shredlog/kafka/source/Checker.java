@@ -8,14 +8,18 @@ import io.shredlog.log.View;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ final class Checker implements Task {
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SAVE_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** In less time than this, a source can't be stopped, put back to an image and started. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Source source;
   private final Import row;
   private final LedPartitions led;
@@ -40,6 +47,12 @@ final class Checker implements Task {
   private final EventPage ours = new EventPage();
   private final Map<Integer, Checked> progress = new HashMap<>();
   private Map<Integer, Partition> partitions = Map.of();
+
+  /** The partitions whose next events may not follow on from those that were compared. */
+  private final Set<Integer> doubted = new HashSet<>();
+
+  private long heardAtNanos = System.nanoTime();
+  private @Nullable HistoryCheck history;
   private @Nullable SourceReader reader;
   private CompletableFuture<Void> saving = Futures.done();
   private long savedAtNanos = System.nanoTime();
@@ -63,10 +76,16 @@ final class Checker implements Task {
         return;
       }
       reader = new SourceReader(source, row, resumePoints());
+      doubted.addAll(now.keySet());
     }
     long beganNanos = System.nanoTime();
     try {
-      reader.poll().forEach(this::check);
+      List<Run> runs = reader.poll();
+      requireSameHistory(runs);
+      runs.forEach(this::check);
+    } catch (LogTruncationException e) {
+      source.requireUnchanged(row);
+      throw HistoryCheck.truncated(e);
     } catch (OffsetOutOfRangeException trimmed) {
       reset();
       Thread.sleep(1000);
@@ -79,6 +98,28 @@ final class Checker implements Task {
         Math.min(
             (long) REST_PER_WORK * led.lanes() * (System.nanoTime() - beganNanos),
             LONGEST_REST_NANOS));
+  }
+
+  /** Comes after the reading, so that the source can't change unseen between the two. */
+  private void requireSameHistory(List<Run> runs) {
+    if (runs.isEmpty()) {
+      return;
+    }
+    if (System.nanoTime() - heardAtNanos > SILENCE_NANOS) {
+      doubted.addAll(partitions.keySet());
+    }
+    List<Checked> due = new ArrayList<>();
+    for (Run run : runs) {
+      if (doubted.contains(run.partition())) {
+        due.add(progress.get(run.partition()));
+      }
+    }
+    if (!due.isEmpty()) {
+      history = history == null ? new HistoryCheck(source, row) : history;
+      history.require(due);
+      due.forEach(checked -> doubted.remove(checked.partition()));
+    }
+    heardAtNanos = System.nanoTime();
   }
 
   private void rest(long nanos) throws InterruptedException {
@@ -111,12 +152,20 @@ final class Checker implements Task {
     var comparison = new Comparison(run, led.partitions().servedEvents(partition));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
+      if (partition.state().startOffset() > offset) {
+        throw Refusal.unavailable("Retention has overtaken the comparison, which will skip ahead.");
+      }
       comparison.add(ours.events(), ours::type);
       offset = ours.endOffset();
     }
     Map<String, Long> equal = comparison.finish();
+    // Only compaction takes events from the middle of a log.
+    if (comparison.unmatched() > 0 && !TopicSettings.of(source).mayCompact()) {
+      throw HistoryCheck.truncated(run.partition());
+    }
     progress.computeIfPresent(
-        run.partition(), (_, checked) -> checked.advanced(run.to(), equal, comparison.unmatched()));
+        run.partition(),
+        (_, checked) -> checked.advanced(run.to(), equal, comparison.unmatched(), run.last()));
   }
 
   private static void awaitCopied(Partition partition, long offset) {
@@ -151,10 +200,10 @@ final class Checker implements Task {
   @Override
   public void reset() {
     progress.clear();
-    SourceReader old = reader;
-    reader = null;
-    if (old != null) {
-      old.close();
+    try (var _ = reader;
+        var _ = history) {
+      reader = null;
+      history = null;
     }
   }
 }

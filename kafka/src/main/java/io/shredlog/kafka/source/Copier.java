@@ -1,5 +1,7 @@
 package io.shredlog.kafka.source;
 
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.kafka.source.SourceReader.Run;
 import io.shredlog.log.Appender;
 import io.shredlog.log.Outcome;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ final class Copier implements Task {
   private final Source source;
   private final Import row;
   private final LedPartitions led;
+  private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
@@ -45,7 +49,8 @@ final class Copier implements Task {
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
-  Copier(Source source, LedPartitions led) {
+  Copier(Source source, LedPartitions led, Metadata metadata) {
+    this.metadata = metadata;
     this.source = source;
     this.row = led.row();
     this.led = led;
@@ -66,6 +71,10 @@ final class Copier implements Task {
       if (now.isEmpty()) {
         Thread.sleep(100);
         return;
+      }
+      try (var history = new HistoryCheck(source, row)) {
+        history.require(
+            now.keySet().stream().map(index -> Checked.of(metadata.image(), row, index)).toList());
       }
       reader = new SourceReader(source, row, resumePoints(now));
     }
@@ -101,6 +110,7 @@ final class Copier implements Task {
   }
 
   private void copy(Run run) {
+    requireTimestamps(run);
     EventBatch events = run.events();
     long from = run.from();
     int next = run.first();
@@ -118,6 +128,20 @@ final class Copier implements Task {
           to);
       from = to;
     } while (next < run.end());
+  }
+
+  /** A stream that keeps events for a time refuses one that has none, where Kafka may not. */
+  private void requireTimestamps(Run run) {
+    if (StreamInfo.require(metadata.image(), row.stream()).retentionMillis() == 0) {
+      return;
+    }
+    for (int event = run.first(); event < run.end(); event++) {
+      if (run.events().timestamp(event) == ConsumerRecord.NO_TIMESTAMP) {
+        throw new ImportStopped(
+            "The event at offset %d of partition %d has no timestamp, so retention can't apply. Import the topic into a new stream with --keep-all."
+                .formatted(run.events().offset(event), run.partition()));
+      }
+    }
   }
 
   private boolean fits(EventBatch events, int event, long from) {
@@ -165,7 +189,7 @@ final class Copier implements Task {
               .offset(first.index());
       reason = first.message();
     }
-    return new ImportStopped(
+    return ImportStopped.untilResumed(
         "The event at offset %d of partition %d was refused: %s Amend the policy, then run `shredlog stream import` again."
             .formatted(offset, load.partition().index(), reason));
   }

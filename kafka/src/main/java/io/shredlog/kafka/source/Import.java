@@ -4,6 +4,8 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param streamId null until the stream has been made
  * @param startOffsets where each of the source's partitions began when the import did
- * @param stopped why copying has stopped until an operator resumes it
+ * @param stopped why copying has stopped
+ * @param stoppedForGood whether an operator can't resume it
  * @param finalOffsets where each partition ended at promotion; null before that
  */
 public record Import(
@@ -26,7 +29,37 @@ public record Import(
     String topicId,
     List<Long> startOffsets,
     @Nullable String stopped,
-    @Nullable List<Long> finalOffsets) {
+    boolean stoppedForGood,
+    @Nullable List<Long> finalOffsets,
+    Groups groups) {
+
+  public Import {
+    groups = Objects.requireNonNullElse(groups, Groups.UNTOLD);
+  }
+
+  /**
+   * Which groups go on from their positions here when the source's can't be learnt.
+   *
+   * @param allAccepted all do, on the operator's word
+   * @param accepted these do, on the operator's word
+   * @param leftBehind these were still reading the source at promotion, so it vouched for none
+   */
+  public record Groups(boolean allAccepted, List<String> accepted, List<String> leftBehind) {
+    static final Groups UNTOLD = new Groups(false, List.of(), List.of());
+
+    boolean accepts(String group) {
+      return allAccepted || accepted.contains(group);
+    }
+
+    Groups accepting(boolean all, List<String> more) {
+      List<String> both = Stream.concat(accepted.stream(), more.stream()).distinct().toList();
+      return new Groups(allAccepted || all, both, leftBehind);
+    }
+
+    Groups leaving(List<String> reading) {
+      return new Groups(allAccepted, accepted, reading);
+    }
+  }
 
   /** By stream name. */
   public static final Table<Import> TABLE = new Table<>("imports", Import.class);
@@ -62,15 +95,25 @@ public record Import(
   }
 
   Import following(String id, Address address) {
-    return new Import(stream, id, claimedAtMillis, address, topicId, startOffsets, null, null);
-  }
-
-  Import stoppedBy(String cause) {
     return new Import(
-        stream, streamId, claimedAtMillis, source, topicId, startOffsets, cause, finalOffsets);
+        stream, id, claimedAtMillis, address, topicId, startOffsets, null, false, null, groups);
   }
 
-  Import promotedAt(List<Long> ends) {
-    return new Import(stream, streamId, claimedAtMillis, source, topicId, startOffsets, null, ends);
+  Import stoppedBy(ImportStopped cause) {
+    return with(cause.getMessage(), cause.forGood(), finalOffsets, groups);
+  }
+
+  Import promotedAt(List<Long> ends, Groups settled) {
+    return with(null, false, ends, settled);
+  }
+
+  Import accepting(boolean all, List<String> named) {
+    return with(stopped, stoppedForGood, finalOffsets, groups.accepting(all, named));
+  }
+
+  private Import with(
+      @Nullable String why, boolean forGood, @Nullable List<Long> ends, Groups told) {
+    return new Import(
+        stream, streamId, claimedAtMillis, source, topicId, startOffsets, why, forGood, ends, told);
   }
 }

@@ -9,6 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.kafka.source.ImportRoutes.Acceptance;
 import io.shredlog.kafka.source.ImportRoutes.Promotion;
 import io.shredlog.kafka.source.ImportRoutes.Start;
 import io.shredlog.kafka.source.ImportRoutes.State;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ImportRoutes}. Each call blocks on the source, on a thread of its own. */
@@ -37,19 +39,23 @@ final class ImportAdmin {
   private final NodeContext node;
   private final Metadata metadata;
   private final Credentials credentials;
+  private final Positions positions;
 
-  private ImportAdmin(NodeContext node) {
+  private ImportAdmin(NodeContext node, Positions positions) {
+    this.positions = positions;
     this.node = node;
     this.metadata = node.metadata();
     this.credentials = new Credentials(node);
   }
 
-  static void serve(NodeContext node) {
-    var imports = new ImportAdmin(node);
+  static void serve(NodeContext node, Positions positions) {
+    var imports = new ImportAdmin(node, positions);
     Workers own = task -> Thread.ofVirtual().name("import-admin").start(task);
     node.admin().serve(ImportRoutes.START, (_, start) -> own.submit(() -> imports.start(start)));
     node.admin().serve(ImportRoutes.STATUS, (_, q) -> own.submit(() -> imports.status(q.name())));
     node.admin().serve(ImportRoutes.PROMOTE, (_, q) -> own.submit(() -> imports.promote(q)));
+    node.admin()
+        .serve(ImportRoutes.ACCEPT_POSITIONS, (_, q) -> own.submit(() -> imports.accept(q)));
   }
 
   private Status start(Start start) {
@@ -58,6 +64,9 @@ final class ImportAdmin {
     }
     Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
     Import begun = Import.of(metadata.latest().join(), start.name());
+    if (begun != null) {
+      requireResumable(begun);
+    }
     var unsealed =
         new Import.Address(
             start.from(), start.topic(), begun == null ? null : begun.source().credentials());
@@ -84,7 +93,16 @@ final class ImportAdmin {
     TopicDescription topic = source.describe();
     int partitions = topic.partitions().size();
     Contents contents = start.policy() == null ? Contents.PLAINTEXT : Contents.SEALED;
-    var stream = new NewStream(start.name(), partitions, contents, start.policy(), 0, 0);
+    var settings = TopicSettings.of(source);
+    var stream =
+        new NewStream(
+            start.name(),
+            partitions,
+            contents,
+            start.policy(),
+            start.keepAll() ? 0 : settings.retentionMillis(),
+            start.keepAll() ? 0 : settings.retentionBytes(),
+            settings.appendTime());
     node.streams().check(stream);
     Image image = metadata.image();
     if (image.get(StreamInfo.TABLE, start.name()) == null) {
@@ -100,7 +118,9 @@ final class ImportAdmin {
             topic.topicId().toString(),
             source.offsets(partitions, OffsetSpec.earliest()),
             null,
-            null);
+            false,
+            null,
+            Import.Groups.UNTOLD);
     metadata
         .update(
             tx -> {
@@ -122,7 +142,9 @@ final class ImportAdmin {
       throw Refusal.conflict(
           "Stream '" + stream.name() + "' has been promoted. Choose another name.");
     }
+    requireResumable(row);
     if ((start.policy() != null && stream.policy() == null)
+        || (start.keepAll() && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
         || stream.partitions() != row.startOffsets().size()) {
       throw Refusal.conflict(
           "Stream '%s' was not made this way. Delete it, or choose another name."
@@ -141,49 +163,92 @@ final class ImportAdmin {
     }
   }
 
+  private static void requireResumable(Import row) {
+    if (row.stoppedForGood()) {
+      throw Refusal.conflict("The import can't be resumed. " + row.stopped());
+    }
+  }
+
   private Status status(String name) {
     Import row = requireStarted(name);
     if (row.finalOffsets() != null) {
-      return describe(row, null, row.finalOffsets());
+      return describe(row, null, row.finalOffsets(), List.of());
     }
     try (var source = credentials.connect(row.source())) {
-      return describe(row, row.stopped(), ends(source, row));
+      return describe(row, row.stopped(), ends(source, row), notCarried(source, row));
     } catch (Refusal unreachable) {
       return describe(
-          row, Objects.requireNonNullElse(row.stopped(), unreachable.getMessage()), null);
+          row,
+          Objects.requireNonNullElse(row.stopped(), unreachable.getMessage()),
+          null,
+          List.of());
     }
+  }
+
+  private List<String> notCarried(Source source, Import row) {
+    return TopicSettings.of(source)
+        .notCarriedTo(StreamInfo.require(metadata.image(), row.stream()));
+  }
+
+  private Status accept(Acceptance word) {
+    List<String> groups = Objects.requireNonNullElse(word.groups(), List.of());
+    if (groups.isEmpty() != word.all()) {
+      throw Refusal.invalid("Name the groups, or accept all, but not both.");
+    }
+    metadata
+        .update(
+            tx ->
+                tx.put(
+                    Import.TABLE,
+                    word.name(),
+                    require(tx, word.name()).accepting(word.all(), groups)))
+        .thenCompose(_ -> metadata.awaitSpread())
+        .join();
+    return status(word.name());
   }
 
   private Status promote(Promotion promotion) throws InterruptedException {
     Import row = requireStarted(promotion.name());
-    if (row.finalOffsets() == null) {
-      List<Long> ends = promotion.sourceLost() ? copied(row) : drain(row);
-      Import promoted = row.promotedAt(ends);
-      metadata
-          .update(
-              tx -> {
-                Import now = require(tx, row.stream());
-                if (!now.equals(row) && !now.equals(promoted)) {
-                  throw Refusal.conflict("The import has just changed. Try again.");
-                }
-                tx.put(Import.TABLE, row.stream(), promoted);
-                if (promotion.sourceLost()) {
-                  LostOffsets.mark(tx, Objects.requireNonNull(row.streamId()));
-                }
-              })
-          .thenCompose(_ -> metadata.awaitSpread())
-          .join();
-      return describe(promoted, null, ends);
+    if (row.finalOffsets() != null) {
+      return describe(row, null, row.finalOffsets(), List.of());
     }
-    return describe(row, null, row.finalOffsets());
-  }
-
-  /** The source's ends, once all below them is copied and compared and they have stopped moving. */
-  private List<Long> drain(Import row) throws InterruptedException {
+    if (promotion.sourceLost()) {
+      Import.Groups all = row.groups().accepting(true, List.of());
+      return commit(row, row.promotedAt(copied(row), all), promotion, List.of());
+    }
     if (row.stopped() != null) {
       throw Refusal.conflict("The import has stopped. " + row.stopped());
     }
     try (var source = credentials.connect(row.source())) {
+      List<String> notCarried = notCarried(source, row);
+      return commit(row, drain(source, row), promotion, notCarried);
+    }
+  }
+
+  private Status commit(Import row, Import promoted, Promotion promotion, List<String> notCarried) {
+    metadata
+        .update(
+            tx -> {
+              Import now = require(tx, row.stream());
+              if (!now.equals(row) && !now.equals(promoted)) {
+                throw Refusal.conflict("The import has just changed. Try again.");
+              }
+              tx.put(Import.TABLE, row.stream(), promoted);
+              if (promotion.sourceLost()) {
+                LostOffsets.mark(tx, Objects.requireNonNull(row.streamId()));
+              }
+            })
+        .thenCompose(_ -> metadata.awaitSpread())
+        .join();
+    return describe(promoted, null, promoted.finalOffsets(), notCarried);
+  }
+
+  /**
+   * The row as promoted, once the source's events are copied and compared, its groups' positions
+   * are here, and it has stopped growing.
+   */
+  private Import drain(Source source, Import row) throws InterruptedException {
+    try (var history = new HistoryCheck(source, row)) {
       List<Long> ends = ends(source, row);
       long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
       while (behind(row, ends) > 0 && System.nanoTime() - deadlineNanos < 0) {
@@ -194,13 +259,25 @@ final class ImportAdmin {
             "The import is %d offsets behind its source. Let it catch up, and end any open transaction there."
                 .formatted(behind(row, ends)));
       }
+      Import.Groups groups = positions.settle(row);
+      history.require(checks(row));
       source.requireUnchanged(row);
       if (!ends(source, row).equals(ends)) {
         throw Refusal.conflict("A producer is still writing to the source. Stop it first.");
       }
-      return ends;
+      List<Long> copied = copied(row);
+      for (int partition = 0; partition < ends.size(); partition++) {
+        if (copied.get(partition) > ends.get(partition)) {
+          throw Refusal.conflict(
+              "Partition %d is longer here than at the source, which is being written to or was truncated."
+                  .formatted(partition));
+        }
+      }
+      return row.promotedAt(ends, groups);
     } catch (ImportStopped changed) {
       throw Refusal.conflict(changed.getMessage());
+    } catch (KafkaException e) {
+      throw source.explain(e);
     }
   }
 
@@ -239,7 +316,8 @@ final class ImportAdmin {
     return ends;
   }
 
-  private Status describe(Import row, @Nullable String problem, @Nullable List<Long> ends) {
+  private Status describe(
+      Import row, @Nullable String problem, @Nullable List<Long> ends, List<String> notCarried) {
     Map<String, Long> events = new TreeMap<>();
     long skipped = 0;
     for (Checked checked : checks(row)) {
@@ -265,7 +343,8 @@ final class ImportAdmin {
         behind,
         events,
         skipped,
-        row.copyId());
+        row.copyId(),
+        notCarried);
   }
 
   private Import requireStarted(String name) {

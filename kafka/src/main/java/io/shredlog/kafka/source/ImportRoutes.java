@@ -2,6 +2,7 @@ package io.shredlog.kafka.source;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,13 @@ public final class ImportRoutes {
           Grant.ADMIN,
           Promotion.class,
           Status.class);
+  public static final Route<Acceptance, Status> ACCEPT_POSITIONS =
+      Route.action(
+          "stream/accept-positions",
+          "Let groups go on from their positions here, where the source's aren't known.",
+          Grant.ADMIN,
+          Acceptance.class,
+          Status.class);
 
   private ImportRoutes() {}
 
@@ -29,13 +37,15 @@ public final class ImportRoutes {
    * @param from the source's bootstrap servers
    * @param sourceConfig the Java client's TLS and SASL settings
    * @param policy seals events on their way in; without one the stream is plaintext
+   * @param keepAll leaves out the topic's retention
    */
   public record Start(
       String name,
       String from,
       String topic,
       @Nullable Map<String, String> sourceConfig,
-      @Nullable String policy) {
+      @Nullable String policy,
+      boolean keepAll) {
     /** Leaves out the settings, which hold passwords. */
     @Override
     public String toString() {
@@ -52,6 +62,9 @@ public final class ImportRoutes {
    * @param sourceLost promotes with no word from the source, and abandons what wasn't copied
    */
   public record Promotion(String name, boolean sourceLost) {}
+
+  /** The groups, named or all, that needn't wait for their positions at a stream's source. */
+  public record Acceptance(String name, @Nullable List<String> groups, boolean all) {}
 
   /** Where an import stands. */
   public enum State {
@@ -70,6 +83,7 @@ public final class ImportRoutes {
    * @param offsetsUnchecked copied, but trimmed, compacted or lost at the source before they could
    *     be compared
    * @param copyId the source's id in the list of plaintext copies
+   * @param notCarried the topic's settings that the stream doesn't share, if the source was asked
    */
   public record Status(
       String name,
@@ -81,5 +95,6 @@ public final class ImportRoutes {
       @Nullable Long offsetsBehind,
       Map<String, Long> eventsChecked,
       long offsetsUnchecked,
-      String copyId) {}
+      String copyId,
+      List<String> notCarried) {}
 }

@@ -6,21 +6,19 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.OffsetBook;
 import io.shredlog.log.Partitions;
-import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs this node's part of every import, as the metadata says. */
 public final class ImportService implements AutoCloseable {
-  // Long enough for a first login to the source, and within clients' request timeouts.
-  private static final Duration REFRESH_WAIT = Duration.ofSeconds(15);
   private static final Duration CLAIM_LIFE = Duration.ofMinutes(1);
 
   private final NodeContext node;
@@ -29,6 +27,7 @@ public final class ImportService implements AutoCloseable {
   private final Credentials credentials;
   private final Loop loop;
   private final Map<String, ImportWork> running = new ConcurrentHashMap<>();
+  private final Positions positions;
   private final Timer watch;
   private boolean closed;
 
@@ -39,17 +38,21 @@ public final class ImportService implements AutoCloseable {
     this.book = book;
     this.credentials = new Credentials(node);
     this.loop = node.env().threads().sharedLoop();
-    ImportAdmin.serve(node);
+    this.positions = new Positions(node, book, loop, this::workOn);
+    ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
     node.metadata().whileLeading(loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
   }
 
-  /** Completes once groups here have their sources' latest commits, or can wait no longer. */
-  public CompletableFuture<?> refreshGroups() {
+  /** What vouches for groups' positions on imported streams. */
+  public GroupGate.Voucher voucher() {
+    return positions;
+  }
+
+  private @Nullable ImportWork workOn(String stream) {
     // The watch may not have run yet for an import that has just begun.
     reconcile();
-    var passes = running.values().stream().map(ImportWork::refreshGroups).toList();
-    return loop.within(REFRESH_WAIT, Futures.all(passes), "").exceptionally(_ -> List.of());
+    return running.get(stream);
   }
 
   private synchronized void reconcile() {
@@ -63,7 +66,7 @@ public final class ImportService implements AutoCloseable {
     for (Import row : image.all(Import.TABLE)) {
       if (!closed
           && row.streamId() != null
-          && row.stopped() == null
+          && !row.stoppedForGood()
           && Import.of(image, row.stream()) != null) {
         running.computeIfAbsent(row.stream(), _ -> new ImportWork(node, partitions, book, row));
       }

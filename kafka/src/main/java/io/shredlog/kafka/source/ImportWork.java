@@ -3,11 +3,12 @@ package io.shredlog.kafka.source;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.kafka.groups.OffsetBook;
+import io.shredlog.kafka.source.GroupFollower.Pass;
 import io.shredlog.log.Partitions;
-import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -56,12 +57,15 @@ final class ImportWork {
     return row;
   }
 
-  /** Completes once this node's groups have the offsets that the source holds now, if they can. */
-  CompletableFuture<Void> refreshGroups() {
+  /** As {@link GroupFollower#refresh}. */
+  CompletableFuture<Pass> refreshGroups(Collection<String> wanted) {
     return triedToConnect.thenCompose(
         _ -> {
           GroupFollower follower = groups;
-          return follower == null ? Futures.done() : follower.refresh();
+          if (follower == null) {
+            throw Refusal.unavailable("The source's settings can't be opened yet. Try again.");
+          }
+          return follower.refresh(wanted);
         });
   }
 
@@ -78,17 +82,17 @@ final class ImportWork {
       groups = follower;
       triedToConnect.complete(null);
       List<Task> tasks = new ArrayList<>(List.of(follower));
-      if (row.finalOffsets() == null) {
+      if (row.finalOffsets() == null && row.stopped() == null) {
         int cores = node.env().threads().cores();
         List<Copier> copiers =
             lanes(partitions, cores / CORES_PER_COPIER)
-                .map(led -> new Copier(source, led))
+                .map(led -> new Copier(source, led, node.metadata()))
                 .toList();
         tasks.addAll(copiers);
         BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);
         lanes(partitions, cores)
             .forEach(led -> tasks.add(new Checker(source, led, node.metadata(), copying)));
-      } else {
+      } else if (row.finalOffsets() != null) {
         var led = new LedPartitions(partitions, row, 0, 1);
         tasks.add(new Sentry(source, led, row.finalOffsets(), node.alarms()));
       }
@@ -171,7 +175,7 @@ final class ImportWork {
           .update(
               tx -> {
                 if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-                  tx.put(Import.TABLE, row.stream(), row.stoppedBy(stopped.getMessage()));
+                  tx.put(Import.TABLE, row.stream(), row.stoppedBy(stopped));
                 }
               });
     } else if (lasting) {

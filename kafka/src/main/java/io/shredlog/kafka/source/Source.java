@@ -1,11 +1,10 @@
 package io.shredlog.kafka.source;
 
-import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,22 +13,29 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** A topic of another Kafka cluster, which is only ever read. Calls block. Thread-safe. */
 final class Source implements AutoCloseable {
@@ -120,37 +126,38 @@ final class Source implements AutoCloseable {
         .toList();
   }
 
-  /** The wanted groups' offsets on the topic, under the stream's name. */
-  List<Committed> groupOffsets(Import row, Predicate<String> wanted) {
+  /** The topic's settings, or null if the source won't show them. */
+  @Nullable Config settings() {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, address.topic());
+    var found = Objects.requireNonNull(admin.describeConfigs(List.of(topic)).values().get(topic));
+    return isDenied(found) ? null : await(found);
+  }
+
+  /** The consumer groups that the source lets us see. */
+  Collection<GroupListing> groups() {
+    return await(admin.listGroups(ListGroupsOptions.forConsumerGroups()).all());
+  }
+
+  /**
+   * Asks for these groups' offsets on the topic. A group's answer has every partition, with null
+   * where it has committed nothing, or lacks those that an open transaction is committing.
+   */
+  ListConsumerGroupOffsetsResult groupOffsets(int partitions, Set<String> groups) {
     var spec =
         new ListConsumerGroupOffsetsSpec()
-            .topicPartitions(
-                IntStream.range(0, row.startOffsets().size()).mapToObj(this::partition).toList());
-    Map<String, ListConsumerGroupOffsetsSpec> groups = new HashMap<>();
-    await(admin.listGroups(ListGroupsOptions.forConsumerGroups()).all()).stream()
-        .filter(group -> wanted.test(group.groupId()))
-        .forEach(group -> groups.put(group.groupId(), spec));
-    List<Committed> all = new ArrayList<>();
-    if (groups.isEmpty()) {
-      return all;
-    }
-    for (var group : await(admin.listConsumerGroupOffsets(groups).all()).entrySet()) {
-      group
-          .getValue()
-          .forEach(
-              (partition, at) -> {
-                if (at != null) {
-                  all.add(
-                      new Committed(
-                          group.getKey(),
-                          row.stream(),
-                          partition.partition(),
-                          at.offset(),
-                          at.metadata()));
-                }
-              });
-    }
-    return all;
+            .topicPartitions(IntStream.range(0, partitions).mapToObj(this::partition).toList());
+    return admin.listConsumerGroupOffsets(
+        groups.stream().collect(Collectors.toMap(group -> group, _ -> spec)),
+        new ListConsumerGroupOffsetsOptions().requireStable(true));
+  }
+
+  /** Waits for an answer, and says whether the source's ACLs withheld it. */
+  boolean isDenied(KafkaFuture<?> answer) {
+    return await(
+        answer
+            .toCompletionStage()
+            .handle((_, e) -> e != null && Futures.cause(e) instanceof AuthorizationException)
+            .toCompletableFuture());
   }
 
   /** A consumer of committed events that belongs to no group and never resets its position. */

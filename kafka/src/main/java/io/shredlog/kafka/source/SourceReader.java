@@ -25,8 +25,17 @@ final class SourceReader implements AutoCloseable {
    * All the committed events from one offset up to another: those of the batch from {@code first}
    * up to {@code end}. Transaction markers, aborted events and compacted ones are gaps, so there
    * may be none. The events are good until the next poll.
+   *
+   * @param last the last of them
    */
-  record Run(int partition, long from, long to, EventBatch events, int first, int end) {}
+  record Run(
+      int partition,
+      long from,
+      long to,
+      EventBatch events,
+      int first,
+      int end,
+      Checked.@Nullable Mark last) {}
 
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -81,9 +90,18 @@ final class SourceReader implements AutoCloseable {
       long to = consumer.position(partition);
       if (to > position.getValue()) {
         int first = gathered.count();
-        encode(records.records(partition));
+        var events = records.records(partition);
+        encode(events);
+        var last = events.isEmpty() ? null : Checked.Mark.of(events.getLast());
         runs.add(
-            new Run(position.getKey(), position.getValue(), to, gathered, first, gathered.count()));
+            new Run(
+                position.getKey(),
+                position.getValue(),
+                to,
+                gathered,
+                first,
+                gathered.count(),
+                last));
         position.setValue(to);
       }
     }

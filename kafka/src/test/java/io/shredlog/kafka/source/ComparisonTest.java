@@ -102,7 +102,7 @@ class ComparisonTest {
 
   private static Comparison against(int partition, List<Event> theirs) {
     return new Comparison(
-        new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size()),
+        new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size(), null),
         new ServedEvents(
             () -> List.of(RULES), id -> id.equals(HASHER.hash(PersonId.parse("k"))) ? 1 : 0));
   }

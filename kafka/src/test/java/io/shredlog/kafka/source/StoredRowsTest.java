@@ -16,7 +16,17 @@ class StoredRowsTest {
     var source = new Import.Address("kafka:9092", "old", settings);
 
     assertStored(
-        new Import("orders", "ab", 7, source, "topic", List.of(1L), "why", List.of(9L)),
+        new Import(
+            "orders",
+            "ab",
+            7,
+            source,
+            "topic",
+            List.of(1L),
+            "why",
+            false,
+            List.of(9L),
+            Import.Groups.UNTOLD),
         Import.class,
         "v2ZzdHJlYW1mb3JkZXJzaHN0cmVhbUlkYmFib2NsYWltZWRBdE1pbGxpcwdmc291cmNlv2dzZXJ2ZXJz"
             + "amthZmthOjkwOTJldG9waWNjb2xka2NyZWRlbnRpYWxzv2ZzZWNyZXRoaW1wb3J0LzFlbm9uY2VkQUE9"
@@ -27,7 +37,7 @@ class StoredRowsTest {
   @Test
   void itsComparisonStillOpens() {
     assertStored(
-        new Checked("ab", 2, 9, Map.of("order", 5L), 3),
+        new Checked("ab", 2, 9, Map.of("order", 5L), 3, null),
         Checked.class,
         "v2hzdHJlYW1JZGJhYmlwYXJ0aXRpb24CZ3Rocm91Z2gJZmV2ZW50c79lb3JkZXIF/2dza2lwcGVkA/8=");
   }

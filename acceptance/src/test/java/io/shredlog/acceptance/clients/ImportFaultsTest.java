@@ -1,0 +1,322 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.benchmark.operator.Server;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What an import must not pass over: lost history, positions that it can't learn, and settings. */
+class ImportFaultsTest extends Importing {
+  private static final Duration A_WHILE = Duration.ofSeconds(3);
+
+  @AfterEach
+  void allowEverything() throws Exception {
+    source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+  }
+
+  @Test
+  void aSourceThatLostEventsAndGrewAgainStopsTheImportForGood() throws Exception {
+    create("regrown", 1);
+    create("intact", 1);
+    createWith("compacted", Map.of("cleanup.policy", "compact"));
+    List<String> losing = List.of("regrown", "compacted");
+    for (String topic : List.of("regrown", "compacted", "intact")) {
+      write(kafka.account("w"), topic, 0, 50);
+      importTopic(topic);
+    }
+    Path image = kafka.image();
+    for (String topic : losing) {
+      write(kafka.account("w"), topic, 0, 50);
+      awaitCaughtUp(topic);
+    }
+
+    Server.killTogether(cluster.nodes());
+    kafka.restore(image);
+    write(kafka.account("w"), "regrown", 0, 100);
+    write(kafka.account("w"), "intact", 0, 100);
+    // A gap where our last event was, as compaction leaves, so that only the epochs can tell.
+    try (var producer = kafka.account("w").producer("transactional.id=gap")) {
+      producer.initTransactions();
+      transact(producer, "compacted", 60, false);
+      transact(producer, "compacted", 10, true);
+    }
+    cluster.restart();
+
+    for (String topic : losing) {
+      assertThat(shredlog.attempt("stream", "promote", topic, "--yes").exitCode()).isNotZero();
+      assertThat(awaitAlarm(topic, "import-stopped")).contains("truncated");
+      String from = kafka.account("").bootstrap();
+      assertThat(
+              shredlog.attempt("stream", "import", topic, "--from", from, "--topic", topic).text())
+          .contains("new stream");
+      assertThat(status(topic).path("state").asString()).isEqualTo("stopped");
+    }
+    awaitCaughtUp("intact");
+    shredlog.run("stream", "promote", "intact", "--yes");
+    assertThat(checked("intact")).isEqualTo(150);
+  }
+
+  @Test
+  void aGroupWaitsWhileTheSourceIsOutOfReachAndThenResumesAtItsLastCommit() throws Exception {
+    TopicPartition partition = create("cut-off", 1);
+    write(kafka.account("w"), "cut-off", 0, 1000);
+    importTopic("cut-off");
+    awaitCaughtUp("cut-off");
+    List<StockClient> others =
+        List.of(StockClient.KCAT, StockClient.KAFKA_PYTHON, StockClient.KAFKAJS);
+    List<String> groups =
+        Stream.concat(Stream.of("java"), others.stream().map(StockClient::id)).toList();
+    for (String group : groups) {
+      commitAtSource(group, partition, 100);
+      assertThat(committedHere(group, partition)).isEqualTo(100);
+    }
+    Server.killTogether(cluster.nodes());
+    for (String group : groups) {
+      commitAtSource(group, partition, 900);
+    }
+    kafka.stop();
+    cluster.restart();
+
+    List<Program> readers =
+        others.stream().map(c -> c.consume(Account.on(cluster, c.id()), "cut-off")).toList();
+    try (var consumer = Account.on(cluster, "java").consumer()) {
+      try {
+        consumer.subscribe(List.of("cut-off"));
+        assertThat(consumer.poll(Duration.ofSeconds(20))).isEmpty();
+        assertThat(awaitAlarm("cut-off", "group-waiting")).contains("accept-positions");
+      } finally {
+        kafka.start();
+      }
+
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(900);
+      for (Program reader : readers) {
+        assertThat(reader.awaitLines(100).getFirst()).isEqualTo(order("cut-off", 0, 900).value());
+      }
+    } finally {
+      readers.forEach(Program::close);
+    }
+  }
+
+  @Test
+  void aDeniedGroupWaitsAloneAndBlocksPromotionUntilTheOperatorAcceptsIt() throws Exception {
+    TopicPartition partition = create("denied", 1);
+    write(kafka.account("w"), "denied", 0, 100);
+    commitAtSource("allowed", partition, 40);
+    commitAtSource("secret", partition, 30);
+    deny(ResourceType.GROUP, "secret", AclOperation.DESCRIBE);
+    importAsUser("denied");
+    awaitCaughtUp("denied");
+
+    assertThat(committedHere("allowed", partition)).isEqualTo(40);
+    var refused = shredlog.attempt("stream", "promote", "denied", "--yes");
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.text()).contains("'secret'").doesNotContain("'allowed'");
+    try (var consumer = Account.on(cluster, "secret").consumer()) {
+      consumer.subscribe(List.of("denied"));
+      assertThat(consumer.poll(A_WHILE)).isEmpty();
+
+      shredlog.run("stream", "accept-positions", "denied", "--group", "secret", "--yes");
+
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isZero();
+    }
+    shredlog.run("stream", "promote", "denied", "--yes");
+  }
+
+  @Test
+  void aGroupThatTheSourceDoesNotListIsAskedForByName() throws Exception {
+    TopicPartition partition = create("hidden", 1);
+    write(kafka.account("w"), "hidden", 0, 100);
+    commitAtSource("unlisted", partition, 30);
+    deny(ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
+    deny(ResourceType.GROUP, "unlisted", AclOperation.DESCRIBE);
+    importAsUser("hidden");
+    awaitCaughtUp("hidden");
+
+    try (var consumer = Account.on(cluster, "unlisted").consumer()) {
+      consumer.subscribe(List.of("hidden"));
+      assertThat(consumer.poll(A_WHILE)).isEmpty();
+      awaitAlarm("hidden", "group-waiting");
+      assertThat(shredlog.attempt("stream", "promote", "hidden", "--yes").text())
+          .contains("'unlisted'");
+
+      allowEverything();
+
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(30);
+    }
+  }
+
+  @Test
+  void aGroupThatHasMembersHereAlreadyGetsItsPosition() throws Exception {
+    shredlog.run("stream", "create", "earlier", "--partitions", 1, "--plaintext");
+    write(Account.on(cluster, "w"), "earlier", 0, 1);
+    for (String protocol : List.of("classic", "consumer")) {
+      String topic = "later-" + protocol;
+      TopicPartition partition = create(topic, 1);
+      write(kafka.account("w"), topic, 0, 100);
+      commitAtSource(topic, partition, 60);
+      try (var consumer = Account.on(cluster, topic).consumer("group.protocol=" + protocol)) {
+        consumer.subscribe(List.of("earlier"));
+        Polls.records(consumer, 1);
+        importTopic(topic);
+
+        consumer.subscribe(List.of(topic));
+
+        assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(60);
+      }
+    }
+  }
+
+  @Test
+  void retentionAndAppendTimeAreCarriedOverAndTheRestIsNamed() throws Exception {
+    TopicPartition partition =
+        createWith(
+            "timed",
+            Map.of(
+                "retention.ms", "604800000",
+                "retention.bytes", "1000000000",
+                "message.timestamp.type", "LogAppendTime",
+                "cleanup.policy", "compact,delete",
+                "max.message.bytes", "50000"));
+    write(kafka.account("w"), "timed", 0, 20);
+    write(kafka.account("w"), "timed", 0, 20);
+
+    assertThat(importTopic("timed", "--policy", policy).text())
+        .contains("cleanup.policy=compact,delete", "max.message.bytes=50000")
+        .doesNotContain("retention", "LogAppendTime");
+    Config here = settingsHere("timed");
+    assertThat(here.get("retention.ms").value()).isEqualTo("604800000");
+    assertThat(here.get("retention.bytes").value()).isEqualTo("1000000000");
+    assertThat(here.get("message.timestamp.type").value()).isEqualTo("LogAppendTime");
+    assertThat(read(Account.on(cluster, "r"), "timed", 1, 40))
+        .isEqualTo(read(kafka.account("r"), "timed", 1, 40));
+
+    shredlog.run("stream", "promote", "timed", "--yes");
+    long before = System.currentTimeMillis();
+    try (var producer = Account.on(cluster, "w").producer();
+        var consumer = Account.on(cluster, "r").consumer()) {
+      ProducerRecord<String, String> old = order("timed", 0, 1);
+      long stamped = producer.send(old).get().timestamp();
+      consumer.assign(List.of(partition));
+      List<ConsumerRecord<String, String>> all = Polls.records(consumer, 41);
+
+      assertThat(stamped).isBetween(before, System.currentTimeMillis());
+      assertThat(all.getLast().timestamp()).isEqualTo(stamped);
+      assertThat(all).allMatch(event -> event.timestampType() == TimestampType.LOG_APPEND_TIME);
+      assertThat(consumer.offsetsForTimes(Map.of(partition, before)).get(partition).offset())
+          .isEqualTo(40);
+    }
+  }
+
+  @Test
+  void settingsThatTheSourceHidesAreNamedAndNothingIsDeleted() throws Exception {
+    createWith("private", Map.of("retention.ms", "604800000"));
+    deny(ResourceType.TOPIC, "private", AclOperation.DESCRIBE_CONFIGS);
+
+    assertThat(importAsUser("private")).contains("DescribeConfigs");
+    assertThat(settingsHere("private").get("retention.ms").value()).isEqualTo("-1");
+  }
+
+  @Test
+  void anOldClientThatStartsInAGapAtTheEndReachesTheEnd() throws Exception {
+    create("tail", 1);
+    create("void", 1);
+    try (var producer = kafka.account("w").producer("transactional.id=tail")) {
+      producer.initTransactions();
+      transact(producer, "tail", 2, true);
+      transact(producer, "tail", 5, false);
+      transact(producer, "void", 5, false);
+    }
+    Map<String, String> starts = Map.of("tail", "-o4", "void", "-o0");
+    for (String topic : starts.keySet()) {
+      importTopic(topic);
+      shredlog.run("stream", "promote", topic, "--yes");
+      for (String level : List.of("read_committed", "read_uncommitted")) {
+        try (Program kcat =
+            StockClient.kcatToTheEnd(
+                Account.on(cluster, "k"), topic, starts.get(topic), "-Xisolation.level=" + level)) {
+          assertThat(kcat.succeed().lines()).isEmpty();
+        }
+      }
+    }
+    for (StockClient client :
+        List.of(StockClient.KAFKAJS, StockClient.KAFKA_PYTHON, StockClient.CONFLUENT_KAFKA)) {
+      String topic = "void-" + client.id();
+      create(topic, 1);
+      try (var producer = kafka.account("w").producer("transactional.id=" + topic)) {
+        producer.initTransactions();
+        transact(producer, topic, 5, false);
+      }
+      importTopic(topic);
+      try (Program reader = client.consume(Account.on(cluster, topic), topic)) {
+        Program.await(
+            () -> shredlog.json("consumer", "list", "--stream", topic).toString().contains(topic),
+            reader::errors);
+        write(kafka.account("w"), topic, 0, 1);
+
+        assertThat(reader.awaitLines(1)).containsExactly(order(topic, 0, 0).value());
+      }
+    }
+  }
+
+  private static TopicPartition createWith(String topic, Map<String, String> settings)
+      throws Exception {
+    ApacheKafka.create(source, new NewTopic(topic, 1, (short) 1).configs(settings));
+    return new TopicPartition(topic, 0);
+  }
+
+  private static Config settingsHere(String stream) throws Exception {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, stream);
+    try (var admin = Account.on(cluster, "admin").admin()) {
+      return admin.describeConfigs(List.of(topic)).all().get().get(topic);
+    }
+  }
+
+  private static String importAsUser(String topic) {
+    return shredlog
+        .run(
+            "stream",
+            "import",
+            topic,
+            "--from",
+            kafka.securedAddress(),
+            "--topic",
+            topic,
+            "--source-config",
+            kafka.securedSettings("right"))
+        .text();
+  }
+
+  /** Denies one thing to the import's user, and nothing to anyone else. */
+  private static void deny(ResourceType type, String name, AclOperation operation)
+      throws Exception {
+    var resource = new ResourcePattern(type, name, PatternType.LITERAL);
+    for (var entry :
+        List.of(
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW),
+            new AccessControlEntry("User:importer", "*", operation, AclPermissionType.DENY))) {
+      source.createAcls(List.of(new AclBinding(resource, entry))).all().get();
+    }
+  }
+}
