@@ -55,6 +55,7 @@ public final class HealthBoard {
         });
     env.rpc().serve(HealthCalls.REPORT, (from, report) -> loop.submit(() -> take(from, report)));
     env.rpc().serve(HealthCalls.OVERVIEW, (_, _) -> loop.compose(this::overview));
+    env.rpc().serve(SilentNodes.LIST, (_, _) -> loop.submit(this::latelySilent));
   }
 
   /** The nodes not heard from for this long, counting from when this node began to lead. */
@@ -113,6 +114,11 @@ public final class HealthBoard {
                             heard.containsKey(id) && !silent.contains(id),
                             lastHeard(id).report()))
                 .toList()));
+  }
+
+  private NodeId[] latelySilent() {
+    requireLeading();
+    return silentFor(SilentNodes.AFTER).toArray(NodeId[]::new);
   }
 
   private void requireLeading() {

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.topics;
 
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
@@ -7,6 +8,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
@@ -14,12 +16,15 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.runtime.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -31,8 +36,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
- * Tells clients the nodes, the streams and who leads each partition. A leader epoch is the Raft
- * term, so a client can tell a stale answer. Asking never creates a stream.
+ * Tells clients the live nodes, the streams and who leads each partition. A leader epoch is the
+ * Raft term, so a client can tell a stale answer. Asking never creates a stream.
  */
 public final class MetadataApi {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
@@ -40,10 +45,12 @@ public final class MetadataApi {
 
   private final NodeContext node;
   private final Guard guard;
+  private final SilentNodes silentNodes;
 
   public MetadataApi(NodeContext node, Guard guard) {
     this.node = node;
     this.guard = guard;
+    this.silentNodes = new SilentNodes(node.env().clock(), node.leaders());
   }
 
   public List<Api<?>> apis() {
@@ -77,25 +84,63 @@ public final class MetadataApi {
         new MetadataResponseData()
             .setClusterId(node.settings().clusterId())
             .setControllerId(node.self().id().value());
-    for (NodeInfo broker : NodeInfo.withRole(image, Role.LOG)) {
-      response
-          .brokers()
-          .add(
-              new MetadataResponseBroker()
-                  .setNodeId(broker.id().value())
-                  .setHost(broker.host())
-                  .setPort(broker.kafkaPort())
-                  .setRack(broker.zone()));
-    }
     Set<StreamInfo> streams = choose(request, image, ifMissing, response);
     List<GroupId> groups = streams.stream().flatMap(stream -> stream.groups().stream()).toList();
     return node.leaders()
         .locate(groups)
-        .thenApply(
-            leaders -> {
-              streams.forEach(stream -> response.topics().add(describe(image, stream, leaders)));
+        .thenCombine(
+            deadNodes(),
+            (leaders, silent) -> {
+              Set<NodeId> dead = new HashSet<>(silent);
+              leaders.values().forEach(leader -> dead.remove(leader.node()));
+              listBrokers(image, dead, response);
+              streams.forEach(
+                  stream -> response.topics().add(describe(image, stream, leaders, dead)));
               return response;
             });
+  }
+
+  /**
+   * Tools ask every listed node for its groups, and fail if one is dead. A node that the controller
+   * can't hear may yet coordinate groups, and then must be asked.
+   */
+  private CompletableFuture<Set<NodeId>> deadNodes() {
+    return silentNodes
+        .get()
+        .thenCompose(
+            silent -> {
+              if (silent.isEmpty()) {
+                return CompletableFuture.completedFuture(silent);
+              }
+              List<GroupId> shards =
+                  IntStream.range(0, node.settings().groupShards())
+                      .mapToObj(GroupKind.GROUP_SHARD::group)
+                      .toList();
+              return node.leaders()
+                  .locate(shards)
+                  .thenApply(
+                      coordinators -> {
+                        Set<NodeId> dead = new HashSet<>(silent);
+                        dead.remove(node.self().id());
+                        coordinators.values().forEach(leader -> dead.remove(leader.node()));
+                        return dead;
+                      });
+            });
+  }
+
+  private static void listBrokers(Image image, Set<NodeId> dead, MetadataResponseData response) {
+    for (NodeInfo broker : NodeInfo.withRole(image, Role.LOG)) {
+      if (!dead.contains(broker.id())) {
+        response
+            .brokers()
+            .add(
+                new MetadataResponseBroker()
+                    .setNodeId(broker.id().value())
+                    .setHost(broker.host())
+                    .setPort(broker.kafkaPort())
+                    .setRack(broker.zone()));
+      }
+    }
   }
 
   /** The streams to describe. Those that can't be go into the response as errors. */
@@ -131,18 +176,21 @@ public final class MetadataApi {
   }
 
   private static MetadataResponseTopic describe(
-      Image image, StreamInfo stream, Map<GroupId, Leaders.Leader> leaders) {
+      Image image, StreamInfo stream, Map<GroupId, Leaders.Leader> leaders, Set<NodeId> dead) {
     var topic = new MetadataResponseTopic().setName(stream.name()).setTopicId(Topics.idOf(stream));
     for (int index = 0; index < stream.partitions(); index++) {
       GroupId group = stream.group(index);
       Placement placement = Placement.find(image, group);
       List<Integer> replicas =
           placement == null ? List.of() : placement.hosts().stream().map(NodeId::value).toList();
+      var byDeath =
+          replicas.stream().collect(Collectors.partitioningBy(id -> dead.contains(new NodeId(id))));
       var partition =
           new MetadataResponsePartition()
               .setPartitionIndex(index)
               .setReplicaNodes(replicas)
-              .setIsrNodes(replicas);
+              .setIsrNodes(byDeath.get(false))
+              .setOfflineReplicas(byDeath.get(true));
       Leaders.Leader leader = leaders.get(group);
       if (leader == null || NodeInfo.find(image, leader.node()) == null) {
         partition.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());

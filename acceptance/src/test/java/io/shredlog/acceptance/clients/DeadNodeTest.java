@@ -1,0 +1,62 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** What Kafka's tools see while a node is down. */
+class DeadNodeTest extends SharedCluster {
+  @Test
+  void aDeadNodeIsNotListedSoEveryGroupIs() throws Exception {
+    cluster.shredlog().run("stream", "create", "orders", "--partitions", 3, "--no-personal-data");
+    List<String> groups = IntStream.range(0, 12).mapToObj(n -> "group-" + n).toList();
+    try (Admin admin = Account.on(cluster, "admin").admin()) {
+      var position = Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(0));
+      for (String group : groups) {
+        admin.alterConsumerGroupOffsets(group, position).all().get();
+      }
+    }
+
+    cluster.nodes().get(1).kill();
+
+    awaitBrokers(2);
+    assertThat(tool("consumer.group.ConsumerGroupCommand", "--list").lines())
+        .containsExactlyInAnyOrderElementsOf(groups);
+    assertThat(
+            tool("TopicCommand", "--describe --topic orders --under-replicated-partitions").lines())
+        .hasSize(3);
+    try (Program kcat = StockClient.kcatToTheEnd(Account.on(cluster, "k"), "orders")) {
+      kcat.succeed();
+    }
+    cluster.restart();
+    awaitBrokers(3);
+  }
+
+  private static String tool(String name, String arguments) {
+    return Program.tool(
+        cluster.scratch(), name, arguments + " --bootstrap-server " + cluster.bootstrap());
+  }
+
+  private static void awaitBrokers(int count) {
+    Program.await(
+        () -> {
+          try (Admin admin = Account.on(cluster, "admin").admin()) {
+            return admin
+                    .describeCluster()
+                    .nodes()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .size()
+                == count;
+          }
+        },
+        () -> count + " nodes in the metadata");
+  }
+}
