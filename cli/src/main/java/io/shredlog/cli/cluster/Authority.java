@@ -25,9 +25,10 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -45,11 +46,27 @@ record Authority(String certificate, String key) {
   static Authority create(String clusterId) throws IOException {
     KeyPair pair = newKeyPair();
     var name = new X500Name("CN=shredlog-cluster-" + clusterId);
+    return selfSigned(name, publicKeyOf(pair), pair.getPrivate());
+  }
+
+  /**
+   * The authority with a certificate that has a key identifier, which strict clients require. Its
+   * name and key stay, so either certificate vouches for all that it has ever issued.
+   */
+  Authority identified() throws IOException {
+    var own = (X509CertificateHolder) parse(certificate);
+    return own.getExtension(Extension.subjectKeyIdentifier) != null
+        ? this
+        : selfSigned(own.getSubject(), own.getSubjectPublicKeyInfo(), signer());
+  }
+
+  private static Authority selfSigned(X500Name name, SubjectPublicKeyInfo publicKey, PrivateKey key)
+      throws IOException {
     X509v3CertificateBuilder draft =
-        draft(name, name, pair, OWN_LIFE)
+        draft(name, publicKey, name, publicKey, OWN_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    return new Authority(signed(draft, pair.getPrivate()), pem(pair.getPrivate()));
+    return new Authority(signed(draft, key), pem(key));
   }
 
   /** A new certificate for a node, followed by its key. */
@@ -58,13 +75,21 @@ record Authority(String certificate, String key) {
     boolean address = NetUtil.createByteArrayFromIpAddressString(node.host()) != null;
     var host = new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, node.host());
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    X500Name issuer = ((X509CertificateHolder) parse(certificate)).getSubject();
+    var own = (X509CertificateHolder) parse(certificate);
     X509v3CertificateBuilder draft =
-        draft(issuer, new X500Name(NodeTls.subjectOf(node.id())), pair, life)
+        draft(
+                own.getSubject(),
+                own.getSubjectPublicKeyInfo(),
+                new X500Name(NodeTls.subjectOf(node.id())),
+                publicKeyOf(pair),
+                life)
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(host))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses));
-    PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(key));
-    return signed(draft, signer) + pem(pair.getPrivate());
+    return signed(draft, signer()) + pem(pair.getPrivate());
+  }
+
+  private PrivateKey signer() throws IOException {
+    return new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(key));
   }
 
   @Override
@@ -73,15 +98,33 @@ record Authority(String certificate, String key) {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Name issuer, X500Name subject, KeyPair pair, Duration life) {
+      X500Name issuer,
+      SubjectPublicKeyInfo issuerKey,
+      X500Name subject,
+      SubjectPublicKeyInfo subjectKey,
+      Duration life)
+      throws IOException {
+    var identifiers = new BcX509ExtensionUtils();
     Instant now = Instant.now();
-    return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, new SecureRandom()),
-        Date.from(now.minus(CLOCK_SLACK)),
-        Date.from(now.plus(life)),
-        subject,
-        pair.getPublic());
+    return new X509v3CertificateBuilder(
+            issuer,
+            new BigInteger(127, new SecureRandom()),
+            Date.from(now.minus(CLOCK_SLACK)),
+            Date.from(now.plus(life)),
+            subject,
+            subjectKey)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            identifiers.createSubjectKeyIdentifier(subjectKey))
+        .addExtension(
+            Extension.authorityKeyIdentifier,
+            false,
+            identifiers.createAuthorityKeyIdentifier(issuerKey));
+  }
+
+  private static SubjectPublicKeyInfo publicKeyOf(KeyPair pair) {
+    return SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded());
   }
 
   private static String signed(X509v3CertificateBuilder draft, PrivateKey key) throws IOException {
@@ -114,7 +157,7 @@ record Authority(String certificate, String key) {
     return text.toString();
   }
 
-  private static Object parse(String pem) throws IOException {
+  static Object parse(String pem) throws IOException {
     try (var parser = new PEMParser(new StringReader(pem))) {
       return parser.readObject();
     }

@@ -175,6 +175,23 @@ public record ClusterFolder(Path path) {
     PrivateFiles.write(configFile(node.name()), Documents.toYaml(config));
   }
 
+  /** Gives the authority a key identifier if it has none, and says whether it needed one. */
+  boolean identifyAuthority() throws IOException {
+    Founding old = founding();
+    Authority authority = Objects.requireNonNull(old.authority()).identified();
+    if (authority.equals(old.authority())) {
+      return false;
+    }
+    PrivateFiles.write(path.resolve("config").resolve(AUTHORITY), authority.certificate());
+    // Written last, so that a run that is cut short is made up for by the next.
+    PrivateFiles.write(
+        path.resolve(SECRETS),
+        Documents.toYaml(
+            new Founding(
+                old.format(), old.settings(), old.peerSecret(), old.administrator(), authority)));
+    return true;
+  }
+
   /** Gives a node a new key and certificate. */
   void issue(Founding founding, NodeInfo node, Duration life) throws IOException {
     PrivateFiles.write(

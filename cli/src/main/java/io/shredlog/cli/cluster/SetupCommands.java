@@ -90,13 +90,19 @@ final class SetupCommands {
       if (founding.authority() == null) {
         throw Refusal.conflict("This cluster is open on loopback, and has no certificates.");
       }
+      String forClients =
+          folder.identifyAuthority()
+              ? "\nconfig/authority.pem now has a key identifier. Give it to clients that check strictly, such as Python 3.13. Others may keep the old one."
+              : "";
       List<NodeInfo> nodes = folder.nodes();
       for (NodeInfo node : nodes) {
         folder.issue(founding, node, life);
       }
       print(
           Written.of(folder, nodes),
-          () -> "Copy config/NAME.pem over each node's own. It is used at once, with no restart.");
+          () ->
+              "Copy config/NAME.pem over each node's own. It is used at once, with no restart."
+                  + forClients);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.cli.cluster;
 
+import static io.shredlog.cli.cluster.Authority.parse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -27,6 +29,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +113,44 @@ class CertificatesTest {
   @Test
   void aNodesOwnCertificateIsAccepted() throws IOException {
     assertThat(call(tls(ours.issue(CALLER, Authority.NODE_LIFE)))).hasSize(1);
+  }
+
+  @Test
+  void aNodesCertificateNamesItsAuthoritysKey() throws Exception {
+    assertChained(ours.issue(CALLER, Authority.NODE_LIFE), ours);
+    assertThat(ours.identified()).isEqualTo(ours);
+  }
+
+  @Test
+  void anAuthorityWithNoKeyIdentifierGainsOneAndEitherCertificateVouchesForNodes()
+      throws Exception {
+    var key = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(ours.key()));
+    var stripped =
+        new X509v3CertificateBuilder((X509CertificateHolder) parse(ours.certificate()))
+            .removeExtension(Extension.subjectKeyIdentifier)
+            .removeExtension(Extension.authorityKeyIdentifier)
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+    var text = new StringWriter();
+    try (var writer = new JcaPEMWriter(text)) {
+      writer.writeObject(stripped);
+    }
+    var old = new Authority(text.toString(), ours.key());
+    String identity = old.issue(CALLER, Authority.NODE_LIFE);
+
+    assertChained(identity, old.identified());
+    for (Authority trusted : List.of(old, old.identified())) {
+      ours = trusted;
+      assertThat(call(tls(identity))).hasSize(1);
+    }
+  }
+
+  private static void assertChained(String identity, Authority authority) throws IOException {
+    var own = ((X509CertificateHolder) parse(identity)).getExtensions();
+    var issuers = ((X509CertificateHolder) parse(authority.certificate())).getExtensions();
+
+    assertThat(SubjectKeyIdentifier.fromExtensions(own)).isNotNull();
+    assertThat(AuthorityKeyIdentifier.fromExtensions(own).getKeyIdentifierOctets())
+        .isEqualTo(SubjectKeyIdentifier.fromExtensions(issuers).getKeyIdentifier());
   }
 
   @Test
