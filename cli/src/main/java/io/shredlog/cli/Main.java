@@ -9,9 +9,11 @@ import io.shredlog.cli.migrate.MigrateCommands;
 import io.shredlog.cli.policy.PolicyCommands;
 import io.shredlog.cli.recovery.RecoveryCommands;
 import io.shredlog.cli.stream.StreamCommands;
+import io.shredlog.node.NativeCode;
 import io.shredlog.runtime.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +46,21 @@ public final class Main {
       System.err.println("An argument is not UTF-8 text. Use a UTF-8 terminal, or a file.");
       System.exit(CommandLine.ExitCode.USAGE);
     }
+    // A node makes its own choice, and loads everything before it starts.
+    if (!String.join(" ", args).startsWith("node run")) {
+      chooseNativeFolder();
+    }
     System.exit(execute(List.of(args)));
+  }
+
+  private static void chooseNativeFolder() {
+    try {
+      NativeCode.unpackInto(
+          NativeCode.folder(Path.of(System.getProperty("user.home"), ".cache", "shredlog")));
+    } catch (Refusal none) {
+      // Most commands compress nothing, and an erasure must not wait for this to be put right.
+      System.err.println(none.getMessage());
+    }
   }
 
   /** Runs one command, and gives its exit code. */

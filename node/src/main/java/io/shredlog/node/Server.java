@@ -100,6 +100,7 @@ public final class Server {
         throw Refusal.conflict("Another process is using " + data + ". Stop it first.");
       }
       PrivateFiles.write(data.resolve("pid"), ProcessHandle.current().pid() + "\n");
+      NativeCode.load(data);
       new Server(config, configFile, data).start();
       PrivateFiles.write(data.resolve(STARTED), "");
       new CompletableFuture<Void>().join();

@@ -63,7 +63,9 @@ final class Sodium {
 
   // The folder is private to this user, so nobody can swap the file before it is loaded.
   private static SymbolLookup open(InputStream build) throws IOException {
-    Path folder = Files.createTempDirectory("shredlog-sodium");
+    String parent =
+        System.getProperty("shredlog.native.folder", System.getProperty("java.io.tmpdir"));
+    Path folder = Files.createTempDirectory(Path.of(parent), "shredlog-sodium");
     Path file = folder.resolve(System.mapLibraryName("sodium"));
     try {
       Files.copy(build, file, StandardCopyOption.REPLACE_EXISTING);
