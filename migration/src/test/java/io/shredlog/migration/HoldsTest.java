@@ -65,7 +65,8 @@ class HoldsTest {
                           s.oldestGeneration(),
                           s.newestGeneration(),
                           1000,
-                          0, false));
+                          0,
+                          false));
                 }));
   }
 

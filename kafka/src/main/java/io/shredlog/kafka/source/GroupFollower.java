@@ -95,7 +95,8 @@ final class GroupFollower implements Task {
         throw e;
       }
       Pass failed =
-          Pass.failed(e instanceof ImportStopped stop ? stop.getMessage() : source.explain(e).getMessage());
+          Pass.failed(
+              e instanceof ImportStopped stop ? stop.getMessage() : source.explain(e).getMessage());
       synchronized (this) {
         failing = failed;
       }

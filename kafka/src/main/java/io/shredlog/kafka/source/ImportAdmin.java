@@ -60,7 +60,7 @@ final class ImportAdmin {
 
   private Status start(Start start) {
     if (start.policy() != null) {
-      Policy.parse(start.policy());
+      Policy.parse(start.policy()).requireSettled();
     }
     Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
     Import begun = Import.of(metadata.latest().join(), start.name());
