@@ -86,7 +86,7 @@ final class SimRegistry {
   private final Map<KeyId, Key> table = new HashMap<>();
   private final long[] applied = new long[SHARDS];
   private final long[] nextSlot = new long[SHARDS];
-  private final PersonHasher hasher;
+  final PersonHasher hasher;
 
   SimRegistry(long seed) {
     this(seed, "a", "b", "c", "d");

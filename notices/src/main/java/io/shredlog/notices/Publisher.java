@@ -81,7 +81,13 @@ final class Publisher {
 
   private static Map<KeyId, String> index(List<List<String>> lists, PersonHasher hasher) {
     var ids = new HashMap<KeyId, String>();
-    lists.forEach(list -> list.forEach(id -> ids.put(hasher.hash(new PersonId(id)), id)));
+    for (List<String> list : lists) {
+      for (String id : list) {
+        var person = new PersonId(id);
+        hasher.furtherIds(person).forEach(further -> ids.put(further, id));
+        ids.put(hasher.hash(person), id);
+      }
+    }
     return ids;
   }
 
@@ -114,7 +120,9 @@ final class Publisher {
       Run run = Objects.requireNonNull(page.runs.ceilingEntry(position)).getValue();
       Notice notice = run.context().notice();
       var key = new KeyId(tombstones.hi(i), tombstones.lo(i));
-      if (notice != null && !key.caseBlind()) {
+      // Erasing someone again may add only case-blind ids, and a commit must be able to reach them.
+      boolean endsRun = position == run.through() && page.ids.containsKey(key);
+      if (notice != null && (!key.caseBlind() || endsRun)) {
         events.add(Topic.eventOf(position, page.ids.get(key), run, notice.secret()));
       }
     }

@@ -14,10 +14,12 @@ import io.shredlog.keeper.ErasureService;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keeper.erasure.Purges;
 import io.shredlog.keeper.erasure.Receipt;
 import io.shredlog.keeper.erasure.ReceiptDesk;
+import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keys.KeyService;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LogService;
@@ -27,6 +29,9 @@ import io.shredlog.log.View;
 import io.shredlog.migration.MigrationService;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.PersonId;
 import io.shredlog.simulator.SimWorld;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -57,14 +62,30 @@ class ErasureTopicTest {
     cluster.startAll();
     erase(ErasureState.ACCEPTED, List.of("canary-7", "courier:\"zoë\""));
 
-    List<Event> events = readThrough(18_002);
+    List<Event> events = readThrough(18_003);
 
     assertThat(events)
         .extracting(ErasureTopicTest::idOf)
         .startsWith(ids.toArray(String[]::new))
         .endsWith("courier:\"zoë\"")
         .hasSize(9001);
-    assertThat(events.getLast().offset()).isEqualTo(18_001);
+    assertThat(events.getLast().offset()).isEqualTo(18_002);
+  }
+
+  @Test
+  void erasingAgainSomeoneFrom010EndsInAnEventThatCanBeCommitted() {
+    erase(ErasureState.ACCEPTED, List.of("1"));
+    var ledger = new LedgerClient(cluster.context(1));
+    var hasher = new PersonHasher(world.await(ledger.identity()).hashKey());
+    KeyId blind = hasher.hashInLowerCase(new PersonId("jessica"));
+    KeyId exact = hasher.hash(new PersonId("jessica"));
+    long[] ids = {blind.hi(), blind.lo(), exact.hi(), exact.lo()};
+    world.await(
+        ledger.submit(new Command.Erase(ids, null, "officer", new Command.Context(null, false))));
+
+    erase(ErasureState.ACCEPTED, List.of("jessica"));
+
+    assertThat(readThrough(4).getLast().offset()).isEqualTo(3);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.shredlog.sealing.Holes.Kind;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import java.util.ArrayList;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,11 @@ final class Attribution {
     return cast.people;
   }
 
+  /** The former ids of those of them who have one. */
+  Map<KeyId, KeyId> formerIds() {
+    return cast.formerIds;
+  }
+
   /** Appends the event's holes, each owned by an entry in {@link #people} or by everyone. */
   void attribute(EventBatch events, int event, Form form, Holes holes) {
     int first = holes.size();
@@ -93,7 +99,7 @@ final class Attribution {
     assignAllToEveryone(events, event, holes);
     if (reason.isDamage()) {
       recovery = recovery != null ? recovery : new Recovery(rules, classifier);
-      mayHideSomeone = recovery.recover(entity, events, event, headers, cast.people);
+      mayHideSomeone = recovery.recover(entity, events, event, headers, cast);
     }
   }
 

@@ -23,6 +23,9 @@ final class Cast {
   /** The people named, each once. Complete after {@link #settle}. */
   final KeyBatch people = new KeyBatch();
 
+  /** For those who have one, the other id that erasures and holds may know them by. */
+  final Map<KeyId, KeyId> formerIds = new HashMap<>();
+
   private final IntRows parts = new IntRows(3);
   private final Map<String, Integer> namedBindings = new HashMap<>();
   private long[] ids = new long[32];
@@ -40,6 +43,9 @@ final class Cast {
     people.clear();
     if (!namedBindings.isEmpty()) {
       namedBindings.clear();
+    }
+    if (!formerIds.isEmpty()) {
+      formerIds.clear();
     }
     this.roles = roles;
     ambiguous = false;
@@ -83,7 +89,9 @@ final class Cast {
       JsonTape tape = tapes[depth];
       if (tape.isMember(trail[depth])) {
         String name = tape.name(trail[depth]);
-        matched.append(name.length()).append(':').append(name);
+        // A placeholder stands for some other name than the one that it spells.
+        char mark = tape.nameIsPlaceholder(trail[depth]) ? '~' : ':';
+        matched.append(name.length()).append(mark).append(name);
       } else {
         matched.append(tape.position(trail[depth])).append(',');
       }

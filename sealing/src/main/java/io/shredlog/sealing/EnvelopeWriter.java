@@ -33,6 +33,7 @@ final class EnvelopeWriter {
   private final Map<String, byte[]> typeNames = new HashMap<>();
   private int firstPerson;
   private int people;
+  private int rowsAPerson;
   private int format;
   private int lastJsonPlace;
   private int lastKeyPlace;
@@ -41,8 +42,9 @@ final class EnvelopeWriter {
     this.holes = holes;
   }
 
-  /** The event's people are these rows of the key entries that {@link #write} is given. */
-  void begin(int firstPerson, int people, int format) {
+  /** The event's people have these rows of the key entries that {@link #write} is given. */
+  void begin(int firstPerson, int people, int rowsAPerson, int format) {
+    this.rowsAPerson = rowsAPerson;
     this.format = format;
     lastKeyPlace = 0;
     this.firstPerson = firstPerson;
@@ -87,8 +89,8 @@ final class EnvelopeWriter {
     int row = owner - Holes.EVERYONE;
     if (envelopeOfOwner.get(row, 0) < 0) {
       int envelope = envelopes.add();
-      envelopes.set(envelope, FIRST_KEY, firstPerson + Math.max(owner, 0));
-      envelopes.set(envelope, KEY_COUNT, owner == Holes.EVERYONE ? people : 1);
+      envelopes.set(envelope, FIRST_KEY, firstPerson + rowsAPerson * Math.max(owner, 0));
+      envelopes.set(envelope, KEY_COUNT, rowsAPerson * (owner == Holes.EVERYONE ? people : 1));
       envelopes.set(envelope, LENGTH, 0);
       envelopeOfOwner.set(row, 0, envelope);
     }

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +21,25 @@ final class IdReader {
   private static final int UUID_LENGTH = 36;
 
   final SipHash hash = new SipHash();
+
+  /** The id that release 0.1.0 gave the person last hashed, if it differs and is theirs alone. */
+  @Nullable KeyId former;
+
   private final Bytes text = new Bytes();
   private final Bytes person = new Bytes();
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
+  private final StreamRules.Tombstones tombstones;
+
+  // The text, if it has half a surrogate pair, which its bytes can't be decoded to.
+  private @Nullable String halved;
+
+  // The name that a binary id has under a policy that doesn't say how to read it.
+  private @Nullable String hexadecimal;
 
   IdReader(StreamRules rules) {
     this.hasher = rules.hasher();
+    this.tombstones = rules.tombstones();
     this.policy = rules.policy().compiled();
   }
 
@@ -50,12 +61,17 @@ final class IdReader {
 
   /** A key or header that is not text is named in hexadecimal, so that it can still be typed. */
   boolean readBytes(byte[] bytes, int start, int length, Role.@Nullable Binary as) {
-    if (as != null && length > 0) {
-      return readBinary(ByteBuffer.wrap(bytes, start, length), as);
+    boolean isText = isText(bytes, start, length);
+    if (as == null || length == 0) {
+      return isText ? set(bytes, start, length) : set(hex(bytes, start, length));
     }
-    return isText(bytes, start, length)
-        ? set(bytes, start, length)
-        : set("0x" + HexFormat.of().formatHex(bytes, start, start + length));
+    boolean read = readBinary(ByteBuffer.wrap(bytes, start, length), as);
+    hexadecimal = isText || !read ? null : hex(bytes, start, length);
+    return read;
+  }
+
+  private static String hex(byte[] bytes, int start, int length) {
+    return "0x" + HexFormat.of().formatHex(bytes, start, start + length);
   }
 
   /** Bytes of the wrong length name nobody: under any other name, an erasure would miss them. */
@@ -71,33 +87,70 @@ final class IdReader {
     };
   }
 
-  /** Whether the text read is empty or a placeholder. Call it once, before {@link #hash}. */
+  /** Whether the text read is empty or a placeholder. */
   boolean namesNobody() {
-    if (policy.ignoresCase()) {
-      set(string(text).toLowerCase(Locale.ROOT));
-    }
-    return text.size() == 0 || policy.notIds().get(text.array(), 0, text.size()) != null;
+    return text.size() == 0
+        || (policy.ignoresCase()
+                ? policy.notIds().get(CaseFolding.fold(decoded()))
+                : policy.notIds().get(text.array(), 0, text.size()))
+            != null;
   }
 
   /** Leaves the key id in {@link #hash}. */
   void hash(byte[] prefix) {
-    Bytes whole = text;
-    if (prefix.length > 0) {
-      whole = person;
+    former = null;
+    if (policy.ignoresCase() || halved != null || hexadecimal != null || mayBeUpperCaseUuid()) {
+      KeyId id = idOf(new String(prefix, StandardCharsets.UTF_8));
+      hash.hi = id.hi();
+      hash.lo = id.lo();
+    } else if (prefix.length > 0) {
       person.clear();
       person.put(prefix);
       person.put(text.array(), 0, text.size());
-    }
-    if (policy.ignoresCase()) {
-      KeyId id = hasher.hashIgnoringCase(new PersonId(string(whole)));
-      hash.hi = id.hi();
-      hash.lo = id.lo();
-    } else if (mayBeUpperCaseUuid()) {
-      byte[] canonical = new PersonId(string(whole)).text().getBytes(StandardCharsets.UTF_8);
-      hasher.hash(canonical, canonical.length, hash);
+      hasher.hash(person.array(), person.size(), hash);
     } else {
-      hasher.hash(whole.array(), whole.size(), hash);
+      hasher.hash(text.array(), text.size(), hash);
     }
+  }
+
+  /** Someone erased under the id that they had before keeps it, so that they get no new key. */
+  private KeyId idOf(String prefix) {
+    var named = new PersonId(prefix + decoded());
+    if (hexadecimal != null) {
+      KeyId unread = earlierId(new PersonId(prefix + hexadecimal));
+      if (isErased(unread)) {
+        return unread;
+      }
+    }
+    if (halved != null) {
+      PersonId misread = named.withQuestionMarks();
+      if (isErased(earlierId(misread)) && !isErased(hasher.questionMarksMeant(misread))) {
+        return earlierId(misread);
+      }
+    }
+    if (!policy.ignoresCase()) {
+      return hasher.hash(named);
+    }
+    KeyId id = hasher.hashIgnoringCase(named);
+    KeyId lower = CaseFolding.isAscii(named.text()) ? id : hasher.hashInLowerCase(named);
+    if (lower.equals(id) || isErased(lower)) {
+      return lower;
+    }
+    // Nor may the erasure of one of the two ids leave a key to be made for the other.
+    former = isErased(id) ? null : lower;
+    return id;
+  }
+
+  private KeyId earlierId(PersonId named) {
+    return policy.ignoresCase() ? hasher.hashInLowerCase(named) : hasher.hash(named);
+  }
+
+  private boolean isErased(KeyId id) {
+    return tombstones.erasedAt(id.hi(), id.lo()) != 0;
+  }
+
+  private String decoded() {
+    return halved != null ? halved : string(text);
   }
 
   private boolean mayBeUpperCaseUuid() {
@@ -114,10 +167,14 @@ final class IdReader {
 
   private boolean set(String decoded) {
     byte[] bytes = JsonText.bytesOf(decoded);
-    return set(bytes, 0, bytes.length);
+    set(bytes, 0, bytes.length);
+    halved = CaseFolding.isAscii(decoded) || string(text).equals(decoded) ? null : decoded;
+    return true;
   }
 
   private boolean set(byte[] bytes, int start, int length) {
+    halved = null;
+    hexadecimal = null;
     text.clear();
     text.put(bytes, start, length);
     return true;

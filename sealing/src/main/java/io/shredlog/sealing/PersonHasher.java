@@ -3,14 +3,20 @@ package io.shredlog.sealing;
 import io.shredlog.sealing.json.JsonText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Turns people into key ids, under the cluster's secret hash key. Immutable. */
 public final class PersonHasher {
   private static final int KEY_SIZE = 16;
 
-  // No UTF-8 text starts with this byte, so no person can share a quarantine key's id.
+  // No UTF-8 text starts with either byte, so no person can share an id that is made with one.
   private static final byte QUARANTINE_MARK = (byte) 0xff;
+  private static final byte QUESTION_MARKS_MARK = (byte) 0xfe;
+
+  private static final Pattern MAY_HAVE_FURTHER_IDS = Pattern.compile("[sS][sS]|\\?");
 
   private final byte[] key;
 
@@ -31,11 +37,50 @@ public final class PersonHasher {
    * of its own there, since elsewhere {@code ada} need not be {@code Ada}.
    */
   public KeyId hashIgnoringCase(PersonId person) {
-    if (!person.hasCase()) {
-      return hash(person);
+    var folded = new PersonId(CaseFolding.fold(person.text()));
+    return folded.hasCase() || CaseFolding.decomposes(folded.text())
+        ? caseBlind(hash(folded))
+        : hash(folded);
+  }
+
+  /** The id that release 0.1.0 gave this spelling where case is ignored: that of its lower case. */
+  public KeyId hashInLowerCase(PersonId person) {
+    return person.hasCase()
+        ? caseBlind(hash(new PersonId(person.text().toLowerCase(Locale.ROOT))))
+        : hash(person);
+  }
+
+  /**
+   * What an erasure or a hold must cover besides {@link #hash} and {@link #hashInLowerCase}, which
+   * are all that one from release 0.1.0 covers. Each is case-blind, and most people have none.
+   */
+  public List<KeyId> furtherIds(PersonId person) {
+    String text = person.text();
+    if (CaseFolding.isAscii(text) && !MAY_HAVE_FURTHER_IDS.matcher(text).find()) {
+      return List.of();
     }
-    KeyId lower = hash(new PersonId(person.text().toLowerCase(Locale.ROOT)));
-    return new KeyId(lower.hi(), lower.lo() | KeyId.CASE_BLIND);
+    var ids = new LinkedHashSet<KeyId>();
+    if (text.indexOf('?') >= 0) {
+      ids.add(questionMarksMeant(person));
+    }
+    ids.add(hashIgnoringCase(person));
+    CaseFolding.spellings(text).forEach(other -> ids.add(hashInLowerCase(new PersonId(other))));
+    ids.remove(hashInLowerCase(person));
+    return ids.stream().filter(KeyId::caseBlind).toList();
+  }
+
+  /**
+   * Release 0.1.0 read half a surrogate pair as a question mark. A tombstone for this id says that
+   * the erasure of an id with question marks came later, and so meant nobody else.
+   */
+  KeyId questionMarksMeant(PersonId person) {
+    byte[] name = JsonText.bytesOf(" " + CaseFolding.fold(person.text()));
+    name[0] = QUESTION_MARKS_MARK;
+    return caseBlind(hash(name));
+  }
+
+  private static KeyId caseBlind(KeyId id) {
+    return new KeyId(id.hi(), id.lo() | KeyId.CASE_BLIND);
   }
 
   /**

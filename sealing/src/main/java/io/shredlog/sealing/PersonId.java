@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.runtime.Refusal;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -27,6 +29,11 @@ public record PersonId(String text) {
       throw Refusal.invalid("An id is empty. Give an id such as 17 or courier:17.");
     }
     return new PersonId(text);
+  }
+
+  /** The id with a question mark for each half of a surrogate pair, as release 0.1.0 read it. */
+  public PersonId withQuestionMarks() {
+    return new PersonId(new String(text.getBytes(UTF_8), UTF_8));
   }
 
   static boolean isUuid(String text) {

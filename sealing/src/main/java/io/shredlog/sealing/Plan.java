@@ -38,6 +38,9 @@ public final class Plan {
   private final BitSet underQuarantineKey = new BitSet();
   private final BitSet nameless = new BitSet();
 
+  // In these events someone has a former id, so everyone has two rows, and is sealed under both.
+  private final BitSet paired = new BitSet();
+
   // Everyone that each event names, with their entry in the keys if they own anything in it.
   private final IntRows keyEntries = new IntRows(1);
   private long[] people = new long[64];
@@ -83,6 +86,7 @@ public final class Plan {
     holesDropped.clear();
     underQuarantineKey.clear();
     nameless.clear();
+    paired.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
       scanEvent(attribution, event, quarantines);
@@ -128,8 +132,16 @@ public final class Plan {
       }
     }
     int first = keyEntries.size();
+    int rows = found.formerIds().isEmpty() ? 1 : 2;
+    if (rows == 2) {
+      paired.set(event);
+    }
     for (int person = 0; person < named.size(); person++) {
       addPerson(named.hi(person), named.lo(person));
+      if (rows == 2) {
+        KeyId former = found.formerIds().getOrDefault(named.id(person), named.id(person));
+        addPerson(former.hi(), former.lo());
+      }
     }
     boolean needsAll = false;
     for (int hole = firstHole(event); hole < holes.size(); hole++) {
@@ -137,7 +149,8 @@ public final class Plan {
       if (holes.owner(hole) == Holes.EVERYONE) {
         needsAll = true;
       } else {
-        needKey(first + holes.owner(hole));
+        needKey(first + rows * holes.owner(hole));
+        needKey(first + rows * holes.owner(hole) + rows - 1);
       }
     }
     for (int row = first; needsAll && row < keyEntries.size(); row++) {
@@ -255,8 +268,9 @@ public final class Plan {
   private void sealEvent(int event, EventBatch out) {
     boolean anyErased = anyErased(event, true);
     beginEditing(event);
-    int people = firstPerson(event + 1) - firstPerson(event);
-    envelopes.begin(firstPerson(event), people, format());
+    int rows = rowsAPerson(event);
+    int people = (firstPerson(event + 1) - firstPerson(event)) / rows;
+    envelopes.begin(firstPerson(event), people, rows, format());
     int keyShift = -events.keyStart(event);
     int shift = -events.valueStart(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
@@ -371,7 +385,15 @@ public final class Plan {
   /** For an event in which someone is erased, so that what is everyone's goes too. */
   private boolean isErased(int event, int hole) {
     int owner = holes.owner(hole);
-    return owner == Holes.EVERYONE || outcome(firstPerson(event) + owner) == Outcome.ERASED;
+    int rows = rowsAPerson(event);
+    int row = firstPerson(event) + rows * owner;
+    return owner == Holes.EVERYONE
+        || outcome(row) == Outcome.ERASED
+        || outcome(row + rows - 1) == Outcome.ERASED;
+  }
+
+  private int rowsAPerson(int event) {
+    return paired.get(event) ? 2 : 1;
   }
 
   private Outcome outcome(int row) {

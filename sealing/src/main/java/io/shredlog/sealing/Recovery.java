@@ -7,6 +7,7 @@ import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Finds whom a damaged event is about, by following the policy through what is left of it. */
@@ -18,7 +19,8 @@ final class Recovery {
    *
    * @param fits whether they declare all of its fields
    */
-  private record Reading(List<KeyId> people, boolean fits, boolean mayHideSomeone) {}
+  private record Reading(
+      List<KeyId> people, Map<KeyId, KeyId> formerIds, boolean fits, boolean mayHideSomeone) {}
 
   private final Classifier classifier;
   private final Walk walk;
@@ -33,7 +35,7 @@ final class Recovery {
    * Adds everyone whose id can be read in the event last classified. Returns whether the damage may
    * hide the id of someone else whose values are there.
    */
-  boolean recover(Entity entity, EventBatch events, int event, int headers, KeyBatch people) {
+  boolean recover(Entity entity, EventBatch events, int event, int headers, Cast cast) {
     var readings = new ArrayList<Reading>();
     if (classifier.json == null || classifier.scanned()) {
       int length = entity.json() ? events.valueLength(event) : 0;
@@ -60,7 +62,8 @@ final class Recovery {
         tried.stream().filter(reading -> reading.fits() || !anyFits).forEach(readings::add);
       }
     }
-    readings.forEach(reading -> reading.people().forEach(people::add));
+    readings.forEach(reading -> reading.people().forEach(cast.people::add));
+    readings.forEach(reading -> cast.formerIds.putAll(reading.formerIds()));
     return readings.stream().anyMatch(Reading::mayHideSomeone);
   }
 
@@ -102,7 +105,10 @@ final class Recovery {
             && (ownerless || doubtful || ((lost || undeclared) && !isFullCast(entity)));
     KeyBatch named = walk.cast.people;
     return new Reading(
-        IntStream.range(0, named.size()).mapToObj(named::id).toList(), !undeclared, hides);
+        IntStream.range(0, named.size()).mapToObj(named::id).toList(),
+        Map.copyOf(walk.cast.formerIds),
+        !undeclared,
+        hides);
   }
 
   /** Whether everyone that an event of this entity can be about is named. */

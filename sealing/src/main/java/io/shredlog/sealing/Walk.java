@@ -447,6 +447,9 @@ final class Walk {
   private void offer(IdSource source, int slot) {
     ids.hash(entity.idPrefixes().get(source.role()));
     cast.offer(cast.part(slot), source.rank(), ids.hash.hi, ids.hash.lo);
+    if (ids.former != null) {
+      cast.formerIds.putIfAbsent(new KeyId(ids.hash.hi, ids.hash.lo), ids.former);
+    }
   }
 
   /** An id that was erased names someone erased, so what a later policy makes theirs goes too. */

@@ -50,6 +50,7 @@ class IdsAndOwnersTest {
     var bench = new Workbench(policy);
     Event sealed = bench.seal(event);
     assertThat(bench.open(sealed)).isEqualTo(event);
+    bench.erased.addAll(Workbench.HASHER.furtherIds(new PersonId(person)));
     Event opened = bench.erase(person).open(sealed);
     assertThat(bench.mask(event, Form.PRODUCED)).isEqualTo(opened);
     assertThat(bench.open(bench.seal(opened, Form.MASKED))).isEqualTo(opened);

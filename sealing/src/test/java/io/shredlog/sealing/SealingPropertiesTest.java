@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.json.JsonText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -52,6 +53,86 @@ class SealingPropertiesTest {
       assertSame(bench.mask(masked, Form.MASKED), expected, context);
       assertSame(bench.open(sealedFromMasked), expected, context);
     }
+  }
+
+  /** With JSON in keys and strings, type lists and the catch-all, in either version. */
+  @Property(tries = 2000, seed = "4", shrinking = ShrinkingMode.OFF)
+  void theyAlsoAgreeAcrossTheWholeLanguage(@ForAll long seed) {
+    var random = new Random(seed);
+    String policy = widePolicy(random);
+    var taught = new Workbench(policy);
+    for (int i = 0; i < 10; i++) {
+      var bench = new Workbench(policy);
+      Event event = wideEvent(random);
+      String context = policy + show(event);
+      if (!bench.scan(event).sealable()) {
+        assertThat(bench.rules.policy().version()).as(context).isEqualTo(2);
+        continue;
+      }
+      Event sealed = bench.seal(event);
+      String type = bench.plan.type(0);
+      assertSame(taught.seal(event), sealed, context);
+      assertSame(bench.open(sealed), withMarksRenamed(event), context);
+
+      Event masked = bench.erase(pick(random, PEOPLE)).mask(event, Form.PRODUCED);
+      assertSame(bench.open(sealed), masked, context);
+      Event sealedFromMasked = bench.seal(masked, Form.MASKED);
+      assertThat(bench.plan.type(0)).as(context).isEqualTo(type);
+
+      Event expected =
+          bench.erase(pick(random, PEOPLE), pick(random, PEOPLE)).mask(event, Form.PRODUCED);
+      assertSame(bench.open(sealed), expected, context);
+      assertSame(bench.mask(masked, Form.MASKED), expected, context);
+      assertSame(bench.open(sealedFromMasked), expected, context);
+    }
+  }
+
+  private static String widePolicy(Random random) {
+    while (true) {
+      String text =
+          Pattern.compile("\"\\$[^\"]*\"")
+              .matcher(policy(random))
+              .replaceAll(path -> Matcher.quoteReplacement(widened(path.group(), random)))
+              .replaceFirst("type: .*", pick(random, "$0", "type: [\\$.t, header:t]"))
+              .replace("  y:", pick(random, "  y:", "  '*':"));
+      try {
+        return Policy.parse(text + "version: " + pick(random, "1", "2") + "\n").text();
+      } catch (Refusal contradictory) {
+        assertThat(contradictory).hasMessageStartingWith("Line ");
+      }
+    }
+  }
+
+  private static String widened(String quotedPath, Random random) {
+    return switch (random.nextInt(8)) {
+      case 0, 1 -> quotedPath.replace("$", "key:$");
+      case 2, 3 -> quotedPath.replace("$", "$.s{}");
+      case 4 -> quotedPath.replace("$", "$.s{}.s{}");
+      case 5 -> quotedPath.replaceFirst("\"$", pick(random, "\"", ".**\""));
+      default -> quotedPath;
+    };
+  }
+
+  private static Event wideEvent(Random random) {
+    Event event = event(random);
+    String value = event.valueText();
+    if (value != null && value.startsWith("{\"")) {
+      value = "{\"s\":" + inString(random, 2) + "," + value.substring(1);
+    }
+    String key = random.nextBoolean() ? event.keyText() : json(random, 2);
+    Event wide = Event.of(0, key, value);
+    return new Event(0, 0, wide.key(), wide.value(), event.headers());
+  }
+
+  private static String inString(Random random, int depth) {
+    List<String> members = members(random, 1);
+    if (depth > 1 && random.nextBoolean()) {
+      members.add("\"s\":" + inString(random, depth - 1));
+    }
+    String text = "{" + String.join(",", members) + (random.nextInt(20) == 0 ? "" : "}");
+    var quoted = new StringBuilder();
+    JsonText.quote(random.nextInt(10) == 0 ? json(random, 0) : text, quoted);
+    return quoted.toString();
   }
 
   @Property(tries = 500, seed = "2", shrinking = ShrinkingMode.OFF)

@@ -22,7 +22,12 @@ final class Workbench {
   final StreamRules rules;
 
   Workbench(String policy) {
-    rules = new StreamRules(Policy.parse(policy), HASHER, QUARANTINE);
+    rules =
+        new StreamRules(
+            Policy.parse(policy),
+            HASHER,
+            QUARANTINE,
+            (hi, lo) -> erased.contains(new KeyId(hi, lo)) ? 1 : 0);
   }
 
   static KeyId id(String person) {

@@ -66,6 +66,7 @@ public final class ErasureDesk {
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
     return people
         .name(request.ids())
+        .thenCompose(people::extendHolds)
         .thenCompose(
             named ->
                 notices

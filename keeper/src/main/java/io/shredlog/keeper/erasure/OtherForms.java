@@ -3,6 +3,7 @@ package io.shredlog.keeper.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.PersonId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.text.Normalizer;
@@ -29,6 +30,7 @@ final class OtherForms {
   private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final Pattern SURROGATE = Pattern.compile("\\\\u([dD][89a-fA-F]\\p{XDigit}{2})");
   private static final Pattern LETTER = Pattern.compile("\\p{L}");
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
 
@@ -48,6 +50,12 @@ final class OtherForms {
     forms.add(Normalizer.normalize(id, Normalizer.Form.NFC));
     forms.add(Normalizer.normalize(id, Normalizer.Form.NFD));
     bytesOf(own).flatMap(OtherForms::readings).forEach(other -> forms.add(kind + other));
+    String halved =
+        SURROGATE
+            .matcher(id)
+            .replaceAll(unit -> (char) HexFormat.fromHexDigits(unit.group(1)) + "");
+    forms.add(halved);
+    forms.add(new PersonId(halved).withQuestionMarks().text());
     forms.remove(id);
     return forms;
   }

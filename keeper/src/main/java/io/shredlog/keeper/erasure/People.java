@@ -1,16 +1,26 @@
 package io.shredlog.keeper.erasure;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.Erasures.HeldPerson;
+import io.shredlog.keeper.ledger.Erasures.Hold;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
@@ -40,8 +50,9 @@ public final class People {
    * @param forms the texts to announce
    * @param starts where each person's key ids start, and then where the last one's end
    * @param ids packed as {@code hi, lo, hi, lo...}
+   * @param further which of them a request made under release 0.1.0 did not cover
    */
-  record Named(List<String> forms, int[] starts, long[] ids) {
+  record Named(List<String> forms, int[] starts, long[] ids, BitSet further) {
     int count() {
       return starts.length - 1;
     }
@@ -54,12 +65,17 @@ public final class People {
       return IntStream.range(starts[person], starts[person + 1]);
     }
 
+    KeyId id(int form) {
+      return new KeyId(ids[2 * form], ids[2 * form + 1]);
+    }
+
     boolean held(int person, Found found) {
       return formsOf(person).anyMatch(form -> found.positions()[form] < 0);
     }
 
     ErasureState state(int person, Found found) {
       return formsOf(person)
+          .filter(form -> !further.get(form) || found.positions()[form] != 0)
           .mapToObj(form -> found.progress().stateOf(found.positions()[form]))
           .min(ErasureState::compareTo)
           .orElseThrow();
@@ -87,23 +103,68 @@ public final class People {
     return ledger.call(LedgerQueries.FIND, new LedgerQueries.Ids(people.ids));
   }
 
+  /**
+   * Before an erasure, extends each hold to all of its person's case-blind ids. One placed under
+   * release 0.1.0 is on only one of them, and their events may be sealed under another as well.
+   */
+  CompletableFuture<Named> extendHolds(Named named) {
+    if (named.further().isEmpty()) {
+      return CompletableFuture.completedFuture(named);
+    }
+    return find(named)
+        .thenCompose(
+            found ->
+                named.count(person -> named.held(person, found)) == 0
+                    ? Futures.done()
+                    : ledger
+                        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
+                        .thenCompose(holds -> extend(named, holds.people())))
+        .thenApply(_ -> named);
+  }
+
+  private CompletableFuture<Void> extend(Named named, List<HeldPerson> held) {
+    Map<KeyId, List<Hold>> holds = held.stream().collect(toMap(HeldPerson::id, HeldPerson::holds));
+    var extended = new LinkedHashMap<Hold, List<KeyId>>();
+    for (int person = 0; person < named.count(); person++) {
+      if (named.formsOf(person).anyMatch(named.further()::get)) {
+        List<KeyId> ids = named.formsOf(person).mapToObj(named::id).toList();
+        List<KeyId> blind = ids.stream().filter(KeyId::caseBlind).toList();
+        ids.stream()
+            .flatMap(id -> holds.getOrDefault(id, List.of()).stream())
+            .forEach(hold -> extended.computeIfAbsent(hold, _ -> new ArrayList<>()).addAll(blind));
+      }
+    }
+    var placed = new ArrayList<CompletableFuture<Void>>();
+    extended.forEach(
+        (hold, ids) ->
+            placed.add(
+                ledger
+                    .submit(new Command.Hold(pack(ids), hold.ref(), hold.principal()))
+                    .thenAccept(_ -> {})));
+    return Futures.all(placed).thenAccept(_ -> {});
+  }
+
   // A case-blind id comes first. It leaves a gap on the erasure topic, and a request that ended in
   // one could not be confirmed by a commit.
   private static Named name(PersonHasher hasher, List<String> ids) {
     var forms = new ArrayList<String>(ids.size());
     var keys = new ArrayList<KeyId>(ids.size());
     int[] starts = new int[ids.size() + 1];
+    var further = new BitSet();
     for (int person = 0; person < ids.size(); person++) {
       for (PersonId form : formsOf(ids.get(person))) {
         forms.add(form.text());
+        List<KeyId> more = hasher.furtherIds(form);
+        further.set(keys.size(), keys.size() + more.size());
+        keys.addAll(more);
         if (form.hasCase()) {
-          keys.add(hasher.hashIgnoringCase(form));
+          keys.add(hasher.hashInLowerCase(form));
         }
         keys.add(hasher.hash(form));
       }
       starts[person + 1] = keys.size();
     }
-    return new Named(forms, starts, pack(keys));
+    return new Named(forms, starts, pack(keys), further);
   }
 
   static long[] pack(List<KeyId> ids) {

@@ -14,10 +14,12 @@ final class Rulebook {
 
   private final Keys keys;
   private final Quarantines quarantines;
+  private final StreamRules.Tombstones tombstones;
   private final Map<String, Policy> parsed = new ConcurrentHashMap<>();
 
   Rulebook(Metadata metadata, Keys keys) {
     this.keys = keys;
+    tombstones = keys::erasedAt;
     quarantines = new Quarantines(metadata, keys);
   }
 
@@ -29,6 +31,7 @@ final class Rulebook {
     return new StreamRules(
         parsed.computeIfAbsent(policy, Policy::parse),
         keys.hasher(),
-        quarantines.currentKey(streamId));
+        quarantines.currentKey(streamId),
+        tombstones);
   }
 }

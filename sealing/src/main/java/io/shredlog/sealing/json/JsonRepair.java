@@ -53,6 +53,8 @@ public final class JsonRepair {
       at = space(at);
       abandoned |= at < end && (values > MOST_VALUES || documents.size() > MOST_DOCUMENTS);
     }
+    // It ends as a whole document does, so the missing closers may have been earlier.
+    lost |= !open.isEmpty() && (bytes[end - 1] == '}' || bytes[end - 1] == ']');
     endDocument();
   }
 
@@ -91,6 +93,7 @@ public final class JsonRepair {
     int colon = nameEnd == INVALID ? end : space(nameEnd);
     if (colon < end && bytes[colon] == ':') {
       String name = string(at, nameEnd);
+      lost |= name.isEmpty();
       at = space(colon + 1);
       if (at < end) {
         value((name.isEmpty() ? UNREADABLE_NAME : name) + ":");
@@ -115,6 +118,7 @@ public final class JsonRepair {
       // With nothing after it, a number may have had more digits.
       boolean whole = after < end && lexer.scalar(bytes, start, after) == after;
       String text = isQuote(start) ? string(start, after) : whole ? text(start, after) : "";
+      lost |= text.isEmpty() && isOverwritten(start, after);
       append(prefix, text.isEmpty() ? UNREADABLE_VALUE : text);
       at = after;
     } else if (after == INVALID && nextMember(start) == end) {
@@ -130,7 +134,7 @@ public final class JsonRepair {
   /** A string that was cut short is kept only if it holds JSON, whose whole tokens still count. */
   private String cutString(int start) {
     for (int cut = 0; holdsJson(start) && cut <= MOST_BYTES_OF_HALF_A_CHARACTER; cut++) {
-      String closed = text(start, Math.max(start + 1, end - cut)) + '"';
+      String closed = '"' + text(start + 1, Math.max(start + 1, end - cut)) + '"';
       if (isString(closed)) {
         return closed;
       }
@@ -275,6 +279,11 @@ public final class JsonRepair {
   /** Whether the bytes could be part of one name or string, with nothing run on to it. */
   private boolean isPlainFrom(int start, int stop) {
     return text(start, stop).chars().noneMatch(next -> next == '{' || next == '}');
+  }
+
+  /** Whether a token has bytes that no text has, which may stand where other members were. */
+  private boolean isOverwritten(int start, int stop) {
+    return text(start, stop).chars().anyMatch(next -> next < '\t');
   }
 
   private boolean inObject() {

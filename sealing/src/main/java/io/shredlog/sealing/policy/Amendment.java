@@ -77,6 +77,11 @@ public final class Amendment {
         !before.below().isClear() || after.below().isClear(),
         "in %s an object at %s was clear, and is no longer (end the path in .** to keep it so)"
             .formatted(earlier.name(), path));
+    require(
+        !before.scalarsOnly()
+            || !isOwned(childrenOf(after).other().value())
+            || isOwned(childrenOf(before).other().value()),
+        "in %s a list at %s was clear, and is no longer".formatted(earlier.name(), path));
     boolean sealedWhole = isOwned(before.value()) && !before.structure();
     if (!sealedWhole && (before.children() != null || after.children() != null)) {
       require(

@@ -3,6 +3,7 @@ package io.shredlog.sealing.policy;
 import static io.shredlog.sealing.policy.CompiledPolicy.NO_VALUE;
 import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
+import io.shredlog.sealing.CaseFolding;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
@@ -234,8 +235,7 @@ public final class PolicyParser {
   private static NameTable<Boolean> notIds(@Nullable Yaml listed, boolean ignoresCase) {
     var texts = new LinkedHashMap<String, Boolean>();
     items(listed)
-        .forEach(
-            id -> texts.put(ignoresCase ? id.text().toLowerCase(Locale.ROOT) : id.text(), true));
+        .forEach(id -> texts.put(ignoresCase ? CaseFolding.fold(id.text()) : id.text(), true));
     return new NameTable<>(texts);
   }
 

@@ -135,6 +135,9 @@ class JsonTapeTest {
     assertThat(tape.scan(padded, 3, document.length))
         .as(() -> new String(document, UTF_8))
         .isEqualTo(expected);
+    for (byte[] rebuilt : new JsonRepair(padded, 3, document.length).documents()) {
+      assertThat(jackson(LENIENT, rebuilt)).as(() -> new String(document, UTF_8)).isNotNull();
+    }
     if (tokens != null) {
       var ours = new ArrayList<String>();
       list(tape, padded, 0, ours);

@@ -1,0 +1,68 @@
+package io.shredlog.sealing;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What amendments and second migrations make of version 2 and of paths into keys and strings. */
+class AmendingNewRulesTest {
+  private static Policy policy(String version, String entities) {
+    return Policy.parse("version: " + version + "\ntype: header:t\nentities: {" + entities + "}");
+  }
+
+  private static void check(ThrowingCallable change, String refusal) {
+    if (refusal == null) {
+      assertThatCode(change).doesNotThrowAnyException();
+    } else {
+      assertThatThrownBy(change).hasMessageContaining(refusal);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1 | e: {clear: [$.a]} | e: {clear: [$.a.**]} |
+          1 | e: {clear: [$.a]} | e: {clear: [$.a]} | was clear
+          2 | e: {clear: [$.a]} | e: {clear: [$.a.**]} |
+          2 | e: {clear: [$.a.**]} | e: {clear: [$.a]} | was clear
+          2 | e: {clear: [$.a]} | e: {clear: [$.a], people: [{id: key, owns: $.a.b}]} |
+          2 | e: {clear: [$.a]} | e: {clear: [$.a], people: [{id: key, owns: '$.a[*]'}]} | was clear
+          2 | e: {clear: [$.a.**]} | e: {clear: [$.a.**], people: [{id: key, owns: $.a.b}]} | was clear
+          2 | e: {} | e: {people: [{id: key:$.id, owns: '$.a{}.b'}]} |
+          2 | e: {clear: [key]} | e: {clear: [key], people: [{id: $.id, owns: key:$.b}]} | was clear
+          2 | e: {clear: [$.a]} | e: {clear: [$.a], people: [{id: key, owns: '$.a{}.b'}]} | was clear
+          2 | e: {people: [{id: key, owns: '$.a{}.b'}]} | e: {clear: [$.a], people: [{id: key}]} | no longer
+          2 | e: {people: [{id: key}]} | e: {people: [{id: key, as: int32}]} | changes the person
+          2 | e: {} | e: {}, '*': {clear: [$]} |
+          2 | '*': {clear: [$.a]} | '*': {clear: [$.a]}, e: {clear: [$.a, $.b]} |
+          2 | '*': {clear: [$.a]} | '*': {clear: [$.a]}, e: {} | was clear
+          """)
+  void amendmentOnlyDeclaresWhatWasUndeclared(
+      String version, String before, String after, String refusal) {
+    check(() -> policy("2", after).checkAmends(policy(version, before)), refusal);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          e: {people: [{id: key}]} | e: {people: [{id: key, as: int64}]} |
+          e: {clear: [key, $.a]} | e: {people: [{id: [key:$.id, '$.a{}.id']}]} |
+          e: {people: [{id: $.id, owns: key}]} | e: {people: [{id: key:$.id}]} | is sealed as
+          e: {people: [{id: key, owns: $.a}]} | e: {people: [{id: '$.a{}.id'}]} | is sealed as
+          '*': {people: [{id: key, owns: $.a}]} | e: {people: [{id: $.a}]} | is sealed as
+          e: {people: [{id: key, owns: $.a}]} | '*': {people: [{id: $.a}]} | is sealed as
+          """)
+  void secondMigrationCannotTakeAnIdFromAnothersValues(
+      String before, String after, String refusal) {
+    check(() -> policy("2", after).checkSucceeds(policy("2", before)), refusal);
+  }
+}
