@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /**
  * A cluster of real processes on free loopback ports, in a temporary folder. Closing it, or the end
@@ -15,8 +16,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path scratch = Folders.temporary("shredlog-");
   private final Path folder = scratch.resolve("cluster");
-  private final Ports ports = Ports.reserve();
-  private final int port = ports.first();
+  private final Ports ports;
+  private final int port;
   private final Path launcher;
   private final Shredlog shredlog;
   private final Shredlog starter;
@@ -24,7 +25,9 @@ public final class LocalCluster implements AutoCloseable {
   private final Thread cleanUpAtExit = new Thread(this::cleanUp);
   private volatile boolean keepFiles = Boolean.getBoolean("shredlog.keep");
 
-  private LocalCluster(Path launcher, List<String> wrapper, List<String> options) {
+  private LocalCluster(Path launcher, Ports ports, List<String> wrapper, List<String> options) {
+    this.ports = ports;
+    this.port = ports.first();
     this.shredlog = new Shredlog(launcher, folder.resolve("profile.yaml"));
     this.starter = shredlog.behind(wrapper);
     this.options = options;
@@ -38,13 +41,27 @@ public final class LocalCluster implements AutoCloseable {
    * @param options further options for {@code local start}
    */
   public static LocalCluster start(Path launcher, List<String> wrapper, String... options) {
-    var cluster = new LocalCluster(launcher, wrapper, List.of(options));
+    var cluster = new LocalCluster(launcher, Ports.reserve(), wrapper, List.of(options));
     return cluster.bringUp(cluster::restart);
+  }
+
+  /**
+   * Starts a cluster on given ports, as one that was made earlier needs.
+   *
+   * @param filling first gets the {@link #scratch} folder, whose {@code cluster} is the cluster's
+   */
+  public static LocalCluster startAt(Path launcher, int port, Consumer<Path> filling) {
+    var cluster = new LocalCluster(launcher, Ports.await(port), List.of(), List.of());
+    return cluster.bringUp(
+        () -> {
+          filling.accept(cluster.scratch);
+          cluster.restart();
+        });
   }
 
   /** Starts a drill cluster from a backup of this one, attached to this one's keepers. */
   public LocalCluster restore(Path backup) {
-    var drill = new LocalCluster(launcher, List.of(), List.of());
+    var drill = new LocalCluster(launcher, Ports.reserve(), List.of(), List.of());
     return drill.bringUp(
         () -> shredlog.run("local", "restore", backup, drill.folder, "--port", drill.port));
   }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -29,6 +31,16 @@ record Ports(int first, ServerSocket claim) implements AutoCloseable {
       claim.ifPresent(Ports::release);
     }
     throw new RunFailed("No 100 ports in a row are free between 10000 and 20000.");
+  }
+
+  /** Claims the ports from this one on, waiting for any other run that has them. */
+  static Ports await(int first) {
+    var claims = new ArrayList<ServerSocket>();
+    if (!Time.within(
+        Duration.ofMinutes(10), () -> bind(first + COUNT).map(claims::add).isPresent())) {
+      throw new RunFailed("Port " + (first + COUNT) + " is in use.");
+    }
+    return new Ports(first, claims.getFirst());
   }
 
   private static boolean isFree(int port) {
