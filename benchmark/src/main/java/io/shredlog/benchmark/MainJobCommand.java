@@ -40,6 +40,7 @@ final class MainJobCommand implements Callable<Integer> {
   enum Size {
     SMALL(Workload.SMALL, 2),
     MACHINE(Workload.MACHINE, 16),
+    RACK(Workload.RACK, 16),
     STAND_IN(Workload.STAND_IN, 16);
 
     @SuppressWarnings("ImmutableEnumChecker") // It is a record of numbers.
@@ -67,7 +68,7 @@ final class MainJobCommand implements Callable<Integer> {
       names = "--size",
       description =
           "small (the default): 1M events, everything on 2 cores. machine: 20M events, servers on"
-              + " 16 cores and clients on the rest. stand-in: 300M events, for --profile and --workers.")
+              + " 16 cores and clients on the rest. rack (100M events) and stand-in (300M) are for --profile and --workers.")
   private Size size = Size.SMALL;
 
   @Option(

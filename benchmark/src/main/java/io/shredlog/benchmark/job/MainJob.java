@@ -28,6 +28,7 @@ public final class MainJob {
   private final Consumer<String> narrator;
   private Map<String, Double> phaseSeconds = Map.of();
   private double stormShare;
+  private double liveCores;
   private volatile double stormSeconds;
 
   public MainJob(Quayside quayside, int serverCores, Consumer<String> narrator) {
@@ -39,7 +40,8 @@ public final class MainJob {
   /** Runs the job and, given a file, writes its figures there second by second. */
   public Report run(Duration warmUp, Duration linger, @Nullable Path timeline) {
     quayside.prepare();
-    Time.sleep(warmUp);
+    Time.sleep(warmUp.dividedBy(2));
+    liveCores = serverCoresBusyFor(warmUp.dividedBy(2));
     quayside.awaitSettledCluster();
     quayside.awaitConsumers();
     try (var stopwatch = new Stopwatch(quayside, timeline)) {
@@ -54,6 +56,13 @@ public final class MainJob {
       quayside.finishAndCheck();
       return report(timed).with("warm_up_seconds", warmUp.toSeconds());
     }
+  }
+
+  private double serverCoresBusyFor(Duration length) {
+    quayside.machines().startMeter();
+    long began = Time.now();
+    Time.sleep(length);
+    return quayside.machines().stopMeter().cpuSeconds() / Time.secondsSince(began);
   }
 
   /** Keeps the load on, off the clock, for faults whose outcome the final checks then cover. */
@@ -116,6 +125,8 @@ public final class MainJob {
         .with("server_cores", serverCores)
         .with("events_per_second_per_core", Math.round(rate / serverCores))
         .with("cpu_seconds_per_million", servers.cpuSeconds() * 1e6 / events)
+        .with("live_load_cores_busy", liveCores)
+        .with("migration_cpu_seconds_per_million", (servers.cpuSeconds() - liveCores * timed.seconds()) * 1e6 / events)
         .with("megabytes_per_second", rate * meanEventBytes(quayside.truth().traffic()) / 1e6)
         .with("phase_seconds", phaseSeconds)
         .with("server_cores_busy", servers.cpuSeconds() / timed.seconds())

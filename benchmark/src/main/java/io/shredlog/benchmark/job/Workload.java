@@ -25,6 +25,8 @@ public record Workload(
   public static final Workload SMALL = new Workload(1_000_000, 150_000, 6, 5_000, 1, 30, 10_000, 0);
   public static final Workload MACHINE =
       new Workload(20_000_000, 3_000_000, 48, 150_000, 4, 300, 200_000, 0);
+  public static final Workload RACK =
+      new Workload(100_000_000, 15_000_000, 72, 54_000, 3, 300, 70_000, 0);
   public static final Workload STAND_IN =
       new Workload(300_000_000, 45_000_000, 240, 150_000, 4, 300, 200_000, 0);
 
