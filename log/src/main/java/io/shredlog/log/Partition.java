@@ -1,6 +1,7 @@
 package io.shredlog.log;
 
 import io.shredlog.consensus.Replica;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,15 @@ public interface Partition {
 
   /** Gives the bytes to {@link PartitionHistory#apply} on every replica, in log order. */
   CompletableFuture<Void> note(byte[] note);
+
+  /**
+   * Records whose a quarantined event is. Its generation is then read with the batch, which has
+   * only that event sealed under their keys, in its place. Refused during a migration.
+   */
+  CompletableFuture<Void> assign(int generation, long offset, List<KeyId> owners, byte[] batch);
+
+  /** The people to whom the event at an offset was assigned, in any generation; usually none. */
+  List<KeyId> assignedTo(long offset);
 
   /** Retires every generation before this one. Each replica then deletes its log below S. */
   CompletableFuture<Void> retireBefore(int generation);

@@ -17,6 +17,7 @@ import io.shredlog.migration.history.Shipping;
 import io.shredlog.migration.history.Syncs;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.migration.retire.Deletions;
 import io.shredlog.migration.retire.Readiness;
 import io.shredlog.migration.scrub.EmptyCopies;
@@ -79,6 +80,7 @@ public final class MigrationService {
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
     new PersonSearch(node, keys, histories).start();
+    new QuarantineReview(node, keys, histories).start();
     DiskForecast.serve(node, histories);
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {

@@ -74,8 +74,7 @@ public final class Opening {
       }
       starts.set(event, NONCE_START, cursor.position());
       starts.set(event, FORMAT, format);
-      int headers = sealed.headerCount(event);
-      if (headers > 1 && sealed.headerIs(event, headers - 2, Marks.QUARANTINED)) {
+      if (isQuarantined(sealed, event)) {
         quarantined.set(event);
       }
     }
@@ -154,6 +153,12 @@ public final class Opening {
     return last >= 0
         && served.headerIs(event, last, Marks.SEALED)
         && served.headerValueLength(event, last) > 0;
+  }
+
+  /** Whether a sealed event is under a quarantine key, alone or with people's. */
+  public static boolean isQuarantined(EventBatch sealed, int event) {
+    int headers = sealed.headerCount(event);
+    return headers > 1 && sealed.headerIs(event, headers - 2, Marks.QUARANTINED);
   }
 
   private String remember(String type) {

@@ -28,6 +28,11 @@ public final class PersonHasher {
     this.key = Arrays.copyOf(hashKey, KEY_SIZE);
   }
 
+  /** The person as a stream with that policy names them. */
+  public KeyId hashUnder(Policy policy, PersonId person) {
+    return policy.ignoresCase() ? hashIgnoringCase(person) : hash(person);
+  }
+
   public KeyId hash(PersonId person) {
     return hash(JsonText.bytesOf(person.text()));
   }

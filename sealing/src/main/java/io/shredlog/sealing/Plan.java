@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,18 @@ public final class Plan {
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
+  private LongFunction<List<KeyId>> assigned = _ -> List.of();
   private int editedFrom;
   private int editedTo;
+
+  /**
+   * From now on, an event that would be sealed under the quarantine key is instead the people's
+   * that an operator has named for its offset, if any.
+   */
+  public Plan assigning(LongFunction<List<KeyId>> ownersByOffset) {
+    assigned = ownersByOffset;
+    return this;
+  }
 
   /** Reads history, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
@@ -127,8 +138,12 @@ public final class Plan {
       refused.set(event, !kept);
       nameless.set(event, named.size() == 0);
       if (kept && (named.size() == 0 || found.mayHideSomeone)) {
-        named.add(found.rules().quarantineKey());
-        underQuarantineKey.set(event);
+        List<KeyId> owners = assigned.apply(events.offset(event));
+        owners.forEach(named::add);
+        if (owners.isEmpty()) {
+          named.add(found.rules().quarantineKey());
+          underQuarantineKey.set(event);
+        }
       }
     }
     int first = keyEntries.size();

@@ -88,6 +88,7 @@ class ApiDescriptionTest extends SharedCluster {
     cluster.shredlog().run("migrate", "retire", "orders", "--yes");
     cluster.shredlog().run("backup", "create", cluster.scratch().resolve("backup"));
     askEveryQuery();
+    call("quarantine/show", Map.of("stream", "orders", "partition", 0, "offset", 1));
     call("hold/release", Map.of("ids", Set.of("cat")));
     call("stream/delete", Map.of("name", "orders"));
 

@@ -126,7 +126,9 @@ public final class MainJob {
         .with("events_per_second_per_core", Math.round(rate / serverCores))
         .with("cpu_seconds_per_million", servers.cpuSeconds() * 1e6 / events)
         .with("live_load_cores_busy", liveCores)
-        .with("migration_cpu_seconds_per_million", (servers.cpuSeconds() - liveCores * timed.seconds()) * 1e6 / events)
+        .with(
+            "migration_cpu_seconds_per_million",
+            (servers.cpuSeconds() - liveCores * timed.seconds()) * 1e6 / events)
         .with("megabytes_per_second", rate * meanEventBytes(quayside.truth().traffic()) / 1e6)
         .with("phase_seconds", phaseSeconds)
         .with("server_cores_busy", servers.cpuSeconds() / timed.seconds())

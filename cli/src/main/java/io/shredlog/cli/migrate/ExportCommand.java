@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Print every event that names a person, with other people's values left out.")
 final class ExportCommand extends ClusterCommand {
-  private static final int PARTITIONS_AT_ONCE = 64;
+  static final int PARTITIONS_AT_ONCE = 64;
 
   record Export(
       String id, List<Exported> events, List<String> unsearchable, long unattributed, long lost) {}
@@ -53,23 +53,27 @@ final class ExportCommand extends ClusterCommand {
     return client().callPatiently(ExportRoutes.EXPORT, new Search(id, place));
   }
 
+  static String describe(Exported e) {
+    var text = new StringBuilder();
+    text.append(
+        "%s  %s-%d@%d  %s\n"
+            .formatted(e.time(), e.stream(), e.partition(), e.offset(), e.entityType()));
+    text.append("  key: ").append(e.key()).append("\n  value: ").append(e.value()).append('\n');
+    e.headers()
+        .forEach(
+            header -> text.append("  header %s: %s\n".formatted(header.name(), header.value())));
+    if (e.withheld() != null) {
+      text.append("  other people's, or erased: ").append(e.withheld()).append('\n');
+    }
+    if (e.lost() != null) {
+      text.append("  lost with their key, and not erased: ").append(e.lost()).append('\n');
+    }
+    return text.toString();
+  }
+
   private static String describe(Export export) {
     var text = new StringBuilder();
-    for (Exported e : export.events()) {
-      text.append(
-          "%s  %s-%d@%d  %s\n"
-              .formatted(e.time(), e.stream(), e.partition(), e.offset(), e.entityType()));
-      text.append("  key: ").append(e.key()).append("\n  value: ").append(e.value()).append('\n');
-      e.headers()
-          .forEach(
-              header -> text.append("  header %s: %s\n".formatted(header.name(), header.value())));
-      if (e.withheld() != null) {
-        text.append("  other people's, or erased: ").append(e.withheld()).append('\n');
-      }
-      if (e.lost() != null) {
-        text.append("  lost with their key, and not erased: ").append(e.lost()).append('\n');
-      }
-    }
+    export.events().forEach(event -> text.append(describe(event)));
     text.append("%,d events name %s.\n".formatted(export.events().size(), export.id()));
     if (!export.unsearchable().isEmpty()) {
       text.append(

@@ -29,5 +29,11 @@ public final class MigrateCommands {
         List.of(FindingCommands.ListAll.class));
     tree.add("person", "Answer an access request.", List.of(ExportCommand.class));
     tree.extend("policy", List.of(FindingCommands.Amend.class));
+    tree.extend(
+        "quarantine",
+        List.of(
+            QuarantineCommands.ListEvents.class,
+            QuarantineCommands.Show.class,
+            QuarantineCommands.Assign.class));
   }
 }

@@ -9,6 +9,7 @@ import io.shredlog.records.BatchHeader;
 import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.StoredFormat.NewerFormatException;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -149,6 +150,18 @@ sealed interface Control {
 
   /** Forgets the idempotent producers whose last batch began below an offset. */
   record Forget(long offset) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+
+  /**
+   * Says whose a quarantined event is. See {@link Assignments}.
+   *
+   * @param batch the event alone, sealed under their keys
+   */
+  record Assign(int generation, long offset, List<KeyId> owners, byte[] batch) implements Control {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;

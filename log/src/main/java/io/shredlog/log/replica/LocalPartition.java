@@ -24,6 +24,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.storage.Layout;
@@ -219,6 +220,14 @@ public final class LocalPartition implements Partition {
 
   CompletableFuture<StoredPage> stored(
       Applied applied, int generation, long offset, long endOffset, int maxBytes, Workers workers) {
+    int storedIn = Math.max(generation, applied.state().generationAt(offset));
+    Assignments assignments = machine.assignments();
+    return inFiles(applied, generation, offset, endOffset, maxBytes, workers)
+        .thenApply(page -> assignments.applyTo(page, storedIn));
+  }
+
+  private CompletableFuture<StoredPage> inFiles(
+      Applied applied, int generation, long offset, long endOffset, int maxBytes, Workers workers) {
     PartitionState state = applied.state();
     if (generation < state.oldestGeneration()
         || generation > state.generation()
@@ -365,6 +374,25 @@ public final class LocalPartition implements Partition {
   @Override
   public CompletableFuture<Void> note(byte[] note) {
     return propose(new Control.Note(note)).thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> assign(
+      int generation, long offset, List<KeyId> owners, byte[] batch) {
+    var assign = new Control.Assign(generation, offset, owners, batch);
+    machine.assignments().requireRoomFor(assign);
+    return propose(assign)
+        .thenRun(
+            () -> {
+              if (!assignedTo(offset).equals(owners)) {
+                throw Refusal.conflict("The event was assigned, or a migration began, meanwhile.");
+              }
+            });
+  }
+
+  @Override
+  public List<KeyId> assignedTo(long offset) {
+    return machine.assignments().ownersAt(offset);
   }
 
   private CompletableFuture<PartitionState> reach(Predicate<PartitionState> goal, Control step) {

@@ -10,6 +10,7 @@ import io.shredlog.runtime.StoredFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a partition's commands. The events themselves stay in the log, and are served from it.
@@ -32,13 +33,18 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   private record Saved(
-      Applied applied, List<ProducerWindow> producers, byte[] history, boolean forgotProducers) {}
+      Applied applied,
+      List<ProducerWindow> producers,
+      byte[] history,
+      boolean forgotProducers,
+      @Nullable List<Control.Assign> assignments) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
 
   private final Owner owner;
   private volatile Applied applied;
+  private volatile Assignments assignments = new Assignments(List.of());
   private final Producers producers;
 
   PartitionMachine(Owner owner, Applied initial, ProducerRoom room) {
@@ -50,6 +56,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   /** Any thread may ask. */
   Applied applied() {
     return applied;
+  }
+
+  /** Any thread may ask. */
+  Assignments assignments() {
+    return assignments;
   }
 
   Producers producers() {
@@ -74,11 +85,14 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     Control control = Control.in(command);
     if (control instanceof Control.Note note) {
       owner.history().apply(note.bytes());
+    } else if (control instanceof Control.Assign assign) {
+      assignments.add(assign, before.state());
     } else if (control instanceof Control.Forget forget) {
       producers.forgetIdleSince(forget.offset());
     }
     applied = before.after(command.index(), control);
     if (!applied.state().equals(before.state())) {
+      assignments.prune(applied.state());
       owner.changed(applied.state());
     }
     return applied.state();
@@ -88,7 +102,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   public Snapshot snapshot() {
     var saved =
         new Saved(
-            applied, producers.all(), owner.history().snapshot(), producers.mayHaveForgotten());
+            applied,
+            producers.all(),
+            owner.history().snapshot(),
+            producers.mayHaveForgotten(),
+            assignments.all());
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -97,6 +115,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     Saved saved = SAVED.decode("A partition's snapshot", in.readAllBytes());
     return () -> {
       producers.restore(saved.producers(), saved.forgotProducers());
+      assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

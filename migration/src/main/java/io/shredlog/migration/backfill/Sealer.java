@@ -194,7 +194,9 @@ public final class Sealer {
     private void scanPart() {
       Part part = scratch.part(parts++);
       var form = source.decode(part.events.clear(), PART_BYTES);
-      part.plan.scan(rules, part.events, form, scratch.people);
+      part.plan
+          .assigning(history.partition()::assignedTo)
+          .scan(rules, part.events, form, scratch.people);
       record(part.plan.findings());
       blocked |= !part.plan.sealable();
       bytes += part.events.heldBytes();

@@ -8,16 +8,13 @@ import io.shredlog.log.EventPage;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
-import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
-import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Repeat;
-import io.shredlog.runtime.Words;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
@@ -26,21 +23,16 @@ import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads some of one partition as an open consumer would, and keeps one person's share of it. */
 final class PartitionSearch {
-  private static final String ERASED_HEADER = "shredlog-erased";
-  private static final String LOST_HEADER = "shredlog-lost";
   private static final int PAGE_BYTES = 384 << 10;
-  private static final byte[] LOST_NAME = LOST_HEADER.getBytes(UTF_8);
+  private static final byte[] LOST_NAME = EventText.LOST_HEADER.getBytes(UTF_8);
   private static final int ENOUGH_BYTES = 4 << 20;
 
   /** What an exported event takes beyond its own bytes. */
@@ -107,7 +99,7 @@ final class PartitionSearch {
   private void take() {
     EventBatch events = page.events();
     next = page.endOffset();
-    plan.scan(rules, events, Form.MASKED, people.clear());
+    plan.assigning(partition::assignedTo).scan(rules, events, Form.MASKED, people.clear());
     var unclear = new BitSet();
     plan.findings().stream()
         .filter(f -> !f.quarantined())
@@ -126,7 +118,7 @@ final class PartitionSearch {
           maskEveryoneElse();
           isMasked = true;
         }
-        found.add(export(masked.event(event), plan.type(event)));
+        found.add(EventText.of(partition.id(), masked.event(event), plan.type(event)));
         foundBytes += BYTES_PER_FIND + masked.bodyLength(event);
       } else if (hasLostValues(events, event)) {
         lost++;
@@ -167,41 +159,5 @@ final class PartitionSearch {
   private boolean erasedMeanwhile() {
     long erasedAt = keys.erasedAt(person.hi(), person.lo());
     return !keys.leased() || tickets.stream().anyMatch(ticket -> ticket.position() < erasedAt);
-  }
-
-  private Exported export(Event event, String type) {
-    List<Event.Header> headers =
-        event.headers().stream()
-            .filter(header -> !List.of(ERASED_HEADER, LOST_HEADER).contains(header.name()))
-            .toList();
-    boolean text =
-        isText(event.key())
-            && isText(event.value())
-            && headers.stream().allMatch(header -> isText(header.value()));
-    return new Exported(
-        partition.id().stream(),
-        partition.id().index(),
-        event.offset(),
-        Words.time(event.timestamp()),
-        type,
-        text ? "utf-8" : "base64",
-        encode(event.key(), text),
-        encode(event.value(), text),
-        headers.stream()
-            .map(h -> new ExportRoutes.Header(h.name(), encode(h.value(), text)))
-            .toList(),
-        event.headerText(ERASED_HEADER),
-        event.headerText(LOST_HEADER));
-  }
-
-  private static boolean isText(byte @Nullable [] bytes) {
-    return bytes == null || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
-  }
-
-  private static @Nullable String encode(byte @Nullable [] bytes, boolean text) {
-    if (bytes == null) {
-      return null;
-    }
-    return text ? new String(bytes, UTF_8) : Base64.getEncoder().encodeToString(bytes);
   }
 }

@@ -66,10 +66,7 @@ public final class PersonSearch {
     if (policy == null || place.partition() < 0 || place.partition() >= stream.partitions()) {
       throw Refusal.invalid("That is not a place to search. Use one from an earlier answer.");
     }
-    KeyId id =
-        Policy.parse(policy).ignoresCase()
-            ? keys.hasher().hashIgnoringCase(person)
-            : keys.hasher().hash(person);
+    KeyId id = keys.hasher().hashUnder(Policy.parse(policy), person);
     GroupId group = stream.group(place.partition());
     return node.leaders().call(group, SEARCH, new Request(group, id, place), PER_TRY, LIMIT);
   }

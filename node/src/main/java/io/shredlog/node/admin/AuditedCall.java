@@ -32,6 +32,8 @@ final class AuditedCall {
           "keeper",
           "name",
           "node",
+          "offset",
+          "partition",
           "reads",
           "reason",
           "ref",

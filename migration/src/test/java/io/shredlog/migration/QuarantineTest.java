@@ -1,0 +1,101 @@
+package io.shredlog.migration;
+
+import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static io.shredlog.migration.Quayside.LOG_NODES;
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.QuarantineRoutes.Assignment;
+import io.shredlog.migration.api.QuarantineRoutes.At;
+import io.shredlog.migration.api.QuarantineRoutes.Search;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator goes through the events that hold every erasure up. */
+class QuarantineTest {
+  private static final String QUARANTINING = "unattributed: quarantine\n";
+  private static final String JUNK = "a note about secret-7-";
+
+  private final Quayside quayside = new Quayside(71, 1);
+  private final List<Event> events = new ArrayList<>(Orders.history(0, 600, 50));
+
+  QuarantineTest() {
+    events.set(300, Orders.event(300, JUNK));
+    events.set(301, Orders.event(301, "other junk"));
+    quayside.append(0, events);
+    quayside.readers(Orders.POLICY + QUARANTINING).writers().backfill();
+    quayside.append(0, List.of(Orders.event(600, "live junk")));
+  }
+
+  @Test
+  void anAssignedEventIsReadExportedAndErasedAsItsOwnersThroughRestarts() {
+    assertThat(listed()).containsExactly(300L, 301L, 600L);
+    assertThat(quayside.call(QuarantineRoutes.SHOW, new At(STREAM, 0, 300)).value())
+        .isEqualTo(JUNK);
+    assertThat(quayside.refusal(QuarantineRoutes.SHOW, new At(STREAM, 0, 299)))
+        .contains("No event");
+    assertThat(quayside.refusal(QuarantineRoutes.ASSIGN, assignment(300, "7"))).contains("retire");
+    quayside.cutover().retire();
+
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(600, "8", "9"));
+    assertThat(quayside.refusal(QuarantineRoutes.ASSIGN, assignment(300, "8")))
+        .contains("No event");
+    for (int node : LOG_NODES) {
+      var replica = quayside.partitions(node).hosted().getFirst().replica();
+      quayside.world.await(replica.snapshotNow());
+    }
+    LOG_NODES.forEach(node -> quayside.machine(node).cutPower());
+    LOG_NODES.forEach(quayside.cluster::start);
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(listed()).containsExactly(301L);
+    assertThat(valueAt(300)).isEqualTo(JUNK);
+    assertThat(valueAt(600)).isEqualTo("live junk");
+    assertThat(valueAt(302)).isEqualTo(events.get(302).valueText());
+    var everywhere = new ExportRoutes.Search("7", new ExportRoutes.Place(STREAM, 0, 0, null));
+    assertThat(quayside.call(ExportRoutes.EXPORT, everywhere).events())
+        .map(ExportRoutes.Exported::value)
+        .contains(JUNK);
+    assertThat(quayside.disksShowing(JUNK)).isEmpty();
+
+    quayside.erase(KEY_DESTROYED, "7", "9");
+    assertThat(valueAt(300)).isNull();
+    assertThat(valueAt(600)).isNull();
+    assertThat(valueAt(301)).isEqualTo("other junk");
+  }
+
+  @Test
+  void anAssignmentOutlivesAnotherMigration() {
+    quayside.cutover().retire();
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+
+    quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
+
+    assertThat(listed()).containsExactly(301L, 600L);
+    assertThat(valueAt(300)).isEqualTo(JUNK);
+    quayside.erase(KEY_DESTROYED, "7");
+    assertThat(valueAt(300)).isNull();
+  }
+
+  private static Assignment assignment(long offset, String... ids) {
+    return new Assignment(STREAM, 0, offset, List.of(ids));
+  }
+
+  private String valueAt(long offset) {
+    return quayside.read("app", 0, offset).getFirst().valueText();
+  }
+
+  private List<Long> listed() {
+    var place = quayside.call(QuarantineRoutes.LIST, new Search(STREAM, null)).next().getFirst();
+    return quayside.call(QuarantineRoutes.LIST, new Search(STREAM, place)).events().stream()
+        .map(QuarantineRoutes.Quarantined::offset)
+        .toList();
+  }
+}
