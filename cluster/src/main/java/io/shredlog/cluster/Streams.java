@@ -43,5 +43,19 @@ public interface Streams {
   CompletableFuture<StreamInfo> create(NewStream stream, String id);
 
   /** Its plaintext copies stay listed until each disk has deleted them. */
-  CompletableFuture<Void> delete(String name);
+  default CompletableFuture<Void> delete(String name) {
+    return delete(name, false);
+  }
+
+  /** The same, with the operator's word that events of unknown people are under no legal hold. */
+  CompletableFuture<Void> delete(String name, boolean overrideHolds);
+
+  /** Is asked before a stream is deleted, and refuses if it must stay. */
+  @FunctionalInterface
+  interface DeletionGuard {
+    CompletableFuture<Void> check(StreamInfo stream, boolean overrideHolds);
+  }
+
+  /** Sets the guard. A node does so before it serves anyone. */
+  void guardDeletion(DeletionGuard guard);
 }

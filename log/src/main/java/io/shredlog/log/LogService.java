@@ -5,6 +5,8 @@ import io.shredlog.consensus.GroupId;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.append.AppendPath;
 import io.shredlog.log.fetch.FetchPath;
+import io.shredlog.log.holds.DeletionCheck;
+import io.shredlog.log.holds.HoldSearch;
 import io.shredlog.log.replica.LocalPartition;
 import io.shredlog.log.replica.ProducerRoom;
 import io.shredlog.log.replica.Replicas;
@@ -44,6 +46,8 @@ public final class LogService implements Partitions {
       long segmentBytes,
       ProducerRoom producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
+    new HoldSearch(node, service).serve();
+    node.streams().guardDeletion(new DeletionCheck(node));
     service.replicas.start(histories, service.fetches::changed);
     new ConsumerWatch(node, service.replicas, service.fetches).start();
     new Survey(node, service.replicas, service.fetches).start();

@@ -3,11 +3,13 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.PartitionState;
@@ -229,5 +231,51 @@ class HoldsTest {
 
     quayside.cluster.startAll();
     awaitOnly(quayside, List.of());
+  }
+
+  @Test
+  void aStreamIsNotDeletedUnderAHoldOnSomeoneInIt() {
+    var quayside = new Quayside(5, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    retainForASecond(quayside);
+    assertEquals(List.of(STREAM), hold(quayside, 999, "OTHER").stillExpiring());
+    quayside.readers(Orders.POLICY);
+    quayside.append(0, Orders.history(0, 100, 50));
+    hold(quayside, 7, "CASE-7");
+    var overriding = new StreamRoutes.Deletion(STREAM, true);
+
+    String inPlaintext = quayside.refusal(StreamRoutes.DELETE, overriding);
+    assertTrue(inPlaintext.contains("legal hold CASE-7."), inPlaintext);
+    quayside.writers().backfill().cutover().retire();
+    quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.machine(quayside.leader(0)).cutPower();
+    quayside.cluster.startAll();
+    quayside.leader(0);
+    assertEquals(inPlaintext, quayside.refusal(StreamRoutes.DELETE, overriding));
+
+    release(quayside, 7);
+    quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
+    assertFalse(exists(quayside));
+  }
+
+  @Test
+  void aStreamWithNoPolicyIsDeletedUnderAHoldOnlyByOverride() {
+    var quayside = new Quayside(6, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    hold(quayside, 999, "CASE-999");
+
+    String refusal = quayside.refusal(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
+    assertTrue(refusal.contains("CASE-999") && refusal.contains("--override-holds"), refusal);
+    assertTrue(exists(quayside));
+    quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    assertFalse(exists(quayside));
+  }
+
+  private static boolean exists(Quayside quayside) {
+    return quayside
+            .world
+            .await(quayside.anyNode().metadata().latest())
+            .get(StreamInfo.TABLE, STREAM)
+        != null;
   }
 }

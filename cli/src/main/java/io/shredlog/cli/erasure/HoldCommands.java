@@ -47,7 +47,7 @@ final class HoldCommands {
       print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
       for (String stream : changed.stillExpiring()) {
         say(
-            "Stream '%s' has no policy, so its retention can't tell whose an event is and deletes theirs too. Run `shredlog migrate run %<s`, or turn its retention off."
+            "Stream '%s' has no policy, so its retention can't tell whose an event is and deletes theirs too. Run `shredlog migrate run %<s`."
                 .formatted(stream));
       }
       if (changed.erasing() > 0) {

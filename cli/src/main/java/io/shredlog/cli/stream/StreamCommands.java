@@ -8,7 +8,6 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.cluster.streams.StreamRoutes.Classification;
-import io.shredlog.cluster.streams.StreamRoutes.Named;
 import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.node.Documents;
 import io.shredlog.runtime.Nothing;
@@ -128,12 +127,20 @@ public final class StreamCommands {
     @Parameters(paramLabel = "NAME", description = "The stream.")
     String name = "";
 
+    @Option(
+        names = "--override-holds",
+        description =
+            "Go ahead where nobody can tell whether events are a held person's. This is audited.")
+    boolean overrideHolds;
+
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
     protected void run() {
       confirmation.require("Every event of stream '" + name + "' will be deleted for good.");
-      print(client().call(StreamRoutes.DELETE, new Named(name)), () -> "Deleted " + name + ".");
+      print(
+          client().call(StreamRoutes.DELETE, new StreamRoutes.Deletion(name, overrideHolds)),
+          () -> "Deleted " + name + ".");
     }
   }
 }

@@ -37,6 +37,7 @@ public final class StreamCatalog implements Streams {
   private final Metadata metadata;
   private final Leaders leaders;
   private final HealthReporter health;
+  private volatile DeletionGuard deletionGuard = (_, _) -> Futures.done();
 
   public StreamCatalog(Env env, Metadata metadata, Leaders leaders, HealthReporter health) {
     this.env = env;
@@ -136,14 +137,20 @@ public final class StreamCatalog implements Streams {
   }
 
   @Override
-  public CompletableFuture<Void> delete(String name) {
+  public void guardDeletion(DeletionGuard guard) {
+    deletionGuard = guard;
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name, boolean overrideHolds) {
     // The id first seen: a second run must neither fail nor take a new stream of the same name.
     return metadata
         .latest()
-        .thenApply(
+        .thenCompose(
             image -> {
               StreamInfo.requireUsers(name);
-              return StreamInfo.require(image, name).id();
+              StreamInfo stream = StreamInfo.require(image, name);
+              return deletionGuard.check(stream, overrideHolds).thenApply(_ -> stream.id());
             })
         .thenCompose(
             doomed ->

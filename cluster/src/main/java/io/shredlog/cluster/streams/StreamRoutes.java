@@ -38,6 +38,9 @@ public final class StreamRoutes {
 
   public record Named(String name) {}
 
+  /** The override counts only where nobody can tell whether events are under a legal hold. */
+  public record Deletion(String name, @Nullable Boolean overrideHolds) {}
+
   public record Classification(String name, Contents contents) {}
 
   public static final Route<NewStream, StreamView> CREATE =
@@ -53,12 +56,12 @@ public final class StreamRoutes {
           Grant.ADMIN,
           Classification.class,
           StreamView.class);
-  public static final Route<Named, Named> DELETE =
+  public static final Route<Deletion, Named> DELETE =
       Route.action(
           "stream/delete",
           "Delete a stream and its events.",
           Grant.ADMIN,
-          Named.class,
+          Deletion.class,
           Named.class);
 
   private StreamRoutes() {}
@@ -86,6 +89,11 @@ public final class StreamRoutes {
                             .toArray(StreamView[]::new)));
     admin.serve(
         CLASSIFY, (_, q) -> streams.classify(q.name(), q.contents()).thenApply(StreamView::of));
-    admin.serve(DELETE, (_, named) -> streams.delete(named.name()).thenApply(_ -> named));
+    admin.serve(
+        DELETE,
+        (_, q) ->
+            streams
+                .delete(q.name(), Boolean.TRUE.equals(q.overrideHolds()))
+                .thenApply(_ -> new Named(q.name())));
   }
 }

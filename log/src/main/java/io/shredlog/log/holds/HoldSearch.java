@@ -1,0 +1,126 @@
+package io.shredlog.log.holds;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.consensus.GroupId;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionState;
+import io.shredlog.log.Partitions;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Method;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Repeat;
+import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.KeyId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Looks through a partition that this node leads for any held person's event. A long search goes on
+ * between calls, and the next call takes it up. Thread-safe.
+ */
+public final class HoldSearch {
+  /**
+   * What a search has come to.
+   *
+   * @param refs some holds that an event is under, or none
+   * @param unattributed whether there are events of which nobody can tell whose they are
+   */
+  record Found(boolean finished, List<String> refs, boolean unattributed) {}
+
+  static final Method<GroupId, Found> SEARCH =
+      Method.of("log.find-held", Method.Lane.BULK, GroupId.class, Found.class);
+  static final Duration ANSWER_WITHIN = Duration.ofSeconds(8);
+
+  private static final Found UNFINISHED = new Found(false, List.of(), false);
+
+  private final NodeContext node;
+  private final Partitions partitions;
+  private final LegalHolds holds;
+  private final Workers bulk;
+  private final Map<GroupId, Search> searches = new HashMap<>();
+
+  public HoldSearch(NodeContext node, Partitions partitions) {
+    this.node = node;
+    this.partitions = partitions;
+    holds = new LegalHolds(node);
+    bulk = node.env().threads().bulk();
+  }
+
+  public void serve() {
+    node.env()
+        .rpc()
+        .serve(SEARCH, (_, group) -> holds.latest().thenCompose(held -> answer(group, held)));
+  }
+
+  private synchronized CompletableFuture<Found> answer(GroupId group, LegalHolds.Held held) {
+    Partition partition =
+        partitions
+            .find(group)
+            .filter(found -> found.replica().hasLeaderLease())
+            .orElseThrow(() -> Refusal.notLeader(null));
+    searches.keySet().removeIf(other -> partitions.find(other).isEmpty());
+    Search search = searches.get(group);
+    if (search == null
+        || !search.partition.equals(partition)
+        || !search.held.equals(held.people())) {
+      search = new Search(partition, held.people());
+      searches.put(group, search);
+    }
+    var answer = new CompletableFuture<Found>();
+    Futures.forward(search.resume(), answer);
+    partition.replica().loop().after(ANSWER_WITHIN, () -> answer.complete(UNFINISHED));
+    return answer;
+  }
+
+  private final class Search {
+    final Partition partition;
+    final Map<KeyId, List<String>> held;
+    private CompletableFuture<?> running = Futures.done();
+    private List<String> refs = List.of();
+    private boolean unattributed;
+    private long next;
+
+    Search(Partition partition, Map<KeyId, List<String>> held) {
+      this.partition = partition;
+      this.held = held;
+    }
+
+    /** Reads on to the present end, once any earlier call's reading has ended. */
+    CompletableFuture<Found> resume() {
+      PartitionState state = partition.state();
+      long end = state.endOffset();
+      if (state.policy() == null) {
+        return CompletableFuture.completedFuture(
+            new Found(true, List.of(), state.startOffset() < end));
+      }
+      CompletableFuture<Found> found =
+          running
+              .handle((_, _) -> end)
+              .thenCompose(_ -> Repeat.on(bulk, () -> step(end)))
+              .thenApply(_ -> new Found(true, refs, unattributed));
+      running = found;
+      return found;
+    }
+
+    private CompletableFuture<Boolean> step(long end) {
+      PartitionState state = partition.state();
+      next = Math.max(next, state.startOffset());
+      if (next >= end || !refs.isEmpty()) {
+        return Repeat.STOP;
+      }
+      return new HeldEvents(partition, held, next)
+          .readTo(end, bulk)
+          .thenApply(
+              read -> {
+                next = read.endOffset();
+                refs = List.copyOf(read.refs());
+                unattributed |= read.anyUnattributed();
+                return true;
+              });
+    }
+  }
+}
