@@ -23,7 +23,10 @@ final class RoleCuts {
   /** By then the node's lease has lapsed, and its alarm has been reported. */
   private static final Duration SETTLING = Duration.ofSeconds(10);
 
-  private final Cast cast;
+  /** A storm leaves timers behind that heal the whole network, and would end the cut. */
+  private static final Duration LAST_MENDING = Duration.ofSeconds(4);
+
+private final Cast cast;
   private final Site site;
   private final SimWorld world;
 
@@ -37,7 +40,7 @@ final class RoleCuts {
     return Arrays.stream(Role.values()).map(RoleCuts::label);
   }
 
-  void cutOffLeader() {
+  void cutOffLeader() { world.runFor(LAST_MENDING);
     Role from = world.random().nextBoolean() ? Role.KEEPER : pick(List.of(Role.values()));
     GroupId group =
         pick(List.of(GroupKind.KEY_SHARD, GroupKind.CONTROLLER, GroupKind.LEDGER)).group(0);
