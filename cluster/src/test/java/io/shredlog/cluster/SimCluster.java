@@ -47,6 +47,12 @@ public final class SimCluster<S> {
     this(world, ClusterSettings.local("sim", 3, 4, 9092, false), services);
   }
 
+  /** For services that include no Kafka listener, which is what hosts consumer groups' shards. */
+  public static ClusterSettings withoutConsumerGroups(int logNodes) {
+    ClusterSettings local = ClusterSettings.local("sim", logNodes, 4, 9092, false);
+    return new ClusterSettings(local.clusterId(), local.keyShards(), 0, false, local.founders());
+  }
+
   /** Boots a node that isn't a founder. */
   public void add(NodeInfo node) {
     nodes.put(node.id(), node);

@@ -54,7 +54,7 @@ final class Registry {
     cluster =
         new SimCluster<>(
             world,
-            ClusterSettings.local("sim", logNodes, 4, 9092, false),
+            SimCluster.withoutConsumerGroups(logNodes),
             node -> start(AlteredNodes.withMemory(node, memoryBytes)));
     awaitLeases();
     settings = cluster.context(1).settings();

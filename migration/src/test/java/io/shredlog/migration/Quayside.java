@@ -91,7 +91,7 @@ final class Quayside {
 
   Quayside(long seed, Streams.NewStream stream) {
     world = new SimWorld(seed);
-    cluster = new SimCluster<>(world, this::startServices);
+    cluster = new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), this::startServices);
 
     world.await(cluster.context(1).streams().create(stream));
   }

@@ -26,7 +26,7 @@ final class RoleCuts {
   /** A storm leaves timers behind that heal the whole network, and would end the cut. */
   private static final Duration LAST_MENDING = Duration.ofSeconds(4);
 
-private final Cast cast;
+  private final Cast cast;
   private final Site site;
   private final SimWorld world;
 
@@ -40,7 +40,8 @@ private final Cast cast;
     return Arrays.stream(Role.values()).map(RoleCuts::label);
   }
 
-  void cutOffLeader() { world.runFor(LAST_MENDING);
+  void cutOffLeader() {
+    world.runFor(LAST_MENDING);
     Role from = world.random().nextBoolean() ? Role.KEEPER : pick(List.of(Role.values()));
     GroupId group =
         pick(List.of(GroupKind.KEY_SHARD, GroupKind.CONTROLLER, GroupKind.LEDGER)).group(0);
