@@ -9,5 +9,10 @@ public enum Standing {
   /** It is empty, old or damaged. It counts again once it has caught up from a confirmed leader. */
   BEHIND,
   /** A leader contradicted its committed entries. It keeps them, and takes no part in the group. */
-  CONTRADICTED
+  CONTRADICTED,
+  /**
+   * How an unproven replica votes if it can have lost only its last writes before a cut of all
+   * power. It counts in an election that is joined by every voter that was running then.
+   */
+  TORN
 }

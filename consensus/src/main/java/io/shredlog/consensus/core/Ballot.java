@@ -48,7 +48,7 @@ final class Ballot implements Role {
   /** Starts asking, once the candidate's own vote is saved. */
   void open() {
     open = true;
-    granted.put(context.self(), context.promises().sender());
+    granted.put(context.self(), context.promises().ownVote());
     ask();
   }
 
@@ -86,9 +86,19 @@ final class Ballot implements Role {
   // If every voter votes, the winner has whatever any disk still has. That is all that was ever
   // committed, unless a whole majority has forgotten.
   private boolean unanimous() {
-    return granted.size() == members.voters().size()
-        && unheard.isEmpty()
-        && count(Standing.BEHIND) < members.quorum();
+    return unheard.isEmpty()
+        && (granted.size() == members.voters().size()
+            ? count(Standing.BEHIND) < members.quorum()
+            : allOfTheLivingVoted());
+  }
+
+  // A power cut can leave logs ending in bad bytes. The long dead can't have what those held.
+  private boolean allOfTheLivingVoted() {
+    Set<NodeId> longDead = context.promises().longDead();
+    return count(Standing.TORN) > 0
+        && count(Standing.SOUND) + count(Standing.TORN) == granted.size()
+        && granted.size() >= members.quorum()
+        && members.voters().stream().allMatch(voter -> granted.containsKey(voter) || longDead.contains(voter));
   }
 
   private long count(Standing standing) {

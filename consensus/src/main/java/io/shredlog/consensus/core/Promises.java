@@ -4,6 +4,7 @@ import io.shredlog.consensus.Standing;
 import io.shredlog.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A replica's term, vote and standing. Nothing that depends on them is said until they are saved.
@@ -20,6 +21,8 @@ final class Promises {
   private List<Runnable> waiting = new ArrayList<>();
   private boolean witnessed;
   private boolean readmitted;
+  private Set<NodeId> longDead = Set.of();
+  private boolean torn;
 
   Promises(Effects effects, VoteRecord record, long life) {
     this.effects = effects;
@@ -49,7 +52,28 @@ final class Promises {
   Message.Sender voter(long candidateLastIndex) {
     boolean missedFounding =
         record.standing() == Standing.UNPROVEN && !record.everVoted() && candidateLastIndex > 0;
-    return missedFounding ? new Message.Sender(life, Standing.BEHIND) : sender();
+    return missedFounding ? new Message.Sender(life, Standing.BEHIND) : ownVote();
+  }
+
+  /** The same, to itself as a candidate. */
+  Message.Sender ownVote() {
+    return torn && record.standing() == Standing.UNPROVEN ? new Message.Sender(life, Standing.TORN) : sender();
+  }
+
+  /** Nodes that had stopped well before a cut of all power, until there is a leader again. */
+  Set<NodeId> longDead() {
+    return longDead;
+  }
+
+  void afterPowerCut(Set<NodeId> dead, boolean lostOnlyLastWrites) {
+    longDead = dead;
+    torn = lostOnlyLastWrites && !dead.isEmpty();
+  }
+
+  /** From now on the dead may return, and hold entries that the living don't. */
+  void leaderKnown() {
+    longDead = Set.of();
+    torn = false;
   }
 
   boolean mayVoteFor(NodeId candidate) {

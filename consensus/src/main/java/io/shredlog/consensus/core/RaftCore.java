@@ -20,6 +20,7 @@ import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,16 @@ public final class RaftCore {
     if (role instanceof Ballot) {
       resign();
       campaignAtNanos = context.now();
+    }
+  }
+
+  /**
+   * The witnesses say that all power was cut, and that these nodes had stopped well before. Whatever
+   * was committed in the last moments is on a majority of the others.
+   */
+  public void afterPowerCut(Set<NodeId> longDead, boolean lostOnlyLastWrites) {
+    if (knownLeader() == null) {
+      promises.afterPowerCut(longDead, lostOnlyLastWrites);
     }
   }
 
@@ -290,6 +301,7 @@ public final class RaftCore {
     postponeCampaign();
     if (following == null) {
       following = new Follower(context, leader);
+      promises.leaderKnown();
     }
     if (role instanceof Leader || !following.leader().equals(leader)) {
       throw new IllegalStateException("term " + term() + " has two leaders");
@@ -383,6 +395,7 @@ public final class RaftCore {
       resign();
       return;
     }
+    promises.leaderKnown();
     if (standing() != Standing.SOUND) {
       promises.readmit(context.self());
     }

@@ -71,9 +71,12 @@ final class DiskCounter {
   private final Witness.Run run;
   private final Set<NodeId> answered = new HashSet<>();
   private final Set<NodeId> vouchers = new HashSet<>();
+  private final Set<NodeId> stoppedBeforeCut = new HashSet<>();
+  private final Set<NodeId> runningAtCut = new HashSet<>();
   private final Set<NodeId> asking = new HashSet<>();
   private final CompletableFuture<Long> era = new CompletableFuture<>();
   private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
+  private volatile Set<NodeId> longDead = Set.of();
   private Count stored;
   private CompletableFuture<Void> writes = Futures.done();
   private boolean counted;
@@ -128,6 +131,14 @@ final class DiskCounter {
   /** The era as far as is known now. */
   long presumedEra() {
     return era.getNow(eraAtBoot);
+  }
+
+  /**
+   * Once the era is known: if this node's last run ended in a cut of all power, the nodes that had
+   * stopped well before it.
+   */
+  Set<NodeId> longDead() {
+    return longDead;
   }
 
   CompletableFuture<Void> whenFoundOld() {
@@ -226,6 +237,12 @@ final class DiskCounter {
     if (answer.vouches()) {
       vouchers.add(witness);
     }
+    Witness.Roll cut = answer.cut();
+    if (cut != null && !judged) {
+      cut.stopped().stream().map(NodeId::new).forEach(stoppedBeforeCut::add);
+      cut.running().stream().map(NodeId::new).forEach(runningAtCut::add);
+      runningAtCut.add(witness);
+    }
     if (answer.earlierCount() > run.foundCount() && !provedOld) {
       provedOld = true;
       recordRollback();
@@ -255,11 +272,19 @@ final class DiskCounter {
       return;
     }
     if (answered.containsAll(witnesses)) {
-      judge(old -> old.judged(old.era()));
+      believeVouchers();
     } else if (!waitingForAll) {
       waitingForAll = true;
       askUntil(env.clock().nanos() + WAIT_FOR_ALL.toNanos());
-      loop.after(WAIT_FOR_ALL, () -> judge(old -> old.judged(old.era())));
+      loop.after(WAIT_FOR_ALL, this::believeVouchers);
+    }
+  }
+
+  private void believeVouchers() {
+    if (!judged) {
+      stoppedBeforeCut.removeAll(runningAtCut);
+      longDead = Set.copyOf(stoppedBeforeCut);
+      judge(old -> old.judged(old.era()));
     }
   }
 

@@ -89,7 +89,7 @@ public final class Host implements GroupHost {
     requireNotOpen(spec.id());
     LogStore store = spec.log() == null ? logs.open(env, spec.id().logFolder()) : spec.log();
     var replica = new HostedReplica<>(env, commons, spec, store, counter.presumedEra());
-    replica.start(counter.era(), marks.of(name));
+    replica.start(counter, marks.of(name));
     replicas.put(name, replica);
     replica.whenClosed().whenComplete((_, _) -> replicas.remove(name, replica));
     replica.whenClosed().thenRun(() -> marks.forget(name));

@@ -62,6 +62,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final Applier<R> applier;
   private final Snapshots snapshots;
   private final LogReads reads;
+  private final boolean endedInDoubt;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   private boolean appendQueued;
@@ -80,6 +81,7 @@ final class HostedReplica<R> implements Replica<R> {
     loop = env.threads().raftLoop();
     chores = new Chores(loop, this::settle);
     var effects = new World();
+    endedInDoubt = store.endsInDoubt();
     GroupFiles.Found found = files.load(spec, store, diskEra);
     log = new RaftLog(store, effects, found.snapshot(), found.changes());
     var random = new SplittableRandom(env.entropy().nextLong());
@@ -90,7 +92,7 @@ final class HostedReplica<R> implements Replica<R> {
     publish();
   }
 
-  void start(CompletableFuture<Long> diskEra, Mark committed) {
+  void start(DiskCounter counter, Mark committed) {
     chores.post(
         () -> {
           // One that is behind may have forgotten its term, and so may meet a deposed leader.
@@ -100,7 +102,12 @@ final class HostedReplica<R> implements Replica<R> {
           machine.attach(this);
           snapshots.restore();
         });
-    diskEra.thenAccept(era -> chores.post(() -> core.witnessed(era)));
+    counter.era().thenAccept(era -> chores.post(() -> {
+      // What it lost must be more recent than the deaths, or only the dead may have it.
+      boolean lostLittle = endedInDoubt && log.lastIndex() >= Math.max(1, committed.index());
+      core.afterPowerCut(counter.longDead(), lostLittle);
+      core.witnessed(era);
+    }));
     tick();
   }
 

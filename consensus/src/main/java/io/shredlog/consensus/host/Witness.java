@@ -68,8 +68,12 @@ final class Witness {
    * What a witness can say of a run's disk.
    *
    * @param earlierCount the highest that it heard before that run, or 0
+   * @param cut given to a disk in doubt, if the witness vouches because everything stopped together
    */
-  record Answer(long earlierCount, boolean vouches) {}
+  record Answer(long earlierCount, boolean vouches, @Nullable Roll cut) {}
+
+  /** The nodes that a witness knew of when its last run ended, by number. */
+  record Roll(List<Integer> running, List<Integer> stopped) {}
 
   record Heard(DiskId disk, long count, long run) {}
 
@@ -102,6 +106,7 @@ final class Witness {
   private final Set<Integer> awaited = new TreeSet<>();
 
   private List<Integer> running = List.of();
+  private @Nullable Roll lastStop;
   private long awakeNanos;
   private long roundNanos;
   private boolean changed;
@@ -129,6 +134,7 @@ final class Witness {
     nodes.putAll(stored.nodes());
     running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
     awaited.addAll(running);
+    lastStop = new Roll(running, nodes.keySet().stream().filter(node -> !awaited.contains(node)).toList());
   }
 
   private Answer answer(int node, Report report) {
@@ -141,11 +147,11 @@ final class Witness {
             .orElse(new Heard(report.disk(), 0, 0));
     if (known.run() != run) {
       if (report.count() <= known.count()) {
-        return new Answer(known.count(), false);
+        return new Answer(known.count(), false, null);
       }
       Gap gap = gapBefore(node, report, known);
       arrivals.put(node, new Arrival(run, known.count(), gap));
-      if (gap == Gap.SHARED) {
+      if (stoppedWithThisNode(node, report, known)) {
         awaited.remove(node);
       }
     }
@@ -159,9 +165,12 @@ final class Witness {
       changed = true;
     }
     Arrival arrival = arrivals.get(node);
-    return arrival == null || arrival.run() != run
-        ? new Answer(0, false)
-        : new Answer(arrival.earlierCount(), vouchesFor(arrival));
+    if (arrival == null || arrival.run() != run) {
+      return new Answer(0, false, null);
+    }
+    boolean vouches = vouchesFor(arrival);
+    boolean cut = vouches && arrival.gap() == Gap.SHARED && report.inDoubt();
+    return new Answer(arrival.earlierCount(), vouches, cut ? lastStop : null);
   }
 
   private Gap gapBefore(int node, Report report, Heard known) {
@@ -173,8 +182,7 @@ final class Witness {
     }
     Long lastNanos = heardNanos.get(node);
     if (lastNanos == null) {
-      boolean idle = report.inDoubt() && !run.foundInDoubt() && unheard <= UNSAVED_COUNTS;
-      return idle ? Gap.SHARED : Gap.UNKNOWN;
+      return stoppedWithThisNode(node, report, known) && !run.foundInDoubt() ? Gap.SHARED : Gap.UNKNOWN;
     }
     Arrival before = arrivals.get(node);
     if (lastNanos < awakeNanos || unheard > UNREPORTED_COUNTS) {
@@ -184,6 +192,15 @@ final class Witness {
       return Gap.WATCHED;
     }
     return before == null ? Gap.UNKNOWN : before.gap();
+  }
+
+  private boolean stoppedWithThisNode(int node, Report report, Heard known) {
+    long unheard = report.run().foundCount() - known.count();
+    return !heardNanos.containsKey(node)
+        && report.inDoubt()
+        && known.count() > 0
+        && unheard >= 0
+        && unheard <= UNSAVED_COUNTS;
   }
 
   private boolean vouchesFor(Arrival arrival) {

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 
 /** Losses that stop a group, after which an operator's command must bring everything back. */
 final class Disasters {
+  static final String ONE_LONG_DEAD = "all power lost, and recovered unaided: one node long dead";
+
   private final Cast cast;
   private final Site site;
   private final SimWorld world;
@@ -47,6 +49,20 @@ final class Disasters {
     new Terminal(site).insist(KeeperDesk.WRITE_OFF, new KeeperDesk.WriteOff("destroyed"));
     cast.recover();
     site.coverage().reached("half of the keepers were lost, and the ledger recovered");
+  }
+
+  /** All power is lost long after a node has died. The rest must go on with no operator. */
+  void losePowerWithOneLongDead() {
+    SimMachine dead = shuffled(world.random().nextBoolean() ? Role.LOG : Role.KEEPER).getFirst();
+    dead.kill();
+    world.runFor(Duration.ofSeconds(8));
+    cast.cutAllPower();
+    site.members().stream()
+        .filter(node -> !node.id().equals(dead.id()))
+        .forEach(node -> site.boot(world.machine(node.id())));
+    cast.clients().demandAppendsFrom(cast.truth().events());
+    site.coverage().reached(ONE_LONG_DEAD);
+    cast.recover();
   }
 
   /** Two dedicated controllers are destroyed, and the third lacks their last changes. */

@@ -15,6 +15,10 @@ final class Layouts {
   private static final int ZONES = 3;
   private static final int CONTROLLERS = 3;
   private static final int KEY_SHARDS = 3;
+
+  /** Consumer groups need sockets, so nobody would open their shards. */
+  private static final int NO_GROUP_SHARDS = 0;
+
   private static final int RELAYS = 33;
   private static final int FIRST_SPARE = 200;
   private static final int FIRST_DRILL_NODE = 1000;
@@ -51,7 +55,7 @@ final class Layouts {
               List.of(Role.KEEPER),
               "zone-" + (zoned ? i % ZONES : i)));
     }
-    return new ClusterSettings("simulated", KEY_SHARDS, 1, false, nodes);
+    return new ClusterSettings("simulated", KEY_SHARDS, NO_GROUP_SHARDS, false, nodes);
   }
 
   static String describe(Site site) {

@@ -85,6 +85,7 @@ public final class SystemScenario implements Nemesis.Target {
             RoleCuts.required(),
             Stream.of(
                 Nemesis.OLD_DISK_OVERLAP,
+ Disasters.ONE_LONG_DEAD,
                 "migration: retired",
                 "migration: retired again",
                 "migration: migrate/pause",
@@ -179,6 +180,7 @@ public final class SystemScenario implements Nemesis.Target {
   private void stageSomething() {
     sometimes(60, log::returnOnOldDisk);
     sometimes(8, disasters::loseControllers);
+    sometimes(20, disasters::losePowerWithOneLongDead);
     sometimes(100, disasters::loseHalfOfTheKeepers);
     if (!isSealing()) {
       return;
