@@ -79,7 +79,12 @@ public final class ClusterMember {
     ClusterSettings settings = setup.settings();
     boolean adopted = setup.self().has(Role.KEEPER) && !settings.borrowedKeepers().isEmpty();
     var cache = new ImageCache(env, adopted ? settings.clusterId() : null);
-    this.groups = GroupHost.start(env, setup.logs(), () -> witnesses(setup, cache.image()));
+    this.groups =
+        GroupHost.start(
+            env,
+            setup.logs(),
+            () -> witnesses(setup, cache.image()),
+            node -> !ownWitnesses(setup, cache.image()).contains(node));
     this.leaders = new LeaderFinder(env, groups, settings, cache);
     this.metadata = new MetadataClient(env, settings, cache, leaders);
     introduce(settings.founders());
@@ -118,7 +123,12 @@ public final class ClusterMember {
         && (keeper || controllers.contains(setup.self().id()))) {
       return Stream.concat(controllers.stream(), keepers.stream()).distinct().toList();
     }
-    return keeper ? keepers : controllers;
+    return ownWitnesses(setup, image);
+  }
+
+  private static List<NodeId> ownWitnesses(Setup setup, Image image) {
+    return hostsOf(
+        setup.self().has(Role.KEEPER) ? GroupKind.LEDGER : GroupKind.CONTROLLER, setup, image);
   }
 
   private static List<NodeId> hostsOf(GroupKind kind, Setup setup, Image image) {

@@ -7,6 +7,7 @@ import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Runs all of a node's Raft replicas, and knows whether its disk can be trusted. Thread-safe. */
@@ -16,14 +17,20 @@ public interface GroupHost {
    *
    * @param witnesses the nodes that remember how new this disk is. The list may include this node.
    *     Every host can be a witness. It is asked for every second, on the control loop.
+   * @param outsiders the witnesses that share no group with this node. If only they know that the
+   *     disk is old, it stays in doubt, and nobody can vouch for it.
    */
-  static GroupHost start(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
-    return new Host(env, logs, witnesses);
+  static GroupHost start(
+      Env env,
+      LogStore.Factory logs,
+      Supplier<List<NodeId>> witnesses,
+      Predicate<NodeId> outsiders) {
+    return new Host(env, logs, witnesses, outsiders);
   }
 
   /** The same, with witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, logs, () -> witnesses);
+    return start(env, logs, () -> witnesses, _ -> false);
   }
 
   DiskId diskId();
@@ -51,9 +58,10 @@ public interface GroupHost {
 
   /**
    * Takes an operator's word that the disk has forgotten nothing, so that unproven replicas count
-   * again. Those that are known to be behind stay so, and nothing is deleted.
+   * again. Those that are known to be behind stay so, and nothing is deleted. Gives false, and does
+   * nothing, if an outsider has shown the disk to be old.
    */
-  CompletableFuture<Void> vouchForDisk();
+  CompletableFuture<Boolean> vouchForDisk();
 
   /**
    * Opens a replica. Blocks on the disk, so on a running node call it from a worker. The state

@@ -40,6 +40,17 @@ class ForgetfulDiskTest {
   }
 
   @Test
+  void nobodyCanVouchForDiskThatAnOutsiderKnowsToBeOld() {
+    group.outsiders.add(new NodeId(TestGroup.WITNESS));
+    group.restartOn(2, oldImage, Origin.FOUNDER);
+    group.world.await(group.host(2).whenDiskFoundOld());
+    group.restartOn(2, group.machine(2).disk(), Origin.FOUNDER);
+
+    assertThat(group.world.await(group.host(2).vouchForDisk())).isFalse();
+    expectNoLeaderUntilNodeOneReturns();
+  }
+
+  @Test
   void oldDiskStaysBehindAfterAnotherRestart() {
     group.machine(2).replaceDisk(oldImage);
     group.startHost(2);

@@ -8,6 +8,7 @@ import io.shredlog.simulator.SimDisk;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class TestGroup {
   static final List<NodeId> FOUNDERS = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
   final SimWorld world;
+  final List<NodeId> outsiders = new ArrayList<>();
   private final List<NodeId> witnesses;
   private final Map<Integer, GroupHost> hosts = new TreeMap<>();
   private final Map<Integer, Replica<Integer>> replicas = new TreeMap<>();
@@ -46,7 +48,10 @@ final class TestGroup {
   }
 
   GroupHost startHost(int node) {
-    hosts.put(node, GroupHost.start(machine(node).boot(), WholeFileLog::new, witnesses));
+    hosts.put(
+        node,
+        GroupHost.start(
+            machine(node).boot(), WholeFileLog::new, () -> witnesses, outsiders::contains));
     return host(node);
   }
 

@@ -38,6 +38,15 @@ public final class VouchCommand extends ClusterCommand {
             Text.table(
                 List.of("NODE", "REPLICAS THAT NOW COUNT"),
                 nodes,
-                node -> List.of(node.name(), node.answered() ? node.replicas() : "no answer")));
+                node -> List.of(node.name(), outcome(node))));
+  }
+
+  private static String outcome(Vouched node) {
+    if (!node.answered()) {
+      return "no answer";
+    }
+    return node.old()
+        ? "none: a witness knows that its disk is an old copy"
+        : String.valueOf(node.replicas());
   }
 }

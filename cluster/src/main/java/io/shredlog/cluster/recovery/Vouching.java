@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Takes an operator's word for disks that no witness can vouch for. It needs no controller. */
 public final class Vouching {
   /** Either some nodes, by name, or all. */
-  public record Vouch(@Nullable List<String> names, boolean all) {}
+  public record Vouch(@Nullable List<String> nodes, boolean all) {}
 
   /**
    * What became of one node.
    *
    * @param replicas how many were waiting, and now count
+   * @param old a witness has shown that its disk is an old copy, so nothing was done
    */
-  public record Vouched(String name, boolean answered, int replicas) {}
+  public record Vouched(String name, boolean answered, int replicas, boolean old) {}
 
   public static final Route<Vouch, Vouched[]> VOUCH =
       Route.action(
@@ -36,14 +37,14 @@ public final class Vouching {
           Vouched[].class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Method<Nothing, Integer> TAKE_WORD =
-      Method.of("recovery.vouch", Method.Lane.CONTROL, Nothing.class, Integer.class);
+  private static final Method<Nothing, Vouched> TAKE_WORD =
+      Method.of("recovery.vouch", Method.Lane.CONTROL, Nothing.class, Vouched.class);
 
   private Vouching() {}
 
   /** Serves the route, and answers for this node's disk. */
   public static void serve(NodeContext context) {
-    context.env().rpc().serve(TAKE_WORD, (_, _) -> takeWord(context.groups()));
+    context.env().rpc().serve(TAKE_WORD, (_, _) -> takeWord(context));
     context
         .admin()
         .serve(
@@ -57,7 +58,7 @@ public final class Vouching {
   }
 
   private static List<NodeInfo> chosen(List<NodeInfo> nodes, Vouch request) {
-    List<String> names = request.names() == null ? List.of() : request.names();
+    List<String> names = request.nodes() == null ? List.of() : request.nodes();
     if (names.isEmpty() != request.all()) {
       throw Refusal.invalid("Give either the nodes' names or --all.");
     }
@@ -77,12 +78,14 @@ public final class Vouching {
         .env()
         .rpc()
         .call(node.id(), TAKE_WORD, Nothing.NOTHING, TIMEOUT)
-        .thenApply(replicas -> new Vouched(node.name(), true, replicas))
-        .exceptionally(_ -> new Vouched(node.name(), false, 0));
+        .exceptionally(_ -> new Vouched(node.name(), false, 0, false));
   }
 
-  private static CompletableFuture<Integer> takeWord(GroupHost groups) {
+  private static CompletableFuture<Vouched> takeWord(NodeContext context) {
+    GroupHost groups = context.groups();
     int waiting = DiskWatch.awaitingVouch(groups);
-    return groups.vouchForDisk().thenApply(_ -> waiting);
+    return groups
+        .vouchForDisk()
+        .thenApply(taken -> new Vouched(context.self().name(), true, taken ? waiting : 0, !taken));
   }
 }

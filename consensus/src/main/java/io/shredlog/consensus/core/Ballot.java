@@ -98,7 +98,8 @@ final class Ballot implements Role {
     return count(Standing.TORN) > 0
         && count(Standing.SOUND) + count(Standing.TORN) == granted.size()
         && granted.size() >= members.quorum()
-        && members.voters().stream().allMatch(voter -> granted.containsKey(voter) || longDead.contains(voter));
+        && members.voters().stream()
+            .allMatch(voter -> granted.containsKey(voter) || longDead.contains(voter));
   }
 
   private long count(Standing standing) {

@@ -57,7 +57,9 @@ final class Promises {
 
   /** The same, to itself as a candidate. */
   Message.Sender ownVote() {
-    return torn && record.standing() == Standing.UNPROVEN ? new Message.Sender(life, Standing.TORN) : sender();
+    return torn && record.standing() == Standing.UNPROVEN
+        ? new Message.Sender(life, Standing.TORN)
+        : sender();
   }
 
   /** Nodes that had stopped well before a cut of all power, until there is a leader again. */

@@ -125,8 +125,8 @@ public final class RaftCore {
   }
 
   /**
-   * The witnesses say that all power was cut, and that these nodes had stopped well before. Whatever
-   * was committed in the last moments is on a majority of the others.
+   * The witnesses say that all power was cut, and that these nodes had stopped well before.
+   * Whatever was committed in the last moments is on a majority of the others.
    */
   public void afterPowerCut(Set<NodeId> longDead, boolean lostOnlyLastWrites) {
     if (knownLeader() == null) {

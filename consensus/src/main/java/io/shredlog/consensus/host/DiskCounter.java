@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -51,21 +52,27 @@ final class DiskCounter {
    *
    * @param era 0 until the first rollback, and random after it
    * @param inDoubt the disk has started, and is neither trusted nor known to be old
-   * @param foundOldLate it proved to be old after it had been trusted
+   * @param refuted while in doubt, an outsider has shown it to be old, so nobody can vouch for it
+   * @param everOld it was once shown to be old, though no new era may have begun
    */
-  record Count(long count, long era, boolean inDoubt, boolean foundOldLate) {
+  record Count(long count, long era, boolean inDoubt, boolean refuted, boolean everOld) {
     Count atLeast(long least) {
-      return new Count(Math.max(count, least), era, inDoubt, foundOldLate);
+      return new Count(Math.max(count, least), era, inDoubt, refuted, everOld);
     }
 
     Count judged(long judgedEra) {
-      return new Count(count, judgedEra, false, foundOldLate);
+      return new Count(count, judgedEra, false, false, everOld);
+    }
+
+    Count shownOld() {
+      return new Count(count, era, inDoubt, inDoubt, true);
     }
   }
 
   private final Env env;
   private final Loop loop;
   private final Supplier<List<NodeId>> appointed;
+  private final Predicate<NodeId> outsiders;
   private final DiskId id;
   private final long eraAtBoot;
   private final Witness.Run run;
@@ -82,11 +89,12 @@ final class DiskCounter {
   private boolean counted;
   private boolean waitingForAll;
   private boolean judged;
-  private boolean provedOld;
+  private boolean refuted;
   private boolean stopped;
 
   /** Blocks on the disk. */
-  DiskCounter(Env env, Supplier<List<NodeId>> witnesses) {
+  DiskCounter(Env env, Supplier<List<NodeId>> witnesses, Predicate<NodeId> outsiders) {
+    this.outsiders = outsiders;
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.appointed = witnesses;
@@ -97,7 +105,7 @@ final class DiskCounter {
       stored = readCount();
     } else {
       id = new DiskId(env.entropy().hex(8));
-      stored = new Count(0, 0, false, false);
+      stored = new Count(0, 0, false, false, false);
       COUNT.write(env.disk(), COUNT_PATH, stored);
     }
     ID_PATHS.stream()
@@ -106,11 +114,14 @@ final class DiskCounter {
     eraAtBoot = stored.era();
     run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt());
     judged = known.isEmpty() || witnesses().isEmpty();
-    stored = new Count(Math.max(0, stored.count()), eraAtBoot, !judged, stored.foundOldLate());
+    stored =
+        new Count(
+            Math.max(0, stored.count()), eraAtBoot, !judged, stored.refuted(), stored.everOld());
+    refuted = stored.refuted();
     if (judged) {
       era.complete(eraAtBoot);
     }
-    if (eraAtBoot != 0 || stored.foundOldLate()) {
+    if (eraAtBoot != 0 || stored.everOld()) {
       foundOld.complete(null);
     }
   }
@@ -154,6 +165,15 @@ final class DiskCounter {
         });
   }
 
+  /** Ends the doubt on an operator's word, unless the disk is known to be old. Gives whether. */
+  CompletableFuture<Boolean> vouch() {
+    return loop.compose(
+        () ->
+            refuted && !judged
+                ? CompletableFuture.completedFuture(false)
+                : trust().thenApply(_ -> true));
+  }
+
   /** Counts once more, so that no copy made while the node ran passes for the disk. */
   CompletableFuture<Void> close() {
     return loop.compose(
@@ -187,7 +207,7 @@ final class DiskCounter {
       return COUNT.read(env.disk(), COUNT_PATH).orElseThrow(() -> new DamagedException(COUNT_PATH));
     } catch (DamagedException damage) {
       LOG.warn("{} The disk is treated as an old copy.", damage.getMessage());
-      return new Count(-1, witnesses().isEmpty() ? 0 : newEra(), false, false);
+      return new Count(-1, witnesses().isEmpty() ? 0 : newEra(), false, false, false);
     }
   }
 
@@ -243,9 +263,8 @@ final class DiskCounter {
       cut.running().stream().map(NodeId::new).forEach(runningAtCut::add);
       runningAtCut.add(witness);
     }
-    if (answer.earlierCount() > run.foundCount() && !provedOld) {
-      provedOld = true;
-      recordRollback();
+    if (answer.earlierCount() > run.foundCount()) {
+      recordRollback(witness);
     }
     if (answer.earlierCount() >= stored.count()) {
       write(old -> old.atLeast(answer.earlierCount() + 1));
@@ -253,12 +272,15 @@ final class DiskCounter {
     weighVouchers();
   }
 
-  private void recordRollback() {
-    if (judged) {
-      LOG.warn("This data folder was trusted, but a witness now shows that it was an old copy.");
-      record(old -> new Count(old.count(), old.era(), old.inDoubt(), true), () -> {});
-    } else {
-      LOG.warn("This data folder is an old copy. Its replicas will not vote until they catch up.");
+  // Nodes that were all restored together are old to outsiders alone. Leaving them in doubt lets
+  // them go on, since a unanimous election finds all that is left.
+  private void recordRollback(NodeId witness) {
+    if (!refuted) {
+      refuted = true;
+      LOG.warn("This data folder is an old copy.");
+      record(Count::shownOld, () -> {});
+    }
+    if (!outsiders.test(witness)) {
       judge(old -> old.judged(newEra()));
     }
   }
@@ -281,7 +303,7 @@ final class DiskCounter {
   }
 
   private void believeVouchers() {
-    if (!judged) {
+    if (!judged && !refuted) {
       stoppedBeforeCut.removeAll(runningAtCut);
       longDead = Set.copyOf(stoppedBeforeCut);
       judge(old -> old.judged(old.era()));
@@ -301,7 +323,7 @@ final class DiskCounter {
         write(change),
         _ -> {
           then.run();
-          if (stored.era() != 0 || stored.foundOldLate()) {
+          if (stored.era() != 0 || stored.everOld()) {
             foundOld.complete(null);
           }
         },

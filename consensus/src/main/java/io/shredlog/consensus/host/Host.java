@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The one implementation of {@link GroupHost}: it routes messages and ticks to replicas. */
@@ -33,7 +34,11 @@ public final class Host implements GroupHost {
   private final Timer ticks;
 
   /** See {@link GroupHost#start}. */
-  public Host(Env env, LogStore.Factory logs, Supplier<List<NodeId>> witnesses) {
+  public Host(
+      Env env,
+      LogStore.Factory logs,
+      Supplier<List<NodeId>> witnesses,
+      Predicate<NodeId> outsiders) {
     this.env = env;
     this.logs = logs;
     var transport = new Transport(env);
@@ -43,7 +48,7 @@ public final class Host implements GroupHost {
             new SharedVotes(env),
             new ElectionLimit(),
             new FitnessExchange(env, this::peers));
-    counter = new DiskCounter(env, witnesses);
+    counter = new DiskCounter(env, witnesses, outsiders);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
@@ -79,8 +84,16 @@ public final class Host implements GroupHost {
   }
 
   @Override
-  public CompletableFuture<Void> vouchForDisk() {
-    return trustDisk().thenRun(() -> replicas.values().forEach(HostedReplica::vouchedFor));
+  public CompletableFuture<Boolean> vouchForDisk() {
+    return counter
+        .vouch()
+        .thenApply(
+            taken -> {
+              if (taken) {
+                replicas.values().forEach(HostedReplica::vouchedFor);
+              }
+              return taken;
+            });
   }
 
   @Override

@@ -102,12 +102,19 @@ final class HostedReplica<R> implements Replica<R> {
           machine.attach(this);
           snapshots.restore();
         });
-    counter.era().thenAccept(era -> chores.post(() -> {
-      // What it lost must be more recent than the deaths, or only the dead may have it.
-      boolean lostLittle = endedInDoubt && log.lastIndex() >= Math.max(1, committed.index());
-      core.afterPowerCut(counter.longDead(), lostLittle);
-      core.witnessed(era);
-    }));
+    counter
+        .era()
+        .thenAccept(
+            era ->
+                chores.post(
+                    () -> {
+                      // What it lost must be more recent than the deaths, or only the dead may have
+                      // it.
+                      boolean lostLittle =
+                          endedInDoubt && log.lastIndex() >= Math.max(1, committed.index());
+                      core.afterPowerCut(counter.longDead(), lostLittle);
+                      core.witnessed(era);
+                    }));
     tick();
   }
 

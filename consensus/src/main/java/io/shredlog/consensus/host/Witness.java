@@ -134,7 +134,8 @@ final class Witness {
     nodes.putAll(stored.nodes());
     running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
     awaited.addAll(running);
-    lastStop = new Roll(running, nodes.keySet().stream().filter(node -> !awaited.contains(node)).toList());
+    lastStop =
+        new Roll(running, nodes.keySet().stream().filter(node -> !awaited.contains(node)).toList());
   }
 
   private Answer answer(int node, Report report) {
@@ -182,7 +183,9 @@ final class Witness {
     }
     Long lastNanos = heardNanos.get(node);
     if (lastNanos == null) {
-      return stoppedWithThisNode(node, report, known) && !run.foundInDoubt() ? Gap.SHARED : Gap.UNKNOWN;
+      return stoppedWithThisNode(node, report, known) && !run.foundInDoubt()
+          ? Gap.SHARED
+          : Gap.UNKNOWN;
     }
     Arrival before = arrivals.get(node);
     if (lastNanos < awakeNanos || unheard > UNREPORTED_COUNTS) {

@@ -32,6 +32,7 @@ final class AuditedCall {
           "keeper",
           "name",
           "node",
+          "nodes",
           "offset",
           "partition",
           "reads",

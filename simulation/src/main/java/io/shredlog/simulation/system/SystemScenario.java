@@ -85,7 +85,7 @@ public final class SystemScenario implements Nemesis.Target {
             RoleCuts.required(),
             Stream.of(
                 Nemesis.OLD_DISK_OVERLAP,
- Disasters.ONE_LONG_DEAD,
+                Disasters.ONE_LONG_DEAD,
                 "migration: retired",
                 "migration: retired again",
                 "migration: migrate/pause",
