@@ -191,10 +191,23 @@ final class ApacheKafka implements AutoCloseable {
 
   /** Copies the only broker's disk as it is at this moment. */
   Path image() {
-    Path image = folder.resolve("image-" + Uuid.randomUuid());
     brokers.getLast().signal("STOP");
-    Folders.copy(folder.resolve("data-0"), image);
+    Path image = copyOfDisk();
     brokers.getLast().signal("CONT");
+    return image;
+  }
+
+  /** The same between a stop and a start, so that a restored broker repeats the next epochs. */
+  Path coldImage() {
+    stop();
+    Path image = copyOfDisk();
+    start();
+    return image;
+  }
+
+  private Path copyOfDisk() {
+    Path image = folder.resolve("image-" + Uuid.randomUuid());
+    Folders.copy(folder.resolve("data-0"), image);
     return image;
   }
 

@@ -79,6 +79,52 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
+  void aRunningImportNoticesARestoredSourceThatUsesTheSameEpochAgain() throws Exception {
+    create("repeated", 1);
+    write(kafka.account("w"), "repeated", 0, 50);
+    importTopic("repeated");
+    Path image = kafka.coldImage();
+    write(kafka.account("w"), "repeated", 0, 50);
+    Program.await(() -> checked("repeated") == 100, () -> status("repeated").toString());
+
+    cluster.nodes().forEach(Server::freeze);
+    try {
+      kafka.restore(image);
+      write(kafka.account("w"), "repeated", 0, 7);
+      write(kafka.account("w"), "repeated", 0, 93);
+    } finally {
+      cluster.nodes().forEach(Server::thaw);
+    }
+
+    assertThat(awaitAlarm("repeated", "import-stopped")).contains("truncated");
+  }
+
+  @Test
+  void afterPromotionOnlyAGroupThatWasStillAtTheSourceWaitsForIt() throws Exception {
+    TopicPartition partition = create("left", 1);
+    write(kafka.account("w"), "left", 0, 100);
+    commitAtSource("stopped", partition, 70);
+    importTopic("left");
+    try (var straggler = kafka.account("straggler").consumer("max.poll.records=10")) {
+      straggler.subscribe(List.of("left"));
+      Polls.records(straggler, 10);
+      straggler.commitSync();
+      shredlog.run("stream", "promote", "left", "--yes");
+    }
+    source.deleteTopics(List.of("left")).all().get();
+
+    assertThat(committedHere("stopped", partition)).isEqualTo(70);
+    try (var consumer = Account.on(cluster, "straggler").consumer()) {
+      consumer.subscribe(List.of("left"));
+      assertThat(consumer.poll(A_WHILE)).isEmpty();
+
+      shredlog.run("stream", "accept-positions", "left", "--all", "--yes");
+
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(10);
+    }
+  }
+
+  @Test
   void aGroupWaitsWhileTheSourceIsOutOfReachAndThenResumesAtItsLastCommit() throws Exception {
     TopicPartition partition = create("cut-off", 1);
     write(kafka.account("w"), "cut-off", 0, 1000);

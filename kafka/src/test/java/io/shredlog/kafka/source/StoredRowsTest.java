@@ -2,6 +2,8 @@ package io.shredlog.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
 import io.shredlog.runtime.Codec;
 import java.util.Base64;
 import java.util.List;
@@ -40,6 +42,40 @@ class StoredRowsTest {
         new Checked("ab", 2, 9, Map.of("order", 5L), 3, null),
         Checked.class,
         "v2hzdHJlYW1JZGJhYmlwYXJ0aXRpb24CZ3Rocm91Z2gJZmV2ZW50c79lb3JkZXIF/2dza2lwcGVkA/8=");
+  }
+
+  @Test
+  void aComparisonThatKeptNoLastEventStartsAgainUnlessItsImportIsPromoted() {
+    var stored = new Checked("ab", 0, 9, Map.of("order", 5L), 3, null);
+    var rows =
+        new Rows() {
+          @Override
+          @SuppressWarnings("unchecked")
+          public <V> V get(Table<V> table, String key) {
+            return (V) stored;
+          }
+
+          @Override
+          public <V> List<V> withPrefix(Table<V> table, String prefix) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    var source = new Import.Address("kafka:9092", "old", null);
+    var row =
+        new Import(
+            "orders",
+            "ab",
+            7,
+            source,
+            "topic",
+            List.of(1L),
+            null,
+            false,
+            null,
+            Import.Groups.UNTOLD);
+
+    assertThat(Checked.of(rows, row, 0)).isEqualTo(new Checked("ab", 0, 1, Map.of(), 0, null));
+    assertThat(Checked.of(rows, row.promotedAt(List.of(9L), row.groups()), 0)).isEqualTo(stored);
   }
 
   private static <T> void assertStored(T row, Class<T> type, String base64) {
