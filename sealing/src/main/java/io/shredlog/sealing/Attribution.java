@@ -52,7 +52,7 @@ final class Attribution {
 
   /** The last event's type. */
   String type() {
-    return classifier.type;
+    return classifier.typeWithoutValue != null ? classifier.typeWithoutValue : walk.entity.name();
   }
 
   /** The people that the last event names. */
@@ -135,7 +135,7 @@ final class Attribution {
       } else if (part < 0 && people == 1 && !stranger) {
         drifted = true;
         holes.addCopy(found, hole, Holes.EVERYONE);
-      } else if (part < 0 || !walk.empty.get(hole)) {
+      } else if (part < 0 || !walk.isEmpty(hole)) {
         if (reason == null) {
           reason = part < 0 ? Reason.UNDECLARED_FIELD : Reason.NO_ID;
           reasonPath = walk.foundPaths == null ? "" : walk.foundPaths.get(hole);

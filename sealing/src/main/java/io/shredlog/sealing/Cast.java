@@ -111,6 +111,11 @@ final class Cast {
     }
   }
 
+  /** Whether the part already has an id that comes before this rank. */
+  boolean outranks(int part, int rank) {
+    return parts.get(part, RANK) < rank;
+  }
+
   void offerGone(int part, int rank) {
     offer(part, rank, GONE.hi(), GONE.lo());
   }

@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonDocument;
+import io.shredlog.sealing.json.JsonRepair;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.json.Skeletons;
@@ -9,6 +10,7 @@ import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.FieldPath.Area;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +29,24 @@ final class Classifier {
    */
   private record Source(FieldPath path, List<NameTable<Boolean>> steps, boolean shaped) {}
 
+  /** A scalar, and the document that it is in. */
+  private record Located(JsonDocument document, int value) {
+    int start() {
+      return document.tape.start(value);
+    }
+  }
+
   final JsonDocument value = new JsonDocument();
   final Skeletons.Fit fit = new Skeletons.Fit();
 
-  /** How the reading of the last event's value ended, or null if there was no need of one. */
+  /** How the scan of the last event's value ended, or null if it needed no scan. */
   JsonTape.@Nullable Result json;
 
   /** The last event's shape, if it is a known one. The tape then holds nothing of the event. */
   @Nullable Shape shape;
 
-  /** The last event's type. It is its entity's name, unless a version 1 policy lists no_value. */
-  String type = Policy.UNKNOWN_TYPE;
+  /** The type of the last event, if it had no value. Its entity may still be no_value. */
+  @Nullable String typeWithoutValue;
 
   /** Where in the record the type that the policy takes starts, or -1. */
   int typeStart;
@@ -45,6 +54,7 @@ final class Classifier {
   private final Policy source;
   private final CompiledPolicy policy;
   private final Source[] sources;
+  private final Source[] headerSources;
   private final Entity unlisted;
   private final Skeletons<Shape> untyped;
   private final JsonDocument key = new JsonDocument();
@@ -74,6 +84,10 @@ final class Classifier {
                         path.nameTables(),
                         path.equals(first) && !path.steps().contains(FieldPath.Step.INSIDE)))
             .toArray(Source[]::new);
+    this.headerSources =
+        Arrays.stream(sources)
+            .filter(where -> where.path().area() == Area.HEADER)
+            .toArray(Source[]::new);
   }
 
   /** With {@code needsTape}, even a known shape is scanned. */
@@ -81,6 +95,7 @@ final class Classifier {
     json = null;
     shape = null;
     shapes = null;
+    typeWithoutValue = null;
     typeStart = -1;
     typeValue = -1;
     if (events.valueLength(event) <= 0) {
@@ -95,10 +110,9 @@ final class Classifier {
       // Another document of this skeleton could have a type where this one has a null.
       shapes = null;
     }
-    if (entity.json() && json == null) {
+    if (entity.json() && json == null && shape == null) {
       read(source.shapesOf(entity), events, event, needsTape);
     }
-    type = entity.name();
     return entity;
   }
 
@@ -110,7 +124,7 @@ final class Classifier {
       Entity marked = listedIn(events, event, mark);
       entity = marked == null ? policy.unknown() : marked;
     }
-    type = entity.name();
+    typeWithoutValue = entity.name();
     return mark < 0 && policy.version() == 1 && policy.listsNoValue() ? policy.noValue() : entity;
   }
 
@@ -160,6 +174,17 @@ final class Classifier {
   }
 
   private @Nullable Entity inJson(Source where, JsonDocument root) {
+    Located type = locate(where, root);
+    if (type == null) {
+      return null;
+    }
+    typeValue = where.shaped() ? type.value() : -1;
+    JsonDocument document = type.document();
+    return take(
+        document.tape.byText(type.value(), policy.byName()), document.inRecord(type.start()));
+  }
+
+  private static @Nullable Located locate(Source where, JsonDocument root) {
     JsonDocument document = root;
     int at = 0;
     for (int step = 0; step < where.steps().size() && at >= 0; step++) {
@@ -170,12 +195,8 @@ final class Classifier {
         at = document.tape.member(at, where.steps().get(step));
       }
     }
-    if (at < 0 || document.tape.isContainer(at) || document.tape.isNull(at)) {
-      return null;
-    }
-    typeValue = where.shaped() ? at : -1;
-    return take(
-        document.tape.byText(at, policy.byName()), document.inRecord(document.tape.start(at)));
+    boolean present = at >= 0 && !document.tape.isContainer(at) && !document.tape.isNull(at);
+    return present ? new Located(document, at) : null;
   }
 
   private Entity take(@Nullable Entity listed, int start) {
@@ -194,9 +215,10 @@ final class Classifier {
    */
   List<Entity> candidates(JsonDocument rebuilt) {
     for (Source where : sources) {
-      Entity entity = where.path().area() == Area.JSON ? inJson(where, rebuilt) : null;
-      if (entity != null && isListed(entity) && !entity.name().equals(Policy.ANY_TYPE)) {
-        return List.of(entity);
+      Located type = where.path().area() == Area.JSON ? locate(where, rebuilt) : null;
+      if (type != null && type.document().bytes()[type.start()] != JsonRepair.UNREADABLE) {
+        Entity listed = type.document().tape.byText(type.value(), policy.byName());
+        return List.of(listed != null ? listed : unlisted);
       }
     }
     return policy.declared();
@@ -239,8 +261,8 @@ final class Classifier {
   }
 
   boolean isTypeHeader(EventBatch events, int event, int header) {
-    for (Source where : sources) {
-      if (where.path().area() == Area.HEADER && isNamed(where, events, event, header)) {
+    for (Source where : headerSources) {
+      if (isNamed(where, events, event, header)) {
         return true;
       }
     }
@@ -263,9 +285,11 @@ final class Classifier {
       @Nullable Skeletons<Shape> known, EventBatch events, int event, boolean needsTape) {
     int start = events.valueStart(event);
     int length = events.valueLength(event);
-    shapes = known;
     shape = needsTape || known == null ? null : known.find(events.bytes(), start, length, fit);
-    json = shape != null ? JsonTape.Result.VALID : value.scan(events.bytes(), start, length);
+    if (shape == null) {
+      shapes = known;
+      json = value.scan(events.bytes(), start, length);
+    }
   }
 
   private @Nullable Entity listedIn(EventBatch events, int event, int header) {

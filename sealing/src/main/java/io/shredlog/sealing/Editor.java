@@ -101,15 +101,17 @@ final class Editor {
 
   /** Writes the event's body. The caller then appends that many more headers of its own. */
   void write(String type, int moreHeaders, Bytes out) {
-    int edit;
-    if (isJson(0, true)) {
-      edit = writeJson(0, true, events.keyStart(event), events.keyLength(event), out);
+    int edit = endOfJson(0, true);
+    if (edit > 0) {
+      writeJson(0, edit, events.keyStart(event), events.keyLength(event), out);
     } else {
       edit = writeField(0, is(0, Kind.KEY), events.keyStart(event), events.keyLength(event), out);
     }
     valueFieldStart = out.size();
-    if (isJson(edit, false)) {
-      edit = writeJson(edit, false, events.valueStart(event), events.valueLength(event), out);
+    int afterJson = endOfJson(edit, false);
+    if (afterJson > edit) {
+      writeJson(edit, afterJson, events.valueStart(event), events.valueLength(event), out);
+      edit = afterJson;
     } else {
       edit +=
           writeField(
@@ -156,10 +158,8 @@ final class Editor {
     return edit < edits.size() && holes.kind(firstHole + edit) == kind;
   }
 
-  private boolean isJson(int edit, boolean inKey) {
-    return edit < edits.size()
-        && holes.kind(firstHole + edit).isJson()
-        && holes.kind(firstHole + edit).isKeyJson() == inKey;
+  private int endOfJson(int edit, boolean inKey) {
+    return holes.endOfJson(firstHole + edit, firstHole + edits.size(), inKey) - firstHole;
   }
 
   private boolean is(int edit, Kind kind, int header) {
@@ -180,18 +180,17 @@ final class Editor {
     return isHole ? 1 : 0;
   }
 
-  /** Writes the key or the value, and returns the first edit after its own. */
-  private int writeJson(int first, boolean inKey, int jsonStart, int jsonLength, Bytes out) {
-    int length = jsonLength;
-    int end = first;
-    for (; isJson(end, inKey); end++) {
-      int fillLength = edits.get(end, FILL_LENGTH);
-      length += fillLength == KEEP ? 0 : fillLength - holes.length(firstHole + end);
-    }
+  /** Writes the key or the value, with a range of edits. */
+  private void writeJson(int first, int end, int jsonStart, int jsonLength, Bytes out) {
     if (jsonLength < 0) {
       // Kafka does not show the key to a value's deserializer.
       out.putVarint(jsonLength);
-      return end;
+      return;
+    }
+    int length = jsonLength;
+    for (int edit = first; edit < end; edit++) {
+      int fillLength = edits.get(edit, FILL_LENGTH);
+      length += fillLength == KEEP ? 0 : fillLength - holes.length(firstHole + edit);
     }
     out.putVarint(length);
     int copied = jsonStart;
@@ -204,7 +203,6 @@ final class Editor {
       }
     }
     out.put(events.bytes(), copied, jsonStart + jsonLength - copied);
-    return end;
   }
 
   private void writeProducerHeaders(int first, Bytes out) {

@@ -20,12 +20,18 @@ final class Holes {
 
     static final Kind[] ALL = values();
 
+    private static final int IN_FORMAT_ONE = KEY_JSON_VALUE.ordinal();
+    private static final int IN_KEY_JSON =
+        1 << KEY_JSON_VALUE.ordinal() | 1 << KEY_JSON_NAME.ordinal();
+    private static final int IN_JSON =
+        IN_KEY_JSON | 1 << JSON_VALUE.ordinal() | 1 << JSON_NAME.ordinal();
+
     boolean isJson() {
-      return this == JSON_VALUE || this == JSON_NAME || isKeyJson();
+      return (IN_JSON >> ordinal() & 1) != 0;
     }
 
     boolean isKeyJson() {
-      return this == KEY_JSON_VALUE || this == KEY_JSON_NAME;
+      return (IN_KEY_JSON >> ordinal() & 1) != 0;
     }
 
     boolean isInKey() {
@@ -38,7 +44,7 @@ final class Holes {
 
     /** How many kinds a version of the stored format has. */
     static int countIn(int format) {
-      return format == 1 ? KEY_JSON_VALUE.ordinal() : ALL.length;
+      return format == 1 ? IN_FORMAT_ONE : ALL.length;
     }
   }
 
@@ -71,7 +77,20 @@ final class Holes {
   }
 
   void addCopy(Holes from, int hole, int owner) {
-    add(from.kind(hole), from.start(hole), from.length(hole), from.rows.get(hole, POSITION), owner);
+    rows.set(rows.addCopy(from.rows, hole), OWNER, owner);
+  }
+
+  /**
+   * The end of the run of holes from this one that are all in the key's JSON, or all in the
+   * value's.
+   */
+  int endOfJson(int first, int end, boolean inKey) {
+    int kinds = inKey ? Kind.IN_KEY_JSON : Kind.IN_JSON & ~Kind.IN_KEY_JSON;
+    int hole = first;
+    while (hole < end && (kinds >> rows.get(hole, KIND) & 1) != 0) {
+      hole++;
+    }
+    return hole;
   }
 
   Kind kind(int hole) {

@@ -21,6 +21,13 @@ final class IntRows {
     return size++;
   }
 
+  /** Adds a copy of a row of a table with as many columns, and returns its number. */
+  int addCopy(IntRows from, int row) {
+    int copy = add();
+    System.arraycopy(from.cells, row * columns, cells, copy * columns, columns);
+    return copy;
+  }
+
   int get(int row, int column) {
     return cells[row * columns + column];
   }

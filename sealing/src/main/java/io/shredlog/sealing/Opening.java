@@ -231,8 +231,10 @@ public final class Opening {
     int valueEnd = place + events.valueLength(event);
     for (int left = cursor.varint(1, cursor.remaining()); left > 0; left--) {
       int tag = cursor.varint(0, count * kinds - 1);
-      Kind kind = Kind.ALL[tag % kinds];
-      int envelope = firstEnvelope + tag / kinds;
+      // Dividing by a constant is several times quicker.
+      int nth = kinds == Kind.ALL.length ? tag / Kind.ALL.length : tag / Kind.countIn(1);
+      Kind kind = Kind.ALL[tag - nth * kinds];
+      int envelope = firstEnvelope + nth;
       if (kind.isKeyJson() && events.keyLength(event) < 0) {
         cursor.varint(0, Integer.MAX_VALUE);
         holes.add(kind, 0, 0, 0, envelope);

@@ -164,8 +164,11 @@ public final class Plan {
       if (holes.owner(hole) == Holes.EVERYONE) {
         needsAll = true;
       } else {
-        needKey(first + rows * holes.owner(hole));
-        needKey(first + rows * holes.owner(hole) + rows - 1);
+        int row = first + rows * holes.owner(hole);
+        needKey(row);
+        if (rows == 2) {
+          needKey(row + 1);
+        }
       }
     }
     for (int row = first; needsAll && row < keyEntries.size(); row++) {

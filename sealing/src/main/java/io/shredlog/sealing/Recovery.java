@@ -91,7 +91,7 @@ final class Recovery {
       undeclared |= owner == Walk.UNDECLARED;
       ownerless |=
           part >= 0
-              && !walk.empty.get(hole)
+              && !walk.isEmpty(hole)
               && (walk.cast.person(part) < 0 || walk.unreadable.get(part));
     }
     boolean lost = repairs.stream().anyMatch(JsonRepair::lostText);

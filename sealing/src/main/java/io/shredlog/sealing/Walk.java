@@ -37,11 +37,11 @@ final class Walk {
 
   private static final int MOST_JSON_HOLES = 250_000;
 
+  /** The entity whose rules are being followed. */
+  Entity entity;
+
   final Cast cast = new Cast();
   final Holes found = new Holes();
-
-  /** The holes that are an empty string, object or list. */
-  final BitSet empty = new BitSet();
 
   /** What is wrong with a document in the key or in a string, or with the number of holes. */
   @Nullable Reason damage;
@@ -55,6 +55,9 @@ final class Walk {
   /** The parts whose id is there and could not be read, in a document that was rebuilt. */
   final BitSet unreadable = new BitSet();
 
+  // The holes that were walked to, and whose JSON is empty. Their spans may be escaped.
+  private final BitSet empty = new BitSet();
+
   private final Classifier classifier;
   private final IdReader ids;
   private final JsonDocument key = new JsonDocument();
@@ -63,7 +66,6 @@ final class Walk {
   private final int[] trail = new int[128];
   private final JsonTape[] tapes = new JsonTape[128];
 
-  private Entity entity;
   private @Nullable ErasedPaths erased;
   private int[] slots = new int[4];
   private int jsonHoles;
@@ -92,7 +94,9 @@ final class Walk {
     this.erased = erased;
     cast.reset(entity.idPrefixes().size());
     found.clear();
-    empty.clear();
+    if (!empty.isEmpty()) {
+      empty.clear();
+    }
     jsonHoles = 0;
     damage = null;
     int start = events.keyStart(event);
@@ -175,7 +179,6 @@ final class Walk {
       int start = classifier.fit.position(spot.start());
       int length = classifier.fit.position(spot.end()) - start;
       if (isPersonal(spot.place(), spot.rule(), bytes, start, length, spot.slots())) {
-        noteIfEmpty(bytes, start, length);
         hole(Kind.JSON_VALUE, start, length, 0, spot.rule(), spot.place(), spot.slots());
       }
     }
@@ -294,7 +297,7 @@ final class Walk {
       }
     }
     if (isPersonal(place, applied, document.bytes(), start, length, slots)) {
-      noteIfEmpty(document.bytes(), start, length);
+      empty.set(found.size(), JsonText.isEmpty(document.bytes(), start, length));
       hole(
           inKey ? Kind.KEY_JSON_VALUE : Kind.JSON_VALUE,
           from,
@@ -323,10 +326,12 @@ final class Walk {
     return !harmless && !rule.isClear();
   }
 
-  private void noteIfEmpty(byte[] json, int start, int length) {
-    if (JsonText.isEmpty(json, start, length)) {
-      empty.set(found.size());
+  /** Whether a hole is an empty string, object or list. */
+  boolean isEmpty(int hole) {
+    if (found.kind(hole) == Kind.JSON_VALUE && classifier.shape != null && repairs == null) {
+      return JsonText.isEmpty(bytes, found.start(hole), found.length(hole));
     }
+    return found.kind(hole).isJson() ? empty.get(hole) : found.length(hole) == 0;
   }
 
   /** The cast's slots where the trail has led: the owner's, and then one for each source of ids. */
@@ -407,9 +412,6 @@ final class Walk {
       return;
     }
     if (!isHarmless(place, start, length) && !place.value().isClear()) {
-      if (length == 0) {
-        empty.set(found.size());
-      }
       hole(kind, start, length, position, place.value(), place, slots);
     }
   }
@@ -445,8 +447,12 @@ final class Walk {
   }
 
   private void offer(IdSource source, int slot) {
+    int part = cast.part(slot);
+    if (cast.outranks(part, source.rank())) {
+      return;
+    }
     ids.hash(entity.idPrefixes().get(source.role()));
-    cast.offer(cast.part(slot), source.rank(), ids.hash.hi, ids.hash.lo);
+    cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
     if (ids.former != null) {
       cast.formerIds.putIfAbsent(new KeyId(ids.hash.hi, ids.hash.lo), ids.former);
     }

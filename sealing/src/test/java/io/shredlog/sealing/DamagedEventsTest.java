@@ -72,6 +72,8 @@ class DamagedEventsTest {
           {'type':'order','row':'{\\'id\\':5,\\'email\\':\\'a | 5 | false
           {'type':'order','row':'{\\'id\\':5,\\'email\\':\\'a'} | 5 | false
           {'type':'order','seller_id':2,'row':'{\\'email\\':\\'a\\',\\'id\\':5'} | 2 | true
+          {'type':'other','buyer_id':7,'name':'A | | true
+          {'buyer_id':7,'name':'A','type':'vis | 7 | false
           junk | | true
           """)
   void wholeIdsAreRecoveredAndDoubtHoldsErasuresUp(String value, String ids, boolean doubt) {
