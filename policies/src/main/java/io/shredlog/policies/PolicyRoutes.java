@@ -3,6 +3,9 @@ package io.shredlog.policies;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.policies.survey.Survey;
+import io.shredlog.sealing.policy.FieldPath;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations behind {@code policy suggest}, {@code policy check} and quarantine. */
@@ -32,6 +35,7 @@ public final class PolicyRoutes {
    * @param endOffset where to stop at the latest; the server stops sooner after two seconds
    * @param policy a policy's YAML to dry-run
    * @param type with no policy, the path by which to sort events into types
+   * @param otherTypes the paths to try in turn for an event that has nothing there
    */
   public record SurveyRequest(
       String stream,
@@ -39,7 +43,15 @@ public final class PolicyRoutes {
       long offset,
       long endOffset,
       @Nullable String policy,
-      @Nullable String type) {}
+      @Nullable String type,
+      @Nullable List<String> otherTypes) {
+    List<FieldPath> typePaths() {
+      return Stream.concat(
+              Stream.ofNullable(type), Stream.ofNullable(otherTypes).flatMap(List::stream))
+          .map(FieldPath::parseType)
+          .toList();
+    }
+  }
 
   /** What was read, with the partition's present extent and the stream's number of partitions. */
   public record SurveyPage(

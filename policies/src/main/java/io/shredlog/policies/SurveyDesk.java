@@ -17,7 +17,6 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.policy.FieldPath;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -89,7 +88,7 @@ final class SurveyDesk {
           new Surveyor(
               keys.hasher(),
               request.policy() == null ? null : Policy.parse(request.policy()),
-              request.type() == null ? null : FieldPath.parseType(request.type()));
+              request.typePaths());
     }
 
     CompletableFuture<SurveyPage> step() {

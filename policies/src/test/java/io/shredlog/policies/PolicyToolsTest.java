@@ -1,48 +1,25 @@
 package io.shredlog.policies;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.shredlog.policies.Tools.check;
+import static io.shredlog.policies.Tools.event;
+import static io.shredlog.policies.Tools.many;
+import static io.shredlog.policies.Tools.masked;
+import static io.shredlog.policies.Tools.suggest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.shredlog.policies.check.CheckReport;
 import io.shredlog.policies.check.CheckReport.Fate;
 import io.shredlog.policies.check.CheckReport.FieldReport;
-import io.shredlog.policies.check.Checker;
-import io.shredlog.policies.suggest.Drafter;
-import io.shredlog.policies.survey.Survey;
-import io.shredlog.policies.survey.Surveyor;
 import io.shredlog.records.Event;
-import io.shredlog.records.EventBatch;
-import io.shredlog.runtime.Codec;
 import io.shredlog.sealing.Finding.Reason;
-import io.shredlog.sealing.Form;
-import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.PersonHasher;
-import io.shredlog.sealing.PersonId;
-import io.shredlog.sealing.Plan;
-import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.StreamRules;
-import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PolicyToolsTest {
-  private static final PersonHasher HASHER = new PersonHasher(new byte[16]);
-  private static final Codec<Survey> WIRE = Codec.cbor(Survey.class);
-
-  private static Event event(String key, String json, Object... values) {
-    return Event.of(0, key, json.replace('\'', '"').formatted(values));
-  }
-
-  private static List<Event> many(int count, IntFunction<Event> event) {
-    return IntStream.range(0, count).mapToObj(event).toList();
-  }
-
   /** Every personal value contains "canary" and the number of its person between underscores. */
   private static List<Event> untidyHistory() {
     var events = new ArrayList<Event>();
@@ -87,52 +64,6 @@ class PolicyToolsTest {
     return events;
   }
 
-  /** In pages, each sent over the wire, as a cluster does it. */
-  private static Survey survey(List<Event> events, Policy policy, FieldPath type) {
-    Survey all = Survey.empty();
-    for (int from = 0; from < events.size(); from += 500) {
-      var surveyor = new Surveyor(HASHER, policy, type);
-      surveyor.read(
-          EventBatch.of(events.subList(from, Math.min(events.size(), from + 500))),
-          Form.PRODUCED,
-          0);
-      all.merge(WIRE.decode(WIRE.encode(surveyor.survey())));
-    }
-    return all.finish();
-  }
-
-  private static String suggest(List<Event> events) {
-    FieldPath type = Drafter.guessTypePath(survey(events, null, null));
-    return Drafter.draft(survey(events, null, type), type);
-  }
-
-  private static CheckReport check(String policy, List<Event> events) {
-    return Checker.check(Policy.parse(policy), survey(events, Policy.parse(policy), null));
-  }
-
-  /** The text of the events once these people, or with none given everyone, are erased. */
-  private static String masked(String policy, List<Event> events, String... people) {
-    var plan = new Plan();
-    var keys = new KeyBatch();
-    var out = new EventBatch();
-    plan.scan(
-        new StreamRules(Policy.parse(policy), HASHER, HASHER.quarantine("s", 0)),
-        EventBatch.of(events),
-        Form.PRODUCED,
-        keys);
-    var erased =
-        List.of(people).stream().map(person -> HASHER.hash(PersonId.parse(person))).toList();
-    for (int entry = 0; entry < keys.size(); entry++) {
-      if (erased.isEmpty() || erased.contains(keys.id(entry))) {
-        keys.setErased(entry, 1);
-      } else {
-        keys.setNotErased(entry);
-      }
-    }
-    plan.mask(out);
-    return new String(out.bytes(), 0, out.sizeBytes(), UTF_8);
-  }
-
   @Test
   void draftForUntidyHistorySealsEachValueAsItsOwnPersons() {
     List<Event> history = untidyHistory();
@@ -170,16 +101,19 @@ class PolicyToolsTest {
                         i)));
     assertThat(draft)
         .contains("type: $.kind")
-        .containsPattern("CHECK: whose.*\\$.ship_to")
-        .doesNotContain("owns: [");
+        .containsPattern("unsure:\n.*Nothing shows whose.*\\$.ship_to");
   }
 
   @Test
-  void valuesThatAreNotJsonAreSealedWholeUnderTheKey() {
+  void valuesThatAreNotJsonAreAGuessEvenWhenTheKeyIsAKnownId() {
     List<Event> photos =
         many(50, i -> Event.of(0, "user-" + i, "canary bytes").withHeader("event-type", "photo"));
-    String draft = suggest(photos);
-    assertThat(draft).contains("header:event-type", "id: key", "owns: [value]");
+    var all = new ArrayList<>(photos);
+    all.addAll(
+        many(50, i -> event(null, "{'user_id':'user-%d'}", i).withHeader("event-type", "visit")));
+    String draft = suggest(all);
+    assertThat(draft)
+        .contains("photo: We can't see inside", "header:event-type", "id: key", "owns: [value]");
     assertThat(masked(draft, photos.subList(7, 8), "user-7")).doesNotContain("canary");
   }
 

@@ -73,14 +73,15 @@ class UntidyHistoryTest {
       assertThat(new DiskScan("canary").findsAny(cluster.folder())).isTrue();
 
       String draft = shredlog.run("policy", "suggest", "old").out();
-      assertThat(draft).doesNotContain("canary");
+      assertThat(draft).doesNotContain("canary", "unsure");
       Path refusing =
           shelf.file(
-              "refusing.yaml", draft.replace("unattributed: quarantine", "unattributed: refuse"));
+              "refusing.yaml",
+              draft.replace("unattributed: quarantine-history", "unattributed: refuse"));
       Shredlog.Result refused = shredlog.attempt("policy", "check", "old", "--policy", refusing);
       assertThat(refused.exitCode()).isOne();
       assertThat(refused.text()).contains("malformed-json", "20 events").doesNotContain("canary");
-      Path policy = shelf.file("policy.yaml", draft);
+      Path policy = shelf.file("policy.yaml", draft.replace("quarantine-history", "quarantine"));
       JsonNode report = shredlog.json("policy", "check", "old", "--policy", policy);
       assertThat(report.path("events").asInt()).isEqualTo(history.size());
       assertThat(report.path("unattributed").asInt()).as(draft).isEqualTo(20);
@@ -114,7 +115,8 @@ class UntidyHistoryTest {
       String before = text(history.get(i));
       String after = text(read.get(i));
       boolean broken = history.get(i).value() != null && !history.get(i).valueText().endsWith("}");
-      if (broken) {
+      // An event that is only cut short still says whose it is.
+      if (broken && (!before.contains("buyer_id") || before.contains("canary" + ERASED + "_"))) {
         assertThat(read.get(i).value()).isNull();
       } else if (before.contains("canary" + ERASED + "_")) {
         assertThat(after).doesNotContain("canary" + ERASED + "_");

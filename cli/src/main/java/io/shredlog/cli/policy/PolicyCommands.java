@@ -9,6 +9,7 @@ import io.shredlog.policies.PolicyRoutes.Destruction;
 import io.shredlog.policies.check.CheckReport;
 import io.shredlog.policies.check.Checker;
 import io.shredlog.policies.suggest.Drafter;
+import io.shredlog.policies.suggest.TypeFinder;
 import io.shredlog.policies.survey.Survey;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Policy;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +55,7 @@ public final class PolicyCommands {
         description = "Read about this many, spread over history. By default, all.")
     long events = Long.MAX_VALUE;
 
-    final Survey survey(long most, @Nullable Policy policy, @Nullable FieldPath type)
+    final Survey survey(long most, @Nullable Policy policy, List<FieldPath> type)
         throws IOException {
       if (most < 1) {
         throw Refusal.invalid("--events must be 1 or more.");
@@ -66,55 +68,57 @@ public final class PolicyCommands {
     }
   }
 
-  @Command(name = "suggest", description = "Draft a policy from the data, erring toward sealing.")
+  @Command(name = "suggest", description = "Draft a policy from the data, and list its guesses.")
   static final class Suggest extends Surveying {
     private static final long EVENTS_TO_FIND_THE_TYPE = 20_000;
 
     @Option(
         names = "--type",
         paramLabel = "PATH",
-        description = "Where the entity type is, as $.type or header:NAME. By default, guessed.")
-    @Nullable String type;
+        description =
+            "Where the entity type is, as $.type or header:NAME. Repeat it to try several places. By default, guessed.")
+    @Nullable List<String> type;
 
     @Override
     protected void run() throws IOException {
-      FieldPath typePath =
+      List<FieldPath> typePaths =
           type != null
-              ? FieldPath.parseType(type)
-              : Drafter.guessTypePath(
-                  survey(Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, null));
-      if (typePath == null) {
+              ? type.stream().map(FieldPath::parseType).toList()
+              : TypeFinder.find(survey(Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, List.of()));
+      if (typePaths.isEmpty()) {
         say(
             "No field looks like the entity type, so the draft has one entity. If there is one, give --type.");
       }
-      String draft = Drafter.draft(survey(events, null, typePath), typePath);
-      print(Map.of("policy", draft), () -> draft);
+      String draft = Drafter.draft(survey(events, null, typePaths), typePaths);
+      List<String> unsure = Policy.parse(draft).unsure();
+      if (!unsure.isEmpty()) {
+        say("The draft has guesses. Settle each one under `unsure`, and then remove that list.");
+      }
+      print(Map.of("policy", draft, "unsure", unsure), () -> draft);
     }
   }
 
-  @Command(name = "check", description = "Dry-run a policy. Fails if it would refuse any event.")
+  @Command(
+      name = "check",
+      description =
+          "Dry-run a policy. Fails if it would refuse any event, or an id stands for many people.")
   static final class Check extends Surveying {
     @Option(names = "--policy", required = true, paramLabel = "FILE", description = "The policy.")
     Path file = Path.of("");
 
     @Option(
         names = "--strict",
-        description = "Also fail on quarantine, drift, or a clear field that looks personal.")
+        description = "Also fail on a draft's guesses, quarantine, drift, or any warning.")
     boolean strict;
 
     @Override
     protected void run() throws IOException {
       Policy policy = Policy.parse(Documents.text(file));
-      CheckReport report = Checker.check(policy, survey(events, policy, null));
+      CheckReport report = Checker.check(policy, survey(events, policy, List.of()));
       print(report, () -> CheckText.of(report));
-      if (report.unattributed() > 0 && !report.quarantines()) {
-        throw Refusal.conflict(
-            "The policy cannot attribute %d of the events. Declare their fields, or set `unattributed: quarantine`."
-                .formatted(report.unattributed()));
-      }
-      if (strict && (report.unattributed() + report.drifted() > 0 || report.hasSuspects())) {
-        throw Refusal.conflict(
-            "The policy does not pass a strict check. See the report's findings, drift and warnings.");
+      Optional<String> failure = report.failure(strict);
+      if (failure.isPresent()) {
+        throw Refusal.conflict(failure.get());
       }
     }
   }

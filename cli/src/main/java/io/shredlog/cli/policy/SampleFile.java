@@ -28,7 +28,7 @@ final class SampleFile {
 
   private SampleFile() {}
 
-  static Survey survey(Path file, long most, @Nullable Policy policy, @Nullable FieldPath type)
+  static Survey survey(Path file, long most, @Nullable Policy policy, List<FieldPath> type)
       throws IOException {
     if (!Files.isRegularFile(file)) {
       throw Refusal.notFound("There is no file " + file + ". Check the path.");

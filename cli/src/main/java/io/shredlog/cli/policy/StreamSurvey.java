@@ -28,14 +28,13 @@ final class StreamSurvey {
   private final AdminClient client;
   private final String stream;
   private final @Nullable String policy;
-  private final @Nullable String type;
+  private final List<String> types;
 
-  StreamSurvey(
-      AdminClient client, String stream, @Nullable Policy policy, @Nullable FieldPath type) {
+  StreamSurvey(AdminClient client, String stream, @Nullable Policy policy, List<FieldPath> types) {
     this.client = client;
     this.stream = stream;
     this.policy = policy == null ? null : policy.text();
-    this.type = type == null ? null : type.toString();
+    this.types = types.stream().map(FieldPath::toString).toList();
   }
 
   /** Reads about that many events, or all that there are now. */
@@ -102,6 +101,8 @@ final class StreamSurvey {
   }
 
   private SurveyRequest request(int partition, long from, long to) {
-    return new SurveyRequest(stream, partition, from, to, policy, type);
+    String first = types.isEmpty() ? null : types.getFirst();
+    return new SurveyRequest(
+        stream, partition, from, to, policy, first, types.stream().skip(1).toList());
   }
 }

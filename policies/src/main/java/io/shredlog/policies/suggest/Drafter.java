@@ -1,142 +1,128 @@
 package io.shredlog.policies.suggest;
 
+import static io.shredlog.sealing.Policy.ANY_TYPE;
+
+import io.shredlog.policies.evidence.Field;
 import io.shredlog.policies.survey.Shape;
 import io.shredlog.policies.survey.Survey;
 import io.shredlog.policies.survey.Survey.Sample;
 import io.shredlog.policies.survey.Trait;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Drafts a policy from a survey, erring toward sealing. A person must review what it writes. */
+/** Drafts a policy from a survey. Whatever it had to guess, it lists under {@code unsure}. */
 public final class Drafter {
-  private static final Pattern PLAIN_SCALAR = Pattern.compile("[\\w$][\\w.$-]*");
-  private static final String PREFACE =
-      """
-      # Drafted from field names and the look of values. Before using it:
-      # - read each `clear` list: those fields stay readable after an erasure;
-      # - settle each CHECK comment, and add a `kind` to people whose ids are a series of their own;
-      # - run `shredlog policy check`.
-      """;
+  private static final int MOST_TYPES_APART = 24;
 
-  private Drafter() {}
+  private final List<String> typePaths;
+  private final TreeMap<String, Sample> samples;
 
-  /** Where the entity type seems to be, in a survey that was made without one. */
-  public static @Nullable FieldPath guessTypePath(Survey survey) {
-    Sample all = survey.types().get(Survey.ONLY_TYPE);
-    if (all == null) {
-      return null;
-    }
-    return EntityDraft.fieldsOf(all, true)
-        .filter(
-            field ->
-                field.wildcards() == 0 && field.path().steps().size() <= 2 && typeRank(field) >= 0)
-        .filter(field -> 2 * field.shape().scalars() > all.events() && !field.hasPersonalValues())
-        .min(
-            Comparator.comparingLong((Field field) -> -10 * field.shape().scalars() / all.events())
-                .thenComparingInt(field -> field.path().steps().size())
-                .thenComparingInt(Drafter::typeRank))
-        .map(Field::path)
-        .orElse(null);
+  private Drafter(Survey survey, List<FieldPath> typePaths) {
+    this.typePaths = typePaths.stream().map(FieldPath::toString).toList();
+    this.samples = new TreeMap<>(survey.types());
   }
 
-  private static int typeRank(Field field) {
-    return Words.TYPE_FIELDS.indexOf(String.join(" ", field.words()));
+  /** The policy's YAML, for a survey that was made with these paths for the type. */
+  public static String draft(Survey survey, List<FieldPath> typePaths) {
+    return new Drafter(survey, typePaths).draft();
   }
 
-  /** The policy's YAML, for a survey that was made with this type's path. */
-  public static String draft(Survey survey, @Nullable FieldPath typePath) {
-    var types = new ArrayList<>(survey.types().keySet());
-    Sample unknown = survey.types().get(Policy.UNKNOWN_TYPE);
-    types.remove(Policy.UNKNOWN_TYPE);
-    if (types.stream().allMatch(Policy.NO_VALUE::equals)) {
+  private String draft() {
+    Sample untyped = samples.remove(Policy.UNKNOWN_TYPE);
+    if (samples.keySet().stream().allMatch(Policy.NO_VALUE::equals)) {
       throw Refusal.invalid(
           "No event has a type to draft rules for. Load some events, or give --type.");
     }
-    List<Shape> knownIds = knownIds(survey);
-    var notIds = new TreeSet<String>();
-    var yaml = new StringBuilder(PREFACE);
-    yaml.append(typePath == null ? "" : "type: " + scalar(typePath.toString()) + "\n")
-        .append("entities:\n");
-    survey
-        .types()
-        .forEach(
-            (type, sample) -> {
-              if (types.contains(type)) {
-                var draft = new EntityDraft(type, sample, typePath, knownIds);
-                write(type, sample, draft, yaml);
-                draft.people.forEach(
-                    person -> person.ids().forEach(id -> notIds.addAll(id.shape().placeholders())));
-              }
-            });
-    if (!notIds.isEmpty()) {
-      yaml.append("not_ids: ").append(list(notIds)).append('\n');
+    if (untyped != null && isWorthRules(untyped)) {
+      samples.put(ANY_TYPE, untyped);
+      untyped = null;
     }
-    if (unknown != null) {
-      yaml.append(
-          String.format(
-              Locale.ROOT,
-              "# CHECK: %,d events are not JSON or have no type.\n",
-              unknown.events()));
+    var types = new ArrayList<Events>();
+    samples.forEach((type, sample) -> types.add(Events.of(type, sample, typePaths)));
+    expectTombstones(types);
+    List<Shape> knownIds = knownIds(types);
+    if (types.size() > MOST_TYPES_APART) {
+      poolAlikeTypes(types, knownIds);
     }
-    return yaml.append(
-            "unattributed: quarantine # Or refuse, once `policy check` has no findings.\n")
-        .toString();
+    List<EntityDraft> drafts = types.stream().map(type -> new EntityDraft(type, knownIds)).toList();
+    IdSpaces.compare(drafts);
+    return DraftText.of(typePaths, drafts, untyped);
   }
 
-  private static List<Shape> knownIds(Survey survey) {
-    return survey.types().entrySet().stream()
-        .flatMap(
-            type ->
-                EntityDraft.fieldsOf(type.getValue(), true)
-                    .filter(field -> Person.soundsLikeId(type.getKey(), field)))
-        .map(Field::shape)
-        .toList();
+  /** A few stray test records are better refused than given rules. */
+  private boolean isWorthRules(Sample untyped) {
+    long all = samples.values().stream().mapToLong(Sample::events).sum();
+    long objects = untyped.value().count(Trait.OBJECT);
+    Events events = Events.of(ANY_TYPE, untyped, typePaths);
+    boolean namesPeople = !PersonFinder.find(events, List.of(), new Doubts()).isEmpty();
+    return (objects > 0 && namesPeople) || (objects > 10 && 20 * objects > all);
   }
 
-  private static void write(String type, Sample sample, EntityDraft draft, StringBuilder yaml) {
-    yaml.append(String.format(Locale.ROOT, "  %s: # %,d events\n", scalar(type), sample.events()));
-    draft.notes.forEach(note -> yaml.append("    # CHECK: ").append(note).append('\n'));
-    long notJson = sample.value().count(Trait.NOT_JSON);
-    if (notJson > 0 && 2 * notJson <= sample.value().count(Trait.SEEN)) {
-      yaml.append(String.format(Locale.ROOT, "    # CHECK: %,d values are not JSON.\n", notJson));
-    }
-    if (!draft.undecided.isEmpty()) {
-      yaml.append("    # CHECK: whose are these? Put each under `clear` or `owns`: ")
-          .append(list(draft.undecided))
-          .append('\n');
-    }
-    yaml.append("    clear: ").append(list(draft.clear)).append('\n');
-    yaml.append(draft.people.isEmpty() ? "" : "    people:\n");
-    for (Person person : draft.people) {
-      List<String> ids = person.ids().stream().map(Field::toString).toList();
-      yaml.append("      - id: ")
-          .append(ids.size() == 1 ? scalar(ids.getFirst()) : list(ids))
-          .append('\n');
-      yaml.append(person.owns().isEmpty() ? "" : "        owns: " + list(person.owns()) + "\n");
+  /** Any table's key may turn up with no value, whether or not one has yet. */
+  private void expectTombstones(List<Events> types) {
+    Sample tombstones = Sample.empty();
+    types.stream()
+        .filter(type -> type.envelope().isChange())
+        .forEach(type -> tombstones.expectKeysOf(type.sample()));
+    Sample seen = samples.get(Policy.NO_VALUE);
+    if (tombstones.events() > 0) {
+      if (seen != null) {
+        tombstones.merge(seen);
+      }
+      types.removeIf(type -> type.type().equals(Policy.NO_VALUE));
+      types.add(Events.of(Policy.NO_VALUE, tombstones, typePaths));
     }
   }
 
-  private static String list(Collection<String> items) {
-    return items.stream().map(Drafter::scalar).collect(Collectors.joining(", ", "[", "]"));
+  /** The fields that hold people's ids, in any type. */
+  private static List<Shape> knownIds(List<Events> types) {
+    var known = new ArrayList<Shape>();
+    for (Events type : types) {
+      PersonFinder.named(type).forEach(id -> known.add(id.shape()));
+    }
+    return known;
   }
 
-  private static String scalar(String text) {
-    if (PLAIN_SCALAR.matcher(text).matches()) {
-      return text;
+  /** Types whose people are where they are in all events taken together can share one entity. */
+  private void poolAlikeTypes(List<Events> types, List<Shape> knownIds) {
+    List<Events> candidates =
+        types.stream().filter(type -> type.isJson() && !type.envelope().isChange()).toList();
+    Set<String> common = idPaths(pool(candidates), knownIds);
+    List<Events> alike =
+        candidates.stream()
+            .filter(type -> type.type().equals(ANY_TYPE) || agrees(type, common, knownIds))
+            .toList();
+    if (alike.size() > 1) {
+      types.removeIf(type -> alike.stream().anyMatch(other -> other.type().equals(type.type())));
+      types.add(pool(alike));
     }
-    var quoted = new StringBuilder();
-    JsonText.quote(text, quoted);
-    return quoted.toString();
+  }
+
+  private static boolean agrees(Events type, Set<String> common, List<Shape> knownIds) {
+    Set<String> expected =
+        type.fields().stream()
+            .filter(field -> field.shape().scalars() > 0 && common.contains(field.toString()))
+            .map(Field::toString)
+            .collect(Collectors.toSet());
+    return !expected.isEmpty() && idPaths(type, knownIds).equals(expected);
+  }
+
+  private Events pool(List<Events> types) {
+    Sample all = Sample.empty();
+    types.forEach(type -> all.merge(type.sample()));
+    return Events.of(ANY_TYPE, all, typePaths);
+  }
+
+  private static Set<String> idPaths(Events type, List<Shape> knownIds) {
+    return PersonFinder.find(type, knownIds, new Doubts()).stream()
+        .flatMap(person -> person.ids.stream())
+        .map(Field::toString)
+        .collect(Collectors.toSet());
   }
 }

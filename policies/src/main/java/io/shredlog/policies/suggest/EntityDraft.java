@@ -1,176 +1,159 @@
 package io.shredlog.policies.suggest;
 
+import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.evidence.Field.Step;
+import io.shredlog.policies.evidence.Signs;
 import io.shredlog.policies.survey.Shape;
-import io.shredlog.policies.survey.Survey.Sample;
 import io.shredlog.policies.survey.Trait;
-import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A guess at one entity's rules. A field is clear only for a good reason, and is given to a person
- * only if nobody else is as likely. The rest is left undeclared, which never stores it in the
- * clear.
- */
+/** One entity's rules: a verdict on each field, written with as few paths as keep their meaning. */
 final class EntityDraft {
-  final List<String> clear = new ArrayList<>();
+  private static final int MEMBERS_OF_A_LARGE_OBJECT = 12;
+
+  final Events events;
+  final Doubts doubts = new Doubts();
   final List<Person> people;
-  final List<String> undecided = new ArrayList<>();
-  final List<String> notes = new ArrayList<>();
+  final List<String> clear = new ArrayList<>();
 
-  private final @Nullable FieldPath typePath;
-  private final Field key;
+  private final Map<Field, Verdict> verdicts = new LinkedHashMap<>();
 
-  EntityDraft(String type, Sample sample, @Nullable FieldPath typePath, List<Shape> knownIds) {
-    this.typePath = typePath;
-    this.key = Field.key(sample);
-    Shape value = sample.value();
-    boolean json =
-        value.count(Trait.SEEN) > 0 && 2 * value.count(Trait.NOT_JSON) <= value.count(Trait.SEEN);
-    List<Field> fields = fieldsOf(sample, json).filter(field -> !isType(field)).toList();
-    people = Person.among(type, fields, knownIds, sample.events());
-    boolean opaque = !json && value.count(Trait.SEEN) > 0;
-    if (people.isEmpty()) {
-      findAnId(fields, opaque, knownIds);
+  EntityDraft(Events events, List<Shape> knownIds) {
+    this.events = events;
+    this.people = PersonFinder.find(events, knownIds, doubts);
+    var owners = new OwnerFinder(events, people);
+    for (Field part : events.parts()) {
+      if (part.step() == Step.VALUE && !events.isJson()) {
+        sealWhole(part);
+      } else {
+        part.withDescendants()
+            .filter(Field::isLeaf)
+            .forEach(f -> verdicts.put(f, owners.decide(f)));
+        write(part, null);
+      }
     }
-
-    decideKey();
-    Field.headers(sample).forEach(this::decide);
-    if (sample.headers().each() != null) {
-      give("header:*", onlyPerson());
+    if (events.isJson() && events.sample().value().count(Trait.BINARY) > 0) {
+      doubts.add(Doubt.UNREADABLE, "the values that are not JSON");
     }
-    if (json) {
-      decide(Field.root(sample));
-    } else if (opaque) {
-      give("value", onlyPerson());
+    people.forEach(this::lookForCrowds);
+  }
+
+  /** The fields that are this person's, besides their id. */
+  List<Field> fieldsOf(Person person) {
+    return verdicts.keySet().stream()
+        .filter(field -> person.equals(verdictOn(field).owner()) && !person.ids.contains(field))
+        .toList();
+  }
+
+  private void sealWhole(Field value) {
+    if (value.shape().count(Trait.SEEN) > 0) {
+      doubts.add(Doubt.UNREADABLE, "value");
+      if (people.size() == 1) {
+        people.getFirst().owns.add("value");
+      }
     }
   }
 
-  static Stream<Field> fieldsOf(Sample sample, boolean json) {
-    return Stream.concat(
-        json ? Field.root(sample).withDescendants() : Stream.of(), Field.headers(sample).stream());
+  private void lookForCrowds(Person person) {
+    fieldsOf(person).stream()
+        .flatMap(field -> events.evidence().crowdAt(person.ids, field).stream())
+        .findFirst()
+        .or(
+            () ->
+                person.ids.stream()
+                    .flatMap(id -> events.evidence().standInAt(id).stream())
+                    .findFirst())
+        .ifPresent(where -> doubts.add(Doubt.CROWD, person.id() + " at " + where));
+  }
+
+  /** Takes the owner that a rule for an enclosing object has given it. */
+  private void write(Field field, @Nullable Person enclosing) {
+    if (events.envelope().isBlock(field)) {
+      clear.add(field + ".**");
+      field
+          .withDescendants()
+          .filter(inner -> inner.isLeaf() && !verdictOn(inner).clear())
+          .forEach(inner -> writeLeaf(inner, null));
+      return;
+    }
+    Person owner = enclosing;
+    Optional<Person> whole = ownerOfWhole(field);
+    if (field.isLeaf()) {
+      writeLeaf(field, enclosing);
+      owner = verdictOn(field).owner();
+    } else if (whole.isPresent() && !whole.get().equals(enclosing)) {
+      owner = whole.get();
+      owner.owns.add(field.toString());
+    }
+    for (Field child : field.children()) {
+      write(child, owner);
+    }
+  }
+
+  private void writeLeaf(Field field, @Nullable Person enclosing) {
+    Verdict verdict = verdictOn(field);
+    Person owner = verdict.owner();
+    Doubt doubt = verdict.doubt();
+    if (doubt != null) {
+      doubts.add(doubt, field);
+    }
+    boolean alwaysEmpty = field.shape().containers() > 0 && field.children().isEmpty();
+    if (verdict.clear() && alwaysEmpty && field.shape().scalars() == 0) {
+      // This makes it structure. A value that turns up in it is still undeclared.
+      clear.add(field + "[*]~");
+    } else if (verdict.clear() && (field.step() != Step.KEY || field.shape().scalars() > 0)) {
+      clear.add(field.toString());
+    } else if (owner != null
+        && !owner.ids.contains(field)
+        && (!owner.equals(enclosing) || field.step() == Step.NAMES)) {
+      owner.owns.add(field.toString());
+    }
   }
 
   /**
-   * With no field named like an id, the key or an email address may still say whose an event is.
+   * The person to give a whole object or list to. A record itself, or a string of JSON, never is,
+   * since readers would get null where they need its form.
    */
-  private void findAnId(List<Field> fields, boolean opaque, List<Shape> knownIds) {
-    boolean personal =
-        opaque
-            || fields.stream()
-                .anyMatch(field -> field.hasPersonalValues() || field.soundsPersonal());
-    boolean keyIsId = knownIds.stream().anyMatch(key.shape()::liesWithin);
-    Optional<Field> email =
-        fields.stream()
-            .filter(field -> field.wildcards() == 0 && field.shape().mostly(Trait.EMAIL))
-            .findFirst();
-    if (key.hasPersonalValues()
-        || (keyIsId && (personal || !key.isOpaque()))
-        || (opaque && key.isScalar())) {
-      people.add(Person.namedBy(key));
-      notes.add("The key is taken as the person's id.");
-    } else if (email.isPresent()) {
-      people.add(Person.namedBy(email.get()));
-      notes.add("No id was found, so these people are erased by their email address.");
+  private Optional<Person> ownerOfWhole(Field field) {
+    if (field.isLeaf()
+        || field.pathWords().isEmpty()
+        || field.step() == Step.INSIDE
+        || field.shape().inside() != null
+        || leavesOf(field).stream()
+            .anyMatch(verdict -> !verdict.clear() && verdict.owner() == null)) {
+      return Optional.empty();
     }
+    List<Verdict> members =
+        field.children().stream().filter(this::isData).map(this::verdictOn).toList();
+    boolean large =
+        members.stream().filter(verdict -> !verdict.clear()).count() >= MEMBERS_OF_A_LARGE_OBJECT;
+    List<Verdict> deciding =
+        large ? members.stream().filter(verdict -> !verdict.clear()).toList() : leavesOf(field);
+    Set<Optional<Person>> owners =
+        deciding.stream().map(v -> Optional.ofNullable(v.owner())).collect(Collectors.toSet());
+    return owners.size() == 1
+        ? owners.iterator().next().filter(person -> person.id().reaches(field))
+        : Optional.empty();
   }
 
-  private void decideKey() {
-    if (isId(key) || key.shape().scalars() == 0) {
-      decideId(key);
-      return;
-    }
-    List<Person> same =
-        people.stream()
-            .filter(
-                person ->
-                    person.ids().stream()
-                        .anyMatch(id -> id.wildcards() == 0 && key.shape().liesWithin(id.shape())))
-            .toList();
-    if (key.isOpaque() || (people.isEmpty() && key.isHarmless(false))) {
-      clear.add("key");
-    } else {
-      give("key", same.size() == 1 ? Optional.of(same.getFirst()) : onlyPerson());
-    }
+  private List<Verdict> leavesOf(Field field) {
+    return field.withDescendants().filter(this::isData).map(this::verdictOn).toList();
   }
 
-  private void decideId(Field id) {
-    if (id.isScalar() && id.isOpaque()) {
-      clear.add(id.toString());
-    }
+  private boolean isData(Field field) {
+    return field.isLeaf()
+        && !(Signs.isOpaque(field) && people.stream().anyMatch(p -> p.ids.contains(field)));
   }
 
-  private void decide(Field field) {
-    if (isType(field)) {
-      clear.add(field.toString());
-    } else if (isId(field)) {
-      decideId(field);
-    } else if (field.shape().containers() == 0) {
-      Optional<Person> namesake = namesakeOf(field);
-      if (namesake.isEmpty() && !field.path().ownName() && field.isHarmless(!people.isEmpty())) {
-        clear.add(field.toString());
-      } else {
-        give(field.toString(), namesake.or(() -> nearestTo(field)));
-      }
-    } else {
-      decideContainer(field);
-    }
-  }
-
-  private void decideContainer(Field field) {
-    List<Field> kept =
-        field.withDescendants().filter(inner -> isId(inner) || isType(inner)).toList();
-    Optional<Person> namesake = namesakeOf(field);
-    boolean onlyTheirIds = namesake.isPresent() && namesake.get().ids().containsAll(kept);
-    boolean unruly = field.shape().scalars() > 0 || field.shape().dataNames() != null;
-    boolean nothingHarmless =
-        field
-            .withDescendants()
-            .noneMatch(inner -> inner.shape().scalars() > 0 && inner.isHarmless(!people.isEmpty()));
-    if (onlyTheirIds) {
-      give(field.toString(), namesake);
-      kept.forEach(this::decideId);
-    } else if (kept.isEmpty() && (field.soundsPersonal() || unruly || nothingHarmless)) {
-      give(field.toString(), nearestTo(field));
-    } else {
-      field.children().forEach(this::decide);
-    }
-  }
-
-  private void give(String path, Optional<Person> owner) {
-    owner.map(Person::owns).orElse(undecided).add(path);
-  }
-
-  private Optional<Person> namesakeOf(Field field) {
-    return theOnly(people.stream().filter(person -> person.namesakeOf(field)).toList());
-  }
-
-  private Optional<Person> nearestTo(Field field) {
-    int closest = people.stream().mapToInt(person -> person.closenessTo(field)).max().orElse(-1);
-    if (closest <= 0) {
-      return onlyPerson();
-    }
-    return theOnly(people.stream().filter(person -> person.closenessTo(field) == closest).toList());
-  }
-
-  private Optional<Person> onlyPerson() {
-    return theOnly(people).filter(person -> person.ids().getFirst().wildcards() == 0);
-  }
-
-  private static Optional<Person> theOnly(List<Person> candidates) {
-    return candidates.size() == 1 ? Optional.of(candidates.getFirst()) : Optional.empty();
-  }
-
-  private boolean isId(Field field) {
-    return people.stream()
-        .flatMap(person -> person.ids().stream())
-        .anyMatch(id -> id.path().equals(field.path()));
-  }
-
-  private boolean isType(Field field) {
-    return field.path().equals(typePath);
+  private Verdict verdictOn(Field field) {
+    return Objects.requireNonNull(verdicts.get(field));
   }
 }

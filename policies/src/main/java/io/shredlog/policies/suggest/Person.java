@@ -1,144 +1,96 @@
 package io.shredlog.policies.suggest;
 
+import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.evidence.Signs;
 import io.shredlog.policies.survey.Shape;
 import io.shredlog.policies.survey.Trait;
-import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.policies.survey.Vocabulary;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Someone who seems to appear in an entity's events: the places of their id, and what they own. */
-record Person(List<Field> ids, List<String> owns) {
-  /** Finds the people among an entity's fields, given the fields that hold ids elsewhere. */
-  static List<Person> among(String type, List<Field> fields, List<Shape> knownIds, long events) {
-    var people = new ArrayList<Person>();
-    List<Field> likeliestFirst =
-        fields.stream()
-            .filter(field -> soundsLikeId(type, field) || holdsKnownIds(field, knownIds))
-            .sorted(Comparator.comparingLong(field -> -field.shape().scalars()))
-            .toList();
-    for (Field id : likeliestFirst) {
-      if (people.stream().flatMap(person -> person.ids.stream()).noneMatch(id::overlaps)) {
-        people.stream()
-            .filter(person -> person.isAlsoNamedBy(id, events))
-            .findFirst()
-            .ifPresentOrElse(person -> person.ids.add(id), () -> people.add(namedBy(id)));
-      }
-    }
-    return people;
+final class Person {
+  final List<Field> ids = new ArrayList<>();
+  final List<String> owns = new ArrayList<>();
+
+  Person(Field id) {
+    ids.add(id);
   }
 
-  static Person namedBy(Field id) {
-    return new Person(new ArrayList<>(List.of(id)), new ArrayList<>());
+  Field id() {
+    return ids.getFirst();
   }
 
-  static boolean soundsLikeId(String type, Field field) {
-    List<String> words = field.words();
-    if (!field.isScalar()
-        || words.isEmpty()
-        || field.shape().mostly(Trait.NAME)
-        || field.shape().mostly(Trait.PROSE)) {
-      return false;
-    }
-    if (field.path().ownName()) {
-      return field.shape().mostly(Trait.EMAIL)
-          || Words.anyIn(words, Words.BALLOTS)
-          || words.stream().anyMatch(Words::isPerson);
-    }
-    String last = words.getLast();
-    if (Words.isPerson(last)) {
-      boolean valueOfMap = field.parent() != null && field.parent().shape().dataNames() != null;
-      return !valueOfMap && !(words.contains("user") && last.equals("agent"));
-    }
-    if (!Words.ID.contains(last)) {
-      return false;
-    }
-    return words.size() > 1
-        ? Words.isPerson(words.get(words.size() - 2))
-        : isPersonalObject(type, field.parent());
-  }
-
-  private static boolean isPersonalObject(String type, @Nullable Field object) {
-    if (object == null) {
-      return false;
-    }
-    if (object.parent() == null) {
-      return !Words.split(type).isEmpty() && Words.isPerson(Words.split(type).getFirst());
-    }
-    return object.words().stream().anyMatch(Words::isPerson)
-        || object.children().stream()
-            .anyMatch(
-                child -> child.shape().mostly(Trait.EMAIL) || child.shape().mostly(Trait.PHONE));
-  }
-
-  /** Small numbers occur everywhere, so only ids that are text are followed, except into maps. */
-  private static boolean holdsKnownIds(Field field, List<Shape> knownIds) {
-    return field.isScalar()
-        && field.shape().count(Trait.NUMBER) == 0
-        && knownIds.stream()
-            .filter(known -> field.path().ownName() || known.count(Trait.NUMBER) == 0)
-            .anyMatch(field.shape()::liesWithin);
-  }
-
-  /** Whether the field is another spelling of this person's id, such as after a rename. */
-  private boolean isAlsoNamedBy(Field id, long events) {
-    if (id.wildcards() != ids.getFirst().wildcards()) {
-      return false;
-    }
-    long seen =
-        ids.stream().mapToLong(known -> known.shape().scalars()).sum() + id.shape().scalars();
-    boolean neverTogether = id.wildcards() == 0 && seen <= events;
-    return stems()
-        .anyMatch(
-            stem ->
-                stem.equals(stemOf(id))
-                    || (neverTogether && isAnyone(stem) && isAnyone(stemOf(id))));
-  }
-
-  private static boolean isAnyone(List<String> stem) {
-    return stem.isEmpty() || Words.ANYONE.contains(stem.getLast());
-  }
-
-  private Stream<List<String>> stems() {
-    return ids.stream().map(Person::stemOf);
-  }
-
-  private static List<String> stemOf(Field id) {
-    List<String> words = id.allWords();
-    return !words.isEmpty() && Words.ID.contains(words.getLast())
+  /** The words that say who an id is: buyer, for each of buyer, buyer_id and data.buyer.id. */
+  static List<String> stemOf(Field id) {
+    List<String> words = id.pathWords();
+    return !words.isEmpty() && Vocabulary.ID.contains(words.getLast())
         ? words.subList(0, words.size() - 1)
         : words;
   }
 
-  /** Whether the field is named for them, as buyer and buyer_name are for buyer_id. */
-  boolean namesakeOf(Field field) {
-    List<String> words = field.allWords();
-    return field.wildcards() >= ids.getFirst().wildcards()
-        && stems()
-            .anyMatch(
-                stem ->
-                    !stem.isEmpty()
-                        && words.size() >= stem.size()
-                        && words.subList(0, stem.size()).equals(stem));
+  Stream<List<String>> stems() {
+    return ids.stream().map(Person::stemOf);
   }
 
-  /** How many steps deep the innermost object that holds both their id and the field is, or -1. */
-  int closenessTo(Field field) {
-    int closest = -1;
+  /** The length of the longest stem that the field is named for, as buyer_name is for buyer. */
+  int namesake(Field field) {
+    List<String> words = field.pathWords();
+    return stems()
+        .filter(stem -> words.size() >= stem.size() && words.subList(0, stem.size()).equals(stem))
+        .mapToInt(List::size)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * How well the field's path says that it is theirs, or 0 if it does not. It does if the field is
+   * named for them, or is in the object that their id identifies, or in their element of a list.
+   */
+  int claimTo(Field field) {
+    int claim = namesake(field) == 0 ? 0 : 1 + namesake(field);
     for (Field id : ids) {
       Field home = id.parent();
-      if (home == null || home.parent() == null) {
-        closest = Math.max(closest, id.wildcards() == 0 ? 0 : -1);
-      } else if (field.path().area() == FieldPath.Area.JSON
+      if (home != null
           && home.contains(field)
-          && field.wildcards() >= id.wildcards()) {
-        closest = Math.max(closest, home.path().steps().size());
-      } else if (id.wildcards() == 0) {
-        closest = Math.max(closest, 0);
+          && (Signs.isOwnId(id) || Signs.isContact(id) || home.step() == Field.Step.EACH)) {
+        claim = Math.max(claim, 1 + home.pathWords().size());
       }
     }
-    return closest;
+    return claim;
+  }
+
+  /** How many objects hold both their id and the field, less a little for each step to the id. */
+  long closenessTo(Field field) {
+    return 100 * objectsWith(field).count() - id().withAncestors().count();
+  }
+
+  /** In how many tenths, from 0 to 9, of the nearest objects that could hold both, they appear. */
+  int presenceAt(Field field) {
+    long objects = objectsWith(field).findFirst().map(o -> o.shape().containers()).orElse(0L);
+    long named = ids.stream().mapToLong(id -> id.shape().scalars()).sum();
+    return objects == 0 ? 0 : (int) Math.min(9, 10 * named / objects);
+  }
+
+  private Stream<Field> objectsWith(Field field) {
+    return id().withAncestors().filter(object -> object.contains(field));
+  }
+
+  /** How to read their id, if it is binary and always of a size that says. */
+  Optional<String> binaryForm() {
+    for (Field id : ids) {
+      Shape shape = id.shape();
+      if (shape.count(Trait.BINARY) > 0) {
+        return shape.count(Trait.FOUR_BYTES) == shape.scalars()
+            ? Optional.of("int32")
+            : shape.count(Trait.EIGHT_BYTES) == shape.scalars()
+                ? Optional.of("int64")
+                : Optional.of("uuid")
+                    .filter(_ -> shape.count(Trait.SIXTEEN_BYTES) == shape.scalars());
+      }
+    }
+    return Optional.empty();
   }
 }

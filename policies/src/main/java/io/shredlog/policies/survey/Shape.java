@@ -1,13 +1,12 @@
 package io.shredlog.policies.survey;
 
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,39 +16,39 @@ import org.jspecify.annotations.Nullable;
  * @param counts by {@link Trait}
  * @param sketch the smallest keyed hashes of the values, ascending, and padded with the largest int
  * @param placeholders which of the usual words for "nobody" occurred
+ * @param oddOnes the hashes of the first few values that have no digit and no other known look
  * @param members those whose names are field names
- * @param others under {@code *}, the elements and all other members; under {@code ~}, their names
+ * @param others under {@code *}, the elements and all other members; under {@code ~}, their names;
+ *     under <code>{}</code>, the JSON that strings here hold
  */
 public record Shape(
     long[] counts,
     int[] sketch,
-    SortedSet<String> placeholders,
+    NavigableSet<String> placeholders,
+    NavigableSet<Integer> oddOnes,
     SortedMap<String, Shape> members,
     SortedMap<String, Shape> others) {
 
-  private static final String EACH = "*";
-  private static final String NAMES = "~";
+  public static final String EACH = "*";
+  public static final String NAMES = "~";
+  public static final String INSIDE = "{}";
+
   private static final int SKETCH_SIZE = 64;
   private static final int MOST_MEMBERS = 256;
   private static final int LEAST_NAMES_OF_A_MAP = 12;
-  private static final Set<String> NOBODY =
-      Set.of(
-          "guest",
-          "anonymous",
-          "anon",
-          "unknown",
-          "none",
-          "null",
-          "n/a",
-          "-1",
-          "system",
-          "deleted");
+  private static final int MOST_ODD_ONES = 4;
+  private static final int MOST_PLACEHOLDERS = 32;
 
   static Shape empty() {
     int[] sketch = new int[SKETCH_SIZE];
     Arrays.fill(sketch, Integer.MAX_VALUE);
     return new Shape(
-        new long[Trait.values().length], sketch, new TreeSet<>(), new TreeMap<>(), new TreeMap<>());
+        new long[Trait.values().length],
+        sketch,
+        new TreeSet<>(),
+        new TreeSet<>(),
+        new TreeMap<>(),
+        new TreeMap<>());
   }
 
   public long count(Trait trait) {
@@ -67,7 +66,7 @@ public record Shape(
 
   /** Whether at least half of the scalars have the trait. */
   public boolean mostly(Trait trait) {
-    return count(trait) > 0 && 2 * count(trait) >= scalars();
+    return count(trait) > 0 && 2 * count(trait) >= scalars() - count(Trait.PLACEHOLDER);
   }
 
   /** The elements of lists, and the members whose names are data. */
@@ -78,6 +77,24 @@ public record Shape(
   /** The names, if some members here have names that are data. */
   public @Nullable Shape dataNames() {
     return others.containsKey(EACH) ? others.get(NAMES) : null;
+  }
+
+  /** The JSON that strings here hold. */
+  public @Nullable Shape inside() {
+    return others.get(INSIDE);
+  }
+
+  /** How many different values there were, counting no further than 64. */
+  public long distinct() {
+    return Arrays.stream(sketch).filter(hash -> hash != Integer.MAX_VALUE).count();
+  }
+
+  /** A new shape, with the counts of both. */
+  public Shape plus(Shape other) {
+    Shape sum = empty();
+    sum.merge(this);
+    sum.merge(other);
+    return sum;
   }
 
   /** Whether most of the values here, by a sample, also occur at the other place. */
@@ -94,14 +111,24 @@ public record Shape(
     counts[trait.ordinal()] += amount;
   }
 
-  void addText(String text) {
-    Trait look = Looks.of(text);
-    if (look != null) {
-      add(look, 1);
-    }
-    if (text.length() <= "anonymous".length() && NOBODY.contains(text.toLowerCase(Locale.ROOT))) {
+  void addPlaceholder(String text) {
+    add(Trait.PLACEHOLDER, 1);
+    if (!text.isEmpty() && placeholders.size() < MOST_PLACEHOLDERS) {
       placeholders.add(text);
     }
+  }
+
+  /** Whether the values are made-up ids, but for a few words that come back. */
+  public boolean hasWordsAmongIds() {
+    long words = scalars() - count(Trait.OPAQUE) - count(Trait.PLACEHOLDER);
+    return !oddOnes.isEmpty()
+        && wantsOddOnes()
+        && words > oddOnes.size()
+        && count(Trait.OPAQUE) >= 2 * MOST_ODD_ONES;
+  }
+
+  boolean wantsOddOnes() {
+    return oddOnes.size() < MOST_ODD_ONES;
   }
 
   void addHash(int hash) {
@@ -120,6 +147,34 @@ public record Shape(
     return others.computeIfAbsent(NAMES, _ -> empty());
   }
 
+  Shape makeInside() {
+    return others.computeIfAbsent(INSIDE, _ -> empty());
+  }
+
+  /** How many shapes there are, from this one down. */
+  int size() {
+    return 1 + children().mapToInt(Shape::size).sum();
+  }
+
+  int depth() {
+    return children().mapToInt(child -> 1 + child.depth()).max().orElse(0);
+  }
+
+  /** Forgets what lies more than this many steps down. */
+  void cutAt(int depth) {
+    if (depth > 0) {
+      children().forEach(child -> child.cutAt(depth - 1));
+    } else if (!members.isEmpty() || !others.isEmpty()) {
+      add(Trait.UNREAD, 1);
+      members.clear();
+      others.clear();
+    }
+  }
+
+  private Stream<Shape> children() {
+    return Stream.concat(members.values().stream(), others.values().stream());
+  }
+
   /** The shape for a name that is not among the members yet. */
   Shape makeMember(String name) {
     if (members.size() == MOST_MEMBERS) {
@@ -134,7 +189,10 @@ public record Shape(
   void merge(Shape other) {
     Arrays.setAll(counts, trait -> counts[trait] + other.counts[trait]);
     Arrays.stream(other.sketch).forEach(this::addHash);
-    placeholders.addAll(other.placeholders);
+    other.oddOnes.stream().takeWhile(_ -> wantsOddOnes()).forEach(oddOnes::add);
+    other.placeholders.stream()
+        .limit(Math.max(0, MOST_PLACEHOLDERS - placeholders.size()))
+        .forEach(placeholders::add);
     if (count(Trait.MAP) > 0) {
       fold();
     }
@@ -150,19 +208,16 @@ public record Shape(
    * are data.
    */
   void foldSparseMaps() {
-    for (Shape child : members.values()) {
-      child.foldIfSparse();
-    }
-    if (others.containsKey(EACH)) {
-      makeEach().foldIfSparse();
-    }
+    children().forEach(Shape::foldIfSparse);
   }
 
   private void foldIfSparse() {
     long present = members.values().stream().mapToLong(member -> member.count(Trait.SEEN)).sum();
     boolean sparse =
         members.size() >= LEAST_NAMES_OF_A_MAP
-            && members.size() * count(Trait.OBJECT) > 4 * present;
+            && members.size() * count(Trait.OBJECT) > 4 * present
+            && members.values().stream()
+                .allMatch(m -> 2 * m.count(Trait.SEEN) < count(Trait.OBJECT));
     boolean mostlyData =
         count(Trait.LIST) == 0 && dataNames() != null && makeEach().count(Trait.SEEN) > 2 * present;
     if (sparse || mostlyData) {

@@ -2,8 +2,14 @@ package io.shredlog.policies.survey;
 
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Policy;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What some events look like, with no values from them but their entity types. Surveys of different
@@ -23,8 +29,37 @@ public record Survey(
 
   static final int MOST_TYPES = 500;
 
-  /** The events of one type. Their headers are counted as the members of one object. */
-  public record Sample(Shape key, Shape headers, Shape value) {
+  static final int MOST_SHAPES = 30_000;
+  private static final int MOST_CELLS = 160_000;
+
+  /**
+   * The events of one type. Their headers are counted as the members of one object.
+   *
+   * @param rows some of the events, or all if they are few
+   */
+  public record Sample(Shape key, Shape headers, Shape value, List<Row> rows) {
+    public static Sample empty() {
+      return new Sample(Shape.empty(), Shape.empty(), Shape.empty(), new ArrayList<>());
+    }
+
+    /** Adds the other's events to these. */
+    public void merge(Sample other) {
+      key.merge(other.key);
+      headers.merge(other.headers);
+      value.merge(other.value);
+      rows.addAll(other.rows);
+    }
+
+    /** Adds the other's keys and headers, as if they had come with no value. */
+    public void expectKeysOf(Sample other) {
+      key.merge(other.key);
+      headers.merge(other.headers);
+    }
+
+    private Stream<Shape> parts() {
+      return Stream.of(key, headers, value);
+    }
+
     public long events() {
       return key.count(Trait.SEEN);
     }
@@ -35,15 +70,17 @@ public record Survey(
       String entityType,
       Finding.Reason reason,
       String path,
+      boolean quarantined,
       long events,
       int partition,
       long offset) {
     String key() {
-      return entityType + " " + reason + " " + path;
+      return entityType + " " + reason + " " + path + " " + quarantined;
     }
 
     FindingCount plus(FindingCount other) {
-      return new FindingCount(entityType, reason, path, events + other.events, partition, offset);
+      return new FindingCount(
+          entityType, reason, path, quarantined, events + other.events, partition, offset);
     }
   }
 
@@ -57,15 +94,42 @@ public record Survey(
 
   /** Adds the other's counts to these. */
   public void merge(Survey other) {
-    other.types.forEach(
-        (type, theirs) -> {
-          Sample ours = sample(type);
-          ours.key.merge(theirs.key);
-          ours.headers.merge(theirs.headers);
-          ours.value.merge(theirs.value);
-        });
+    other.types.forEach((type, theirs) -> sample(type).merge(theirs));
+    trimRows();
+    trimShapes();
     other.findings.values().forEach(this::add);
     other.drifted.forEach((type, events) -> drifted.merge(type, events, Long::sum));
+  }
+
+  /** How many shapes and sampled values it holds, which no history takes past a fixed limit. */
+  public long size() {
+    return parts().mapToLong(Shape::size).sum()
+        + types.values().stream().flatMap(type -> type.rows.stream()).mapToLong(Row::size).sum();
+  }
+
+  /** Each type's share of the sampled values. */
+  int cellsOfAType() {
+    return MOST_CELLS / Math.max(1, types.size());
+  }
+
+  private void trimRows() {
+    types.values().forEach(sample -> RowSample.trim(sample.rows, cellsOfAType()));
+  }
+
+  /** Cuts the largest parts shorter until the rest fits. */
+  void trimShapes() {
+    var sizes = new IdentityHashMap<Shape, Integer>();
+    parts().forEach(part -> sizes.put(part, part.size()));
+    int total = sizes.values().stream().mapToInt(Integer::intValue).sum();
+    while (total > MOST_SHAPES) {
+      Shape largest = parts().max(Comparator.comparing(sizes::get)).orElseThrow();
+      largest.cutAt(largest.depth() - 1);
+      total += largest.size() - Objects.requireNonNull(sizes.put(largest, largest.size()));
+    }
+  }
+
+  private Stream<Shape> parts() {
+    return types.values().stream().flatMap(Sample::parts);
   }
 
   /** Decides which objects are maps. Call it once every page is in. */
@@ -80,8 +144,6 @@ public record Survey(
 
   Sample sample(String type) {
     boolean room = types.size() < MOST_TYPES || types.containsKey(type);
-    return types.computeIfAbsent(
-        room ? type : Policy.UNKNOWN_TYPE,
-        _ -> new Sample(Shape.empty(), Shape.empty(), Shape.empty()));
+    return types.computeIfAbsent(room ? type : Policy.UNKNOWN_TYPE, _ -> Sample.empty());
   }
 }

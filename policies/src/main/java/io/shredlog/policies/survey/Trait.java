@@ -23,5 +23,20 @@ public enum Trait {
   PROSE,
   TIME,
   /** A number, or one word with a digit in it, as made-up ids are. */
-  OPAQUE
+  OPAQUE,
+  /** Empty text, or a usual word for nobody. */
+  PLACEHOLDER,
+  /** A string or key that holds a JSON object or list. It is not counted as a string. */
+  HOLDS_JSON,
+  /** Base64 and the like, which could hold anything. */
+  ENCODED,
+  /** A key, header or value that is not text. */
+  BINARY,
+  FOUR_BYTES,
+  EIGHT_BYTES,
+  SIXTEEN_BYTES,
+  /** An object or list that was too deep, or one too many, to be read. */
+  UNREAD,
+  /** A field that its format does not allow to be null. */
+  REQUIRED
 }

@@ -1,0 +1,107 @@
+package io.shredlog.policies.suggest;
+
+import io.shredlog.policies.evidence.Evidence;
+import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.survey.Shape;
+import io.shredlog.policies.survey.Survey.Sample;
+import io.shredlog.policies.survey.Trait;
+import io.shredlog.policies.survey.Vocabulary;
+import io.shredlog.sealing.Policy;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What is known of one type's events before anything is decided.
+ *
+ * @param fields all of them, each before those inside it
+ * @param dataFields those that are not the type's or the envelope's
+ * @param subject the word in the type that says what its events are about, if there is one
+ */
+record Events(
+    String type,
+    Sample sample,
+    List<Field> fields,
+    List<Field> dataFields,
+    Envelope envelope,
+    Evidence evidence,
+    List<String> typePaths,
+    String subject) {
+
+  static Events of(String type, Sample sample, List<String> typePaths) {
+    Field.allOf(sample).stream().filter(Envelope::isChange).forEach(Events::completeRows);
+    List<Field> fields = Field.allOf(sample);
+    var envelope = new Envelope(fields);
+    List<Field> data =
+        fields.stream()
+            .filter(field -> !typePaths.contains(field.toString()) && !envelope.owns(field))
+            .toList();
+    return new Events(
+        type,
+        sample,
+        fields,
+        data,
+        envelope,
+        new Evidence(sample.rows()),
+        typePaths,
+        type.equals(Policy.NO_VALUE) ? "" : subjectOf(type));
+  }
+
+  /** A history of inserts has no row under {@code before}, but the first update will have one. */
+  private static void completeRows(Field change) {
+    var members = change.shape().members();
+    Shape before = members.get("before");
+    Shape after = members.get("after");
+    if (before != null && after != null) {
+      members.put("before", isRow(before) ? before : before.plus(after));
+      members.put("after", isRow(after) ? after : after.plus(before));
+    }
+  }
+
+  private static boolean isRow(Shape image) {
+    return image.count(Trait.SEEN) > image.count(Trait.NULL);
+  }
+
+  /** Both com.shop.user.created and UserUpdated give user. */
+  private static String subjectOf(String type) {
+    List<String> words =
+        Vocabulary.split(type).stream()
+            .filter(word -> !Vocabulary.FILLER.contains(word) && !word.matches(".+ed|v?\\d+"))
+            .toList();
+    return words.reversed().stream()
+        .filter(word -> Vocabulary.isPerson(word) || Vocabulary.DEALINGS.contains(word))
+        .findFirst()
+        .filter(word -> word.equals(words.getLast()) || !Vocabulary.isPerson(word))
+        .orElse(words.isEmpty() ? "" : words.getLast());
+  }
+
+  boolean isAboutAPerson() {
+    return Vocabulary.isPerson(subject);
+  }
+
+  boolean isAboutAThing() {
+    return Vocabulary.DEALINGS.contains(subject) || Vocabulary.GOODS.contains(subject);
+  }
+
+  List<Field> parts() {
+    return fields.stream().filter(field -> field.parent() == null).toList();
+  }
+
+  /** Whether most values are JSON. Others count only if they could be nothing else's. */
+  boolean isJson() {
+    Shape value = sample.value();
+    long json = value.count(Trait.SEEN) - value.count(Trait.NOT_JSON);
+    return json > 0 && (json >= value.count(Trait.NOT_JSON) || value.containers() > 0);
+  }
+
+  boolean isType(Field field) {
+    return typePaths.contains(field.toString()) && field.shape().count(Trait.EMAIL) == 0;
+  }
+
+  /** Whether the field could be theirs. A row of a change has nobody from the other row. */
+  boolean reaches(Person person, Field field) {
+    Optional<Field> image = envelope.imageOf(field);
+    List<Field> theirs = person.ids.stream().flatMap(id -> envelope.imageOf(id).stream()).toList();
+    return person.id().reaches(field)
+        && (image.isEmpty() || theirs.isEmpty() || theirs.contains(image.get()));
+  }
+}

@@ -1,0 +1,60 @@
+package io.shredlog.policies.suggest;
+
+import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.survey.Trait;
+import io.shredlog.policies.survey.Vocabulary;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Looks across a draft's entities for one person under two ids, and two people under one. */
+final class IdSpaces {
+  private static final int ENOUGH_CLASHES = 3;
+
+  /** One of a person's details, such as their email address, by the hash of each sampled id. */
+  private record Detail(Person person, Map<Integer, Integer> byId) {}
+
+  private IdSpaces() {}
+
+  static void compare(List<EntityDraft> drafts) {
+    boolean madeUpIds =
+        drafts.stream().flatMap(draft -> draft.people.stream()).anyMatch(p -> !byEmail(p));
+    var firstSeen = new HashMap<List<String>, Detail>();
+    for (EntityDraft draft : drafts) {
+      for (Person person : draft.people) {
+        if (madeUpIds && byEmail(person)) {
+          draft.doubts.add(Doubt.TWO_FORMS, person.id());
+        }
+        for (Field field : draft.fieldsOf(person)) {
+          if (field.shape().mostly(Trait.EMAIL) || field.shape().mostly(Trait.NAME)) {
+            var detail = new Detail(person, draft.events.evidence().valuesById(person.ids, field));
+            Detail other = firstSeen.putIfAbsent(detailOf(field), detail);
+            if (other != null && clash(other, detail)) {
+              draft.doubts.add(Doubt.TWO_SERIES, person.id() + " and " + other.person.id());
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean byEmail(Person person) {
+    return person.id().shape().mostly(Trait.EMAIL);
+  }
+
+  /** Both buyer_email and courier.email give email. */
+  private static List<String> detailOf(Field field) {
+    return field.words().stream().filter(word -> !Vocabulary.isPerson(word)).toList();
+  }
+
+  private static boolean clash(Detail one, Detail other) {
+    if (Person.stemOf(one.person.id()).equals(Person.stemOf(other.person.id()))) {
+      return false;
+    }
+    List<Integer> shared = one.byId.keySet().stream().filter(other.byId::containsKey).toList();
+    long differing =
+        shared.stream().filter(id -> !Objects.equals(one.byId.get(id), other.byId.get(id))).count();
+    return differing >= ENOUGH_CLASHES && 2 * differing > shared.size();
+  }
+}

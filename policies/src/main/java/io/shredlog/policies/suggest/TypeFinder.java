@@ -1,0 +1,83 @@
+package io.shredlog.policies.suggest;
+
+import io.shredlog.policies.evidence.Evidence;
+import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.evidence.Signs;
+import io.shredlog.policies.survey.Survey;
+import io.shredlog.policies.survey.Survey.Sample;
+import io.shredlog.policies.survey.Vocabulary;
+import io.shredlog.sealing.policy.FieldPath;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds where a stream's events say what type they are. */
+public final class TypeFinder {
+  private static final int MOST_PLACES = 4;
+
+  private TypeFinder() {}
+
+  /** The places to try in turn, from a survey that was made without any. There may be none. */
+  public static List<FieldPath> find(Survey survey) {
+    Sample all = survey.types().get(Survey.ONLY_TYPE);
+    if (all == null) {
+      return List.of();
+    }
+    var evidence = new Evidence(all.rows());
+    var candidates =
+        new ArrayList<>(Field.allOf(all).stream().filter(TypeFinder::couldBeType).toList());
+    var typed = new BitSet();
+    var places = new ArrayList<FieldPath>();
+    while (places.size() < MOST_PLACES && !candidates.isEmpty()) {
+      int left = all.rows().size() - typed.cardinality();
+      Field best =
+          candidates.stream()
+              .min(
+                  Comparator.comparingInt(
+                          (Field field) -> -10 * gain(evidence, field, typed) / Math.max(1, left))
+                      .thenComparingInt(TypeFinder::rank))
+              .orElseThrow();
+      candidates.remove(best);
+      if (gain(evidence, best, typed) > 0) {
+        places.add(FieldPath.parse(best.toString()));
+        typed.or(evidence.eventsWith(best));
+      }
+    }
+    return 2 * typed.cardinality() > all.rows().size() ? places : List.of();
+  }
+
+  private static int gain(Evidence evidence, Field field, BitSet typed) {
+    BitSet events = evidence.eventsWith(field);
+    events.andNot(typed);
+    return events.cardinality();
+  }
+
+  /** The type of a card or of a sender is not the event's. */
+  private static boolean couldBeType(Field field) {
+    Field object = field.parent();
+    boolean atTheTop = object == null || object.pathWords().isEmpty();
+    return (isTable(field) || (atTheTop && nameRank(field) >= 0))
+        && !field.name().isEmpty()
+        && !field.isInKey()
+        && field.withAncestors().noneMatch(f -> f.step() == Field.Step.INSIDE || isRow(f))
+        && !Signs.hasPersonalValues(field);
+  }
+
+  private static boolean isRow(Field field) {
+    return field.name().equals("before") || field.name().equals("after");
+  }
+
+  private static boolean isTable(Field field) {
+    return (field.name().equals("table") || field.name().equals("collection"))
+        && field.withAncestors().skip(2).limit(1).anyMatch(Envelope::isChange);
+  }
+
+  private static int rank(Field field) {
+    return isTable(field) ? 0 : 100 * (int) field.withAncestors().skip(2).count() + nameRank(field);
+  }
+
+  private static int nameRank(Field field) {
+    return Vocabulary.TYPE_FIELDS.indexOf(String.join(" ", field.words()));
+  }
+}
