@@ -27,6 +27,7 @@ No option here finds a *living* person's field that was left in the clear, since
 
 **Live events.** Both streams share them. At first we read them twice, so that the report's two columns were both read and never inferred. But
 from the marker on the two views run the same code on the same bytes, so the second read could find nothing. They are now opened once, which still finds an event that does not open.
+The report kept both columns, though, filled from that one read, so 0.1.0 showed two checksums that could not differ. It now gives only the count that opened.
 
 **Erasures in flight.** The first idea was to trust a difference when neither page had been
 overtaken by a tombstone on this node. That is wrong: a key shard can say "erased" before this node
