@@ -15,7 +15,7 @@ public record Finding(
 
   /** Why an event cannot be attributed. */
   public enum Reason {
-    MALFORMED_JSON("its value, or JSON in its key or in a string, is not valid"),
+    MALFORMED_JSON("its value, or a key or string that the policy looks into, is not valid JSON"),
     TOO_COMPLEX("it has over 1,000 levels, 2,000,000 values or 250,000 separate personal values"),
     REPEATED_MEMBER("a member, or a header that holds an id, is repeated"),
     UNKNOWN_TYPE("its entity type is missing or is not in the policy"),
