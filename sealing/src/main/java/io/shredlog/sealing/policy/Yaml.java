@@ -46,18 +46,21 @@ public final class Yaml {
       return new Yaml(file, root, root);
     } catch (MarkedYamlEngineException e) {
       int line = e.getProblemMark().map(Mark::getLine).orElse(0) + 1;
-      boolean wildcard =
-          text.lines().skip(line - 1).limit(1).anyMatch(it -> it.contains("$") && it.contains("["));
-      boolean star =
-          text.lines().skip(line - 1).limit(1).anyMatch(it -> it.strip().startsWith("*:"));
-      String hint =
-          wildcard
-              ? " Inside a [list], put quotes around a path that has [ or { in it."
-              : star ? " Put quotes around the entity \"*\"." : "";
+      String hint = hintFor(text.lines().skip(line - 1).findFirst().orElse(""));
       throw error(file, line, "This is not valid YAML (" + e.getProblem().strip() + ")." + hint);
     } catch (YamlEngineException | StackOverflowError e) {
       throw error(file, 1, "This cannot be read as YAML. Check that it is a text file in UTF-8.");
     }
+  }
+
+  private static String hintFor(String line) {
+    if (line.indexOf('\u00a0') >= 0) {
+      return " The line has a no-break space. Type an ordinary one.";
+    }
+    if (line.contains("$") && line.contains("[")) {
+      return " Inside a [list], put quotes around a path that has [ or { in it.";
+    }
+    return line.strip().startsWith("*:") ? " Put quotes around the entity \"*\"." : "";
   }
 
   /** A complaint about a line of a file. */
