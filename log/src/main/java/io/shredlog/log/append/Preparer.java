@@ -47,6 +47,9 @@ final class Preparer {
   /** The most that a request may decompress to, and a batch grow to when sealed. */
   static final int MAX_DECODED_BYTES = 48 << 20;
 
+  /** Each takes over 100 bytes here, though an event can name them in four. */
+  private static final int MAX_PEOPLE = 1_000_000;
+
   private static final int MAX_RECORD_ERRORS = 20;
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final long NO_TIMESTAMP = -1;
@@ -254,6 +257,13 @@ final class Preparer {
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
       StreamRules rules = partition.rules(policy);
+      if (namesTooMany(batch.bytes, rules)) {
+        batch.reject(
+            Result.failed(
+                Outcome.TOO_LARGE,
+                "A request may name up to " + MAX_PEOPLE + " people. Send smaller batches."));
+        return;
+      }
       if (batch.offer().origin() instanceof Origin.Stretch) {
         draft.plan.scan(rules, draft.events, Form.PRODUCED, people);
       } else {
@@ -279,6 +289,20 @@ final class Preparer {
   private boolean hasFuture(EventBatch events) {
     long latest = env.clock().epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
     return IntStream.range(0, events.count()).anyMatch(event -> events.timestamp(event) > latest);
+  }
+
+  /** Counts a window at a time, since planning the whole batch is what could use up the memory. */
+  private boolean namesTooMany(ByteBuffer batch, StreamRules rules) {
+    if (decodedBytes < (long) Integer.BYTES * MAX_PEOPLE) {
+      return false;
+    }
+    var window = new Draft();
+    long next = BatchHeader.baseOffset(batch);
+    while (next <= BatchHeader.lastOffset(batch) && people.size() <= MAX_PEOPLE) {
+      next = window.events.clear().readWindow(batch, next, Long.MAX_VALUE, MAX_DECODED_BYTES);
+      window.plan.scan(rules, window.events, Form.PRODUCED, people);
+    }
+    return people.size() > MAX_PEOPLE;
   }
 
   private static boolean hasUntimed(EventBatch events) {
