@@ -28,6 +28,10 @@ Seven processes and the clients on four shared cores, one run each:
 
 The last three runs went on through an erasure, an export, a policy check, a backup and retirement.
 
+**Appends.** We took the append path to be bounded already, and batches of 800,000 tiny events did pass. But one request of 480 events that named 2.4 million people
+ran a 1 GB heap out of memory, long before the check on its sealed size. A large request's people are now counted a window at a time first, and it is refused past a million.
+The Java producer then split that request twice, and all of it was stored.
+
 **Not under the budget.** A stored batch is still read from the disk whole, for as long as one task decodes it. A large event stays in memory
 until its answer has been sent. Plaintext that is scrubbed on its way to a replica can't wait, so its large events are bounded only by the number of threads.
 
