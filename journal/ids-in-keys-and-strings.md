@@ -29,3 +29,6 @@ producer's member of that name elsewhere, and the event then looked damaged. Pla
 
 The main job uses none of the new paths, and we expected no cost. `SealingSpeed` on two cores gave 487 ns to scan an event before, and 525 after; opening went from 663 to 684, and sealing
 didn't move. Testing for empty values only when an owner is missing, and dividing by a constant when reading holes, brought them to 517 and 680.
+
+So the three stages together cost about 3% more, and the guess was wrong. A profile shows no one place for it. With the scan alone in a loop, on a busy machine, the old code took 459 to
+481 ns and the new 484 to 681, which may be the compiler's inlining. Skipping ASCII words in the UTF-8 check, to win the time back elsewhere, gave 543 and 555 ns, and was dropped.
