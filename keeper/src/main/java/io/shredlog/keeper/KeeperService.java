@@ -43,8 +43,7 @@ public final class KeeperService {
             new KeeperSetup(
                 node.env(),
                 node.settings().clusterId(),
-                node.settings().keyShards(),
-                () -> intended(node.metadata().image()),
+                node.settings().keyShards(), node.memoryBytes(), () -> intended(node.metadata().image()),
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();

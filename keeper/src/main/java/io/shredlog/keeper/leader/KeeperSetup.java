@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 public record KeeperSetup(
     Env env,
     String cluster,
-    int shards,
+    int shards, long memoryBytes,
     Supplier<List<NodeInfo>> intended,
     Custodian custodian,
     Consumer<Alarm> alarms) {}

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import java.time.Duration;
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the ledger to its Raft replica, and to the network while that replica leads. */
 public final class LedgerMachine implements StateMachine<Outcome> {
-  private final KeeperSetup setup;
+  private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
+
+private final KeeperSetup setup;
   private volatile @Nullable Replica<Outcome> replica;
   private LedgerState state = new LedgerState();
   private @Nullable Requests leading;
@@ -68,6 +71,8 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   public void attach(Replica<Outcome> opened) {
     replica = opened;
     state = new LedgerState();
+    var room = new LedgerRoom(setup.memoryBytes());
+    opened.loop().every(WEIGH_EVERY, () -> room.warning(state.erasures()).ifPresent(setup.alarms()));
   }
 
   @Override
@@ -86,7 +91,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
 
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
-    LedgerState restored = LedgerState.read(new BufferedInputStream(in));
+    LedgerState restored = LedgerState.read(new BufferedInputStream(in), state);
     return () -> state = restored;
   }
 

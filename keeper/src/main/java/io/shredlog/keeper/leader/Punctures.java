@@ -18,6 +18,9 @@ final class Punctures {
   // Bounds one root change to about 35 MB, however large the storm.
   private static final int MOST_PAGES = 8192;
 
+  // Bounds the slots that wait here to 32 MB, however long no root can be made.
+  private static final int MOST_WAITING = 1 << 22;
+
   /** Leaves in order. Once they and all earlier batches are gone, so is everyone to a position. */
   record Batch(long[] leaves, long through) {}
 
@@ -32,6 +35,11 @@ final class Punctures {
     reported = new long[shards];
     Arrays.fill(reported, puncturedThrough);
     through = puncturedThrough;
+  }
+
+  /** The shards are fed the ledger only this far. */
+  long lastWanted() {
+    return through + MOST_WAITING;
   }
 
   long reportedBy(int shard) {

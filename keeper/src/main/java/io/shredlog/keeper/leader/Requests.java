@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import java.util.function.LongSupplier;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Tombstones;
@@ -34,7 +35,10 @@ final class Requests {
   private static final int TOMBSTONES_PER_REPLY = 1 << 16;
   private static final int POSITIONS_PER_FEED = 1 << 16;
   private static final int MOST_STORIES = 1000;
-  private static final int MOST_NOTICE_BYTES = 16 << 20;
+  
+  /** A page of stories ends once it has this much. Opened and indexed, ids take 20 times as much. */
+  private static final int MOST_NOTICE_BYTES = 512 << 10;
+
   private static final int LARGEST_NOTE_BYTES = 1 << 20;
   private static final int LAST_EPOCH = 255;
 
@@ -108,13 +112,11 @@ final class Requests {
             ? Math.min(request.applied(), leadership.punctures.reportedBy(shard))
             : request.applied();
     var empty = new AtomicLong(after);
-    BooleanSupplier hasOwn =
-        () ->
-            empty.updateAndGet(from -> tombstones.emptyThrough(from, shard, registry.shards()))
-                < state.end();
+    LongSupplier end = () -> Math.min(state.end(), leadership.punctures.lastWanted());
+    BooleanSupplier hasOwn = () -> empty.updateAndGet(from -> tombstones.emptyThrough(from, shard, registry.shards())) < end.getAsLong();
     return term.await(hasOwn, LONG_POLL)
         .thenApply(
-            _ -> tombstones.ofShard(after, after + POSITIONS_PER_FEED, shard, registry.shards()));
+            _ -> tombstones.ofShard(after, Math.min(end.getAsLong(), after + POSITIONS_PER_FEED), shard, registry.shards()));
   }
 
   CompletableFuture<LedgerCalls.Pages> keyring(LedgerCalls.PagesWanted wanted) {
@@ -155,6 +157,7 @@ final class Requests {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
+ new LedgerRoom(term.setup().memoryBytes()).require(state.erasures(), request);
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
         .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.Arrays;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
@@ -15,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of the ledger that says who asked for what, who is held, and how far it has all got. */
 public final class Erasures {
+  // What each takes on the heap, but for the text of its reference and its notice.
+  private static final int RUN_BYTES = 360;
+  private static final int MARK_BYTES = 48;
+  private static final int HOLD_BYTES = 400;
+
+  private static final int PART_BYTES = 1 << 20;
+
   /**
    * A run of tombstones that one request wrote.
    *
@@ -28,6 +36,11 @@ public final class Erasures {
       String principal,
       long atMillis,
       Context context) {
+    long heapBytes() {
+      Notice notice = context.notice();
+      return RUN_BYTES + (ref == null ? 0L : ref.length()) + (notice == null ? 0 : notice.ciphertext().length);
+    }
+
     Run withoutNotice() {
       return new Run(
           after,
@@ -61,20 +74,72 @@ public final class Erasures {
 
   record Stored(List<Run> runs, List<Mark> keyDestroyed, List<Mark> erased, List<HeldPerson> held) {
     static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of());
+
+    /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
+    List<Stored> parts() {
+      var parts = new ArrayList<Stored>();
+      split(runs, Run::heapBytes).forEach(some -> parts.add(new Stored(some, List.of(), List.of(), List.of())));
+      split(keyDestroyed, _ -> MARK_BYTES).forEach(some -> parts.add(new Stored(List.of(), some, List.of(), List.of())));
+      split(erased, _ -> MARK_BYTES).forEach(some -> parts.add(new Stored(List.of(), List.of(), some, List.of())));
+      split(held, _ -> HOLD_BYTES).forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some)));
+      return parts;
+    }
+
+    private static <T> List<List<T>> split(List<T> all, ToLongFunction<T> size) {
+      var parts = new ArrayList<List<T>>();
+      for (int first = 0, end = 0; first < all.size(); first = end) {
+        for (long bytes = 0; end < all.size() && bytes < PART_BYTES; end++) {
+          bytes += size.applyAsLong(all.get(end));
+        }
+        parts.add(all.subList(first, end));
+      }
+      return parts;
+    }
   }
 
   private final TombstoneTable tombstones;
-  private final List<Run> runs;
-  private final List<Mark> keyDestroyed;
-  private final List<Mark> erased;
+  private final List<Run> runs = new ArrayList<>();
+ private final List<Mark> keyDestroyed = new ArrayList<>();
+ private final List<Mark> erased = new ArrayList<>();
   private final SortedMap<KeyId, HeldPerson> held = new TreeMap<>();
 
-  Erasures(TombstoneTable tombstones, Stored stored) {
+  private long runBytes;
+
+  Erasures(TombstoneTable tombstones) {
     this.tombstones = tombstones;
-    this.runs = new ArrayList<>(stored.runs);
-    this.keyDestroyed = new ArrayList<>(stored.keyDestroyed);
-    this.erased = new ArrayList<>(stored.erased);
-    stored.held.forEach(person -> held.put(person.id, person));
+  }
+
+  /** Takes in the next part of a snapshot, sharing the runs that the state which it replaces has. */
+  void load(Stored part, Erasures old) {
+    for (Run run : part.runs) {
+      Run same = runs.size() < old.runs.size() ? old.runs.get(runs.size()) : null;
+      add(same != null && isSame(same, run) ? same : run);
+    }
+    keyDestroyed.addAll(part.keyDestroyed);
+    erased.addAll(part.erased);
+    part.held.forEach(person -> held.put(person.id, person));
+  }
+
+  // A notice's nonce is drawn for it alone.
+  private static boolean isSame(Run a, Run b) {
+    Notice first = a.context.notice();
+    Notice second = b.context.notice();
+    return a.withoutNotice().equals(b.withoutNotice())
+        && (first == null || second == null ? first == null && second == null : Arrays.equals(first.nonce(), second.nonce()));
+  }
+
+  private void add(Run run) {
+    runs.add(run);
+    runBytes += run.heapBytes();
+  }
+
+  /** About how much of the heap the requests, their notices and the holds take. */
+  public long heapBytes() {
+    return runBytes + (long) MARK_BYTES * (keyDestroyed.size() + erased.size()) + heapBytesOfHolds(held.size());
+  }
+
+  public static long heapBytesOfHolds(int people) {
+    return (long) HOLD_BYTES * people;
   }
 
   public TombstoneTable tombstones() {
@@ -127,8 +192,7 @@ public final class Erasures {
       }
     }
     if (tombstones.end() > before) {
-      runs.add(
-          new Run(
+      add(new Run(
               before,
               tombstones.end(),
               people,
@@ -211,6 +275,7 @@ public final class Erasures {
           Notice notice = run.context.notice();
           return notice != null && notice.secret().equals(secret) ? run.withoutNotice() : run;
         });
+ runBytes = runs.stream().mapToLong(Run::heapBytes).sum();
   }
 
   Stored freeze() {

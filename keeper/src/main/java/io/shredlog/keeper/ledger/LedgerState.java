@@ -25,7 +25,10 @@ public final class LedgerState {
   public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
 
   private static final StoredFormat<Stored> FORMAT =
-      new StoredFormat<>("SLLS", 1, Codec.cbor(Stored.class));
+      new StoredFormat<>("SLLS", 2, Codec.cbor(Stored.class));
+  private static final StoredFormat<Erasures.Stored> PART =
+      new StoredFormat<>("SLLP", 1, Codec.cbor(Erasures.Stored.class));
+  private static final String SNAPSHOT = "The ledger's snapshot";
 
   /** The registry and the cluster that owns it. Each takeover fences one owner. */
   public record Registry(String id, int shards, String owner, List<String> fenced, int recoveries) {
@@ -47,6 +50,12 @@ public final class LedgerState {
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /**
+   * All of a snapshot that comes before its tombstones.
+   *
+   * @param erasures empty from version 2 on
+   * @param parts how many parts of the erasures follow the tombstones
+   */
   record Stored(
       @Nullable Registry registry,
       Roots roots,
@@ -56,7 +65,7 @@ public final class LedgerState {
       SortedMap<String, byte[]> notes,
       List<String> sharesWrittenOff,
       @Nullable SortedMap<Integer, ShardExtent> extents,
-      Erasures.Stored erasures) {}
+      Erasures.Stored erasures, int parts) {}
 
   private final Erasures erasures;
   private final List<Cut> cuts;
@@ -79,11 +88,11 @@ public final class LedgerState {
             new TreeMap<>(),
             List.of(),
             null,
-            Erasures.Stored.EMPTY),
-        new TombstoneTable());
+            Erasures.Stored.EMPTY, 0),
+ new Erasures(new TombstoneTable()));
   }
 
-  private LedgerState(Stored stored, TombstoneTable tombstones) {
+  private LedgerState(Stored stored, Erasures erasures) {
     registry = stored.registry;
     roots = stored.roots;
     cuts = new ArrayList<>(stored.cuts);
@@ -92,17 +101,34 @@ public final class LedgerState {
     notes = stored.notes;
     sharesWrittenOff = new ArrayList<>(stored.sharesWrittenOff);
     extents = Objects.requireNonNullElseGet(stored.extents, TreeMap::new);
-    erasures = new Erasures(tombstones, stored.erasures);
+    this.erasures = erasures;
   }
 
-  /** Reads what {@link #freeze} wrote. */
-  public static LedgerState read(InputStream in) throws IOException {
+  /** Reads what {@link #freeze} wrote, sharing memory with a state that is no longer changing. */
+  public static LedgerState read(InputStream in, LedgerState old) throws IOException {
     var data = new DataInputStream(in);
-    Stored stored = FORMAT.decode("The ledger's snapshot", data.readNBytes(data.readInt()));
-    return new LedgerState(stored, TombstoneTable.read(data));
+    Stored stored = FORMAT.decode(SNAPSHOT, readFrame(data));
+    var erasures = new Erasures(TombstoneTable.read(data, old.erasures.tombstones()));
+    erasures.load(stored.erasures, old.erasures);
+    for (int part = 0; part < stored.parts; part++) {
+      erasures.load(PART.decode(SNAPSHOT, readFrame(data)), old.erasures);
+    }
+    return new LedgerState(stored, erasures);
+  }
+
+  private static byte[] readFrame(DataInputStream in) throws IOException {
+    byte[] frame = new byte[in.readInt()];
+    in.readFully(frame);
+    return frame;
+  }
+
+  private static void writeFrame(byte[] frame, DataOutputStream out) throws IOException {
+    out.writeInt(frame.length);
+    out.write(frame);
   }
 
   public Frozen freeze() {
+ List<Erasures.Stored> parts = erasures.freeze().parts();
     var stored =
         new Stored(
             registry,
@@ -113,14 +139,15 @@ public final class LedgerState {
             new TreeMap<>(notes),
             List.copyOf(sharesWrittenOff),
             new TreeMap<>(extents),
-            erasures.freeze());
-    TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
+            Erasures.Stored.EMPTY, parts.size());
+ TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
       var data = new DataOutputStream(out);
-      byte[] bytes = FORMAT.encode(stored);
-      data.writeInt(bytes.length);
-      data.write(bytes);
-      tombstones.writeTo(data);
+      writeFrame(FORMAT.encode(stored), data);
+ tombstones.writeTo(data);
+ for (Erasures.Stored part : parts) {
+ writeFrame(PART.encode(part), data);
+}
       data.flush();
     };
   }

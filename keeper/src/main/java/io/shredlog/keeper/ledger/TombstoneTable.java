@@ -1,36 +1,58 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.keeper.Identity;
+import java.lang.foreign.ValueLayout;
 import io.shredlog.keeper.Tombstones;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.foreign.MemorySegment;
 import java.util.stream.LongStream;
+import java.util.List;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.keeper.Identity;
+import java.io.IOException;
+import java.io.DataOutputStream;
+import java.io.DataInputStream;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.lang.foreign.Arena;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 
-/** Every tombstone, by position and by id, in about 30 bytes each. Not thread-safe. */
+/** Every tombstone, by position and by id, off the heap. Not thread-safe. */
 public final class TombstoneTable {
-  private static final int CHUNK = 1 << 12;
+  /** What a tombstone takes on average: its id, and a cell in an index that is over half full. */
+  public static final int BYTES_EACH = 24;
 
-  // Only ever appended to, so a frozen copy shares the chunks.
-  private final List<long[]> chunks = new ArrayList<>();
-  // Positions, by open addressing on the id; 0 is a free cell.
-  private int[] cells = new int[1 << 10];
+  private static final ValueLayout.OfLong HALF = JAVA_LONG.withOrder(BIG_ENDIAN);
+  private static final int CHUNK = 1 << 12;
+  private static final int CHUNK_BYTES = CHUNK * KeyId.SIZE;
+
+  // The index is in parts that grow separately, so that no one entry stalls the ledger's loop.
+  private static final int PART_BITS = 8;
+  private static final int PARTS = 1 << PART_BITS;
+  private static final MemorySegment EMPTY_PART = Arena.global().allocate(JAVA_INT, 1);
+
+  // Ids as a snapshot has them. Only ever appended to, so other tables and frozen copies share them.
+  private final List<MemorySegment> chunks = new ArrayList<>();
+
+  // Positions, by open addressing on the id; 0 is a free cell. No part is ever full.
+  private final MemorySegment[] parts = new MemorySegment[PARTS];
+  private final int[] cellsUsed = new int[PARTS];
   private int end;
 
   /** The tombstones at one moment, which another thread may write out. */
-  record Frozen(List<long[]> chunks, int end) {
+  record Frozen(List<MemorySegment> chunks, int end) {
     void writeTo(DataOutputStream out) throws IOException {
       out.writeInt(end);
-      var bytes = ByteBuffer.allocate(2 * CHUNK * Long.BYTES);
       for (int first = 0; first < end; first += CHUNK) {
-        int longs = 2 * Math.min(CHUNK, end - first);
-        bytes.asLongBuffer().put(chunks.get(first / CHUNK), 0, longs);
-        out.write(bytes.array(), 0, longs * Long.BYTES);
+        long bytes = (long) Math.min(CHUNK, end - first) * KeyId.SIZE;
+        out.write(chunks.get(first / CHUNK).asSlice(0, bytes).toArray(JAVA_BYTE));
       }
     }
+  }
+
+  TombstoneTable() {
+    Arrays.fill(parts, EMPTY_PART);
   }
 
   /** The last position. */
@@ -40,7 +62,14 @@ public final class TombstoneTable {
 
   /** The position of an id's tombstone, or 0. */
   public long positionOf(long hi, long lo) {
-    return cells[cellOf(hi, lo)];
+    long hash = hash(hi, lo);
+    MemorySegment part = parts[partOf(hash)];
+    for (long cell = homeOf(hash, part); ; cell = after(cell, part)) {
+      int position = part.getAtIndex(JAVA_INT, cell);
+      if (position == 0 || (half(position, 0) == hi && half(position, 1) == lo)) {
+        return position;
+      }
+    }
   }
 
   /** The first of the tombstones in a range, at most {@code limit} of them. */
@@ -69,20 +98,15 @@ public final class TombstoneTable {
     return new Tombstones(after, last, packed.build().toArray());
   }
 
+
   /** Adds the tombstone of an id that has none. */
   long add(long hi, long lo) {
     if (end % CHUNK == 0) {
-      chunks.add(new long[2 * CHUNK]);
+      chunks.add(newChunk());
     }
-    chunks.getLast()[2 * (end % CHUNK)] = hi;
-    chunks.getLast()[2 * (end % CHUNK) + 1] = lo;
-    cells[cellOf(hi, lo)] = ++end;
-    if (end > cells.length / 2) {
-      cells = new int[2 * cells.length];
-      for (int position = 1; position <= end; position++) {
-        cells[cellOf(half(position, 0), half(position, 1))] = position;
-      }
-    }
+    chunks.getLast().setAtIndex(HALF, 2L * (end % CHUNK), hi);
+    chunks.getLast().setAtIndex(HALF, 2L * (end % CHUNK) + 1, lo);
+    index(++end);
     return end;
   }
 
@@ -90,28 +114,92 @@ public final class TombstoneTable {
     return new Frozen(List.copyOf(chunks), end);
   }
 
-  static TombstoneTable read(DataInputStream in) throws IOException {
+  /** Shares what it can with the table that it will replace, since two may not fit in memory. */
+  static TombstoneTable read(DataInputStream in, TombstoneTable old) throws IOException {
     var table = new TombstoneTable();
-    for (int left = in.readInt(); left > 0; left--) {
-      table.add(in.readLong(), in.readLong());
+    int count = in.readInt();
+    table.reserve(count);
+    byte[] bytes = new byte[CHUNK_BYTES];
+    while (table.end < count) {
+      int ids = Math.min(CHUNK, count - table.end);
+      in.readFully(bytes, 0, ids * KeyId.SIZE);
+      var read = MemorySegment.ofArray(bytes);
+      MemorySegment held = ids == CHUNK && table.end + CHUNK <= old.end ? old.chunks.get(table.end / CHUNK) : null;
+      table.chunks.add(held != null && held.mismatch(read) < 0 ? held : newChunk().copyFrom(read));
+      for (int i = 0; i < ids; i++) {
+        table.index(++table.end);
+      }
     }
     return table;
   }
 
-  private int cellOf(long hi, long lo) {
-    int mask = cells.length - 1;
-    int cell = (int) (((hi ^ lo) * 0x9E3779B97F4A7C15L) >>> 32) & mask;
-    while (cells[cell] != 0 && (half(cells[cell], 0) != hi || half(cells[cell], 1) != lo)) {
-      cell = (cell + 1) & mask;
+  /** Parts fill evenly, so each gets a size of its own, or all would grow at once. */
+  private void reserve(int count) {
+    for (int number = 0; count >= CHUNK && number < PARTS; number++) {
+      parts[number] = newPart((long) (count / PARTS * (1.5 + 0.6 * number / PARTS)));
     }
-    return cell;
+  }
+
+  private void index(int position) {
+    int number = partOf(hashAt(position));
+    MemorySegment part = parts[number];
+    if (++cellsUsed[number] > 0.7 * cellsOf(part)) {
+      parts[number] = newPart(Math.max(16 + number / 32, cellsOf(part) * 3 / 2));
+      for (long cell = 0; cell < cellsOf(part); cell++) {
+        int moved = part.getAtIndex(JAVA_INT, cell);
+        if (moved != 0) {
+          place(moved, parts[number]);
+        }
+      }
+    }
+    place(position, parts[number]);
+  }
+
+  private void place(int position, MemorySegment part) {
+    long cell = homeOf(hashAt(position), part);
+    while (part.getAtIndex(JAVA_INT, cell) != 0) {
+      cell = after(cell, part);
+    }
+    part.setAtIndex(JAVA_INT, cell, position);
+  }
+
+  private long hashAt(int position) {
+    return hash(half(position, 0), half(position, 1));
   }
 
   private long half(int position, int which) {
-    return chunks.get((position - 1) / CHUNK)[2 * ((position - 1) % CHUNK) + which];
+    return chunks.get((position - 1) / CHUNK).getAtIndex(HALF, 2L * ((position - 1) % CHUNK) + which);
   }
 
   private boolean isOfShard(long position, int shard, int shards) {
     return Identity.shardOf(half((int) position, 0), shards) == shard;
+  }
+
+  private static MemorySegment newChunk() {
+    return Arena.ofAuto().allocate(CHUNK_BYTES, Long.BYTES);
+  }
+
+  private static MemorySegment newPart(long cells) {
+    return Arena.ofAuto().allocate(JAVA_INT, cells);
+  }
+
+  private static long cellsOf(MemorySegment part) {
+    return part.byteSize() / Integer.BYTES;
+  }
+
+  private static long hash(long hi, long lo) {
+    return (hi ^ lo) * 0x9E3779B97F4A7C15L;
+  }
+
+  private static int partOf(long hash) {
+    return (int) (hash >>> (Long.SIZE - PART_BITS));
+  }
+
+  private static long homeOf(long hash, MemorySegment part) {
+    return ((hash << PART_BITS >>> 32) * cellsOf(part)) >>> 32;
+  }
+
+  private static long after(long cell, MemorySegment part) {
+    return cell + 1 == cellsOf(part) ? 0 : cell + 1;
   }
 }

@@ -68,13 +68,38 @@ class LedgerStateTest {
     LedgerState.Frozen frozen = state.freeze();
     ask(new Command.Release(new long[] {ids[0], ids[1]}, null, Command.Context.NONE));
 
-    LedgerState restored = LedgerState.read(new ByteArrayInputStream(bytesOf(frozen)));
+    LedgerState restored = LedgerState.read(new ByteArrayInputStream(bytesOf(frozen)), state);
 
     assertThat(bytesOf(restored.freeze())).isEqualTo(before);
     assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999]))
         .isEqualTo(9_999);
     assertThat(restored.erasures().held()).hasSize(1);
     assertThat(state.end()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aSnapshotSharesMemoryOnlyWhereItAgreesWithTheStateThatItReplaces() throws IOException {
+    var other = new LedgerState();
+    other.apply(new Command.Found("registry", "owner", 3, custody(1, 2, 3, 4)));
+    var random = new SplittableRandom(2);
+    var notice = new Command.Notice("day", new byte[12], new byte[700_000]);
+    long[] ids = {};
+    for (int run = 0; run < 6; run++) {
+      ids = random.longs(40_000).toArray();
+      var erase = new Command.Erase(ids, null, "officer", new Command.Context(notice, false));
+      ask(erase);
+      long[] others = random.longs(40_000).toArray();
+      other.apply(new Command.Asked("owner", 0, run < 2 ? erase : new Command.Erase(others, null, "clerk", Command.Context.NONE)));
+    }
+    byte[] snapshot = bytesOf(state.freeze());
+
+    LedgerState restored = LedgerState.read(new ByteArrayInputStream(snapshot), other);
+
+    assertThat(bytesOf(restored.freeze())).isEqualTo(snapshot);
+    assertThat(restored.erasures().heapBytes()).isEqualTo(state.erasures().heapBytes());
+    for (int i = 0; i < ids.length; i += 2) {
+      assertThat(restored.erasures().tombstones().positionOf(ids[i], ids[i + 1])).isEqualTo(100_001 + i / 2);
+    }
   }
 
   private boolean destroyedIfConfirmedBy(Root root, Integer... nodes) {
