@@ -26,6 +26,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.ErasureService;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
@@ -100,6 +101,9 @@ final class Site implements Admin, Host {
 
   /** Where the log ended at a takeover, which is the one place that may have a gap. */
   private long takenOverAt = -1;
+
+  /** Whether partitions were recovered, each time with a gap. */
+  boolean recovered;
 
   private Site(SimWorld world, ClusterSettings settings, long segmentBytes) {
     this.world = world;
@@ -256,6 +260,13 @@ final class Site implements Admin, Host {
     return job;
   }
 
+  void recoverPartitions() {
+    // A node opens its replicas a moment after it hears from a recovered controller.
+    sleep(Duration.ofSeconds(3));
+    call(PartitionRecovery.RECOVER_ALL, NOTHING);
+    recovered = true;
+  }
+
   boolean hasAlarm(String kind) {
     return world.await(node().alarms().list()).stream()
         .anyMatch(alarm -> alarm.kind().equals(kind));
@@ -368,8 +379,10 @@ final class Site implements Admin, Host {
           Fetch.Part part = fetch(leader(), after(events));
           for (ByteBuffer batch : part.batches()) {
             long next = after(events);
-            assertThat(BatchHeader.baseOffset(batch))
-                .isEqualTo(next == takenOverAt ? next + LostOffsets.SKIP : next);
+            if (!recovered) {
+              assertThat(BatchHeader.baseOffset(batch))
+                  .isEqualTo(next == takenOverAt ? next + LostOffsets.SKIP : next);
+            }
             events.addAll(new EventBatch().read(batch.duplicate()).events());
           }
           return !events.isEmpty() && after(events) >= part.highWatermark();
@@ -377,19 +390,15 @@ final class Site implements Admin, Host {
     return events;
   }
 
-  /** The first page of events, as an open consumer is served them. */
-  List<Event> fetchOnce() {
-    return eventsOf(fetch(leader(), 0));
-  }
-
   /** Every event as it is stored, as a sealed consumer might keep them. */
   List<Event> readSealed() {
     var events = new ArrayList<Event>();
     Partition partition = services(leader()).partitions.find(PARTITION).orElseThrow();
     var view = new View(partition.state().generation(), false, false);
-    for (long end = partition.state().endOffset(); after(events) < end; ) {
+    for (long next = 0, end = partition.state().endOffset(); next < end; ) {
       var page = new EventPage();
-      world.await(partition.readInto(page, view, after(events), end, 1 << 20));
+      world.await(partition.readInto(page, view, next, end, 1 << 20));
+      next = page.endOffset();
       events.addAll(page.events().events());
     }
     return events;
@@ -404,12 +413,6 @@ final class Site implements Admin, Host {
     world.await(services(leader()).keys.resolve(people, Keys.Need.FIND, Keys.Urgency.LIVE));
     opening.open(true, opened);
     return opened.events();
-  }
-
-  private static List<Event> eventsOf(Fetch.Part part) {
-    return part.batches().stream()
-        .flatMap(batch -> new EventBatch().read(batch.duplicate()).events().stream())
-        .toList();
   }
 
   private static long after(List<Event> events) {

@@ -43,7 +43,9 @@ public final class KeeperService {
             new KeeperSetup(
                 node.env(),
                 node.settings().clusterId(),
-                node.settings().keyShards(), node.memoryBytes(), () -> intended(node.metadata().image()),
+                node.settings().keyShards(),
+                node.memoryBytes(),
+                () -> intended(node.metadata().image()),
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();

@@ -1,21 +1,22 @@
 package io.shredlog.keeper;
 
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import io.shredlog.simulator.SimWorld;
-import io.shredlog.cluster.SimCluster;
-import io.shredlog.cluster.Role;
-import io.shredlog.cluster.NodeContext;
-import java.util.List;
-import io.shredlog.keeper.ledger.LedgerQueries;
-import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.LedgerCalls;
-import java.time.Duration;
-import io.shredlog.keeper.ledger.Command;
-import io.shredlog.cluster.AlteredNodes;
-import io.shredlog.cluster.Alarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.AlteredNodes;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.SimCluster;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.simulator.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /** Keepers with room for 109,226 tombstones, and for a mebibyte of requests and notices. */
 class LedgerRoomTest {
@@ -37,7 +38,8 @@ class LedgerRoomTest {
 
     assertThatThrownBy(() -> submit(erasure(1, 1))).hasMessageContaining("Raise memory_mb");
     assertThat(submit(last).position()).isEqualTo(109_226);
-    assertThat(world.await(ledger.erase(new long[] {1, 2}, "expired", "shredlog"))).isEqualTo(109_227);
+    assertThat(world.await(ledger.erase(new long[] {1, 2}, "expired", "shredlog")))
+        .isEqualTo(109_227);
   }
 
   @Test
@@ -57,7 +59,8 @@ class LedgerRoomTest {
     for (int request = 0; request < 3; request++) {
       submit(erasure(1, 300_000));
     }
-    var page = world.await(ledger.call(LedgerQueries.STORIES, new LedgerQueries.After(0, 1000, true)));
+    var page =
+        world.await(ledger.call(LedgerQueries.STORIES, new LedgerQueries.After(0, 1000, true)));
     assertThat(page.stories()).hasSize(2);
     assertThat(page.next()).isEqualTo(2);
   }
@@ -71,7 +74,8 @@ class LedgerRoomTest {
 
   private Command.Erase erasure(int people, int noticeBytes) {
     var notice = new Command.Notice("day", new byte[12], new byte[noticeBytes]);
-    return new Command.Erase(random.longs(2L * people).toArray(), null, "officer", new Command.Context(notice, false));
+    return new Command.Erase(
+        random.longs(2L * people).toArray(), null, "officer", new Command.Context(notice, false));
   }
 
   private LedgerCalls.Outcome submit(Command.Request request) {

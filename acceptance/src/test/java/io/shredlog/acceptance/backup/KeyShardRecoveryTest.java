@@ -14,6 +14,7 @@ import io.shredlog.records.Event;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -50,12 +51,15 @@ class KeyShardRecoveryTest {
         Folders.delete(node.folder());
         Folders.copy(imageOf(node, cluster), node.folder());
       }
-      shredlog.attempt("local", "start", cluster.folder());
+      var started = CompletableFuture.runAsync(cluster::restart);
+      recoverController(shredlog);
       awaitAlarm(shredlog);
+      shredlog.run("partition", "recover-all", "--yes");
       assertThat(shredlog.attempt("key-shard", "recover").err()).contains("--yes");
       assertThat(shredlog.run("key-shard", "recover", "--yes").text())
           .contains("UNACCOUNTED FROM SLOT", "Loaded the keys of backup");
 
+      started.get();
       diary.write("cat", "eve");
       assertThat(fates(reader.openEvents(events(diary))))
           .containsExactly("ada-wrote", "cat-wrote", "eve-wrote");
@@ -87,24 +91,14 @@ class KeyShardRecoveryTest {
       List<Server> lost = cluster.nodes().subList(1, 3);
       Server.killTogether(lost);
       lost.forEach(node -> Folders.delete(node.folder()));
-      assertThat(
-              Time.within(
-                  PATIENCE, () -> shredlog.attempt("cluster", "recover", "--yes").exitCode() == 0))
-          .isTrue();
-      shredlog.attempt("local", "start", cluster.folder());
+      recoverController(shredlog);
+      var started = CompletableFuture.runAsync(cluster::restart);
       awaitAlarm(shredlog);
 
       shredlog.run("key-shard", "recover", "--yes");
-      shredlog.run("partition", "recover", "diary", "--partition", 0, "--yes");
-      for (int shard = 0;
-          shredlog
-                  .attempt(
-                      "partition", "recover", "--consumer-groups", "--partition", shard, "--yes")
-                  .exitCode()
-              == 0; ) {
-        shard++;
-      }
+      shredlog.run("partition", "recover-all", "--yes");
 
+      started.get();
       diary.write("cat", "ben");
       shredlog.run("erase", "ada", "--yes", "--timeout", 60);
       assertThat(fates(events(diary)))
@@ -113,6 +107,13 @@ class KeyShardRecoveryTest {
       shredlog.run("backup", "create", backup);
       shredlog.run("backup", "verify", backup);
     }
+  }
+
+  private static void recoverController(Shredlog shredlog) {
+    assertThat(
+            Time.within(
+                PATIENCE, () -> shredlog.attempt("cluster", "recover", "--yes").exitCode() == 0))
+        .isTrue();
   }
 
   private static void awaitAlarm(Shredlog shredlog) {

@@ -154,7 +154,9 @@ public record ClusterFolder(Path path) {
 
   void writeNode(Founding founding, Machine machine, List<NodeInfo> peers) throws IOException {
     NodeInfo node = machine.node();
-    int usualMb = (node.has(Role.LOG) || node.has(Role.KEEPER) ? 2048 : 1024) + (node.has(Role.KEY_SHARD) ? 2048 : 0);
+    int usualMb =
+        (node.has(Role.LOG) || node.has(Role.KEEPER) ? 2048 : 1024)
+            + (node.has(Role.KEY_SHARD) ? 2048 : 0);
     var config =
         new NodeConfig(
             NodeConfig.FORMAT,

@@ -11,6 +11,7 @@ import io.shredlog.cluster.recovery.PartitionRecovery.Target;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class RecoveryCommands {
     tree.add(
         "partition",
         "Look at a partition's replicas, or recover it.",
-        List.of(Show.class, Recover.class));
+        List.of(Show.class, Recover.class, RecoverAll.class));
     tree.add("key-shard", "Recover the key shards.", List.of(KeyShardRecoverCommand.class));
   }
 
@@ -73,6 +74,34 @@ public final class RecoveryCommands {
     protected void run() {
       Survey survey = client().call(PartitionRecovery.SHOW, target());
       print(survey, () -> describe(survey));
+    }
+  }
+
+  @Command(
+      name = "recover-all",
+      description =
+          "Recover every partition, and shard of the consumer groups, that has lost its majority.")
+  static final class RecoverAll extends ClusterCommand {
+    @Mixin Confirmation confirmation = new Confirmation();
+
+    @Override
+    protected void run() {
+      confirmation.require(
+          "First start every node that still has its disk. Events and commits that only the lost replicas had will be gone, and new events will skip their offsets. Nodes that don't answer must be stopped, not just cut off.");
+      List<Survey> lost = List.of(client().call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
+      print(
+          lost,
+          () ->
+              lost.isEmpty()
+                  ? "No partition needs recovery."
+                  : Text.table(
+                      List.of("GROUP", "GOES ON FROM"),
+                      lost,
+                      survey ->
+                          List.of(
+                              survey.group().name(),
+                              Objects.requireNonNullElse(
+                                  survey.best(), "none: no replica with any of it answered"))));
     }
   }
 

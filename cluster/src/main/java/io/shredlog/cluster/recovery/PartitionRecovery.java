@@ -18,10 +18,14 @@ import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Repeat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +74,13 @@ public final class PartitionRecovery {
           Target.class,
           Survey.class);
 
+  public static final Route<Nothing, Survey[]> RECOVER_ALL =
+      Route.action(
+          "partition/recover-all",
+          "Restart every partition that has lost its majority. One with no survivor has no best replica.",
+          Grant.ADMIN,
+          Nothing.class,
+          Survey[].class);
   public static final Route<Nothing, Survey[]> RECOVER_CONTROLLER =
       Route.action(
           "cluster/recover",
@@ -78,6 +89,7 @@ public final class PartitionRecovery {
           Nothing.class,
           Survey[].class);
 
+  private static final int GROUPS_AT_ONCE = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Method<GroupId, ReplicaStatus> STATUS =
       Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
@@ -100,6 +112,10 @@ public final class PartitionRecovery {
         GO_ALONE,
         (_, group) -> recovery.hosted(group).recoverAlone().thenApply(_ -> Nothing.NOTHING));
     context.admin().serve(RECOVER_CONTROLLER, (_, _) -> recovery.recoverController());
+    context
+        .admin()
+        .serve(
+            RECOVER_ALL, (_, _) -> context.metadata().latest().thenCompose(recovery::recoverAll));
     context.admin().serve(SHOW, (_, target) -> recovery.survey(target));
     context
         .admin()
@@ -132,6 +148,34 @@ public final class PartitionRecovery {
                     group,
                     views,
                     ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null)));
+  }
+
+  private CompletableFuture<Survey[]> recoverAll(Rows rows) {
+    List<List<Placement>> batches =
+        rows.all(Placement.TABLE).stream()
+            .filter(placement -> placement.kind().role() == Role.LOG)
+            .gather(Gatherers.windowFixed(GROUPS_AT_ONCE))
+            .toList();
+    var lost = new ArrayList<Survey>();
+    return Repeat.forEach(
+            context.env().threads().live(),
+            batches,
+            batch ->
+                Futures.all(
+                        batch.stream()
+                            .map(
+                                placement ->
+                                    survey(rows, placement).thenCompose(this::recoverIfLost))
+                            .toList())
+                    .thenAccept(surveys -> surveys.forEach(survey -> survey.ifPresent(lost::add))))
+        .thenApply(_ -> lost.toArray(Survey[]::new));
+  }
+
+  private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {
+    Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::lostMajority);
+    return lost.isPresent() && survey.best() != null
+        ? recover(survey).thenApply(_ -> lost)
+        : CompletableFuture.completedFuture(lost);
   }
 
   private CompletableFuture<Survey[]> recoverController() {

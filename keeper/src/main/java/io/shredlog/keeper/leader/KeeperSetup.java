@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 public record KeeperSetup(
     Env env,
     String cluster,
-    int shards, long memoryBytes,
+    int shards,
+    long memoryBytes,
     Supplier<List<NodeInfo>> intended,
     Custodian custodian,
     Consumer<Alarm> alarms) {}

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.time.Duration;
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
@@ -15,6 +14,7 @@ import io.shredlog.runtime.Refusal;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerMachine implements StateMachine<Outcome> {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
-private final KeeperSetup setup;
+  private final KeeperSetup setup;
   private volatile @Nullable Replica<Outcome> replica;
   private LedgerState state = new LedgerState();
   private @Nullable Requests leading;
@@ -72,7 +72,9 @@ private final KeeperSetup setup;
     replica = opened;
     state = new LedgerState();
     var room = new LedgerRoom(setup.memoryBytes());
-    opened.loop().every(WEIGH_EVERY, () -> room.warning(state.erasures()).ifPresent(setup.alarms()));
+    opened
+        .loop()
+        .every(WEIGH_EVERY, () -> room.warning(state.erasures()).ifPresent(setup.alarms()));
   }
 
   @Override

@@ -1,12 +1,13 @@
 package io.shredlog.keeper.leader;
 
+import io.shredlog.cluster.Alarm;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.TombstoneTable;
 import io.shredlog.runtime.Refusal;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import io.shredlog.keeper.ledger.Erasures;
-import io.shredlog.keeper.ledger.Command;
-import io.shredlog.cluster.Alarm;
+
 /**
  * How much ledger fits in a keeper's memory. A ledger that outgrew it would stop every keeper, and
  * again each time that they started, so the leader refuses what would not fit.
@@ -20,14 +21,21 @@ record LedgerRoom(long memoryBytes) {
   /** An alarm, well before anything is refused. */
   Optional<Alarm> warning(Erasures erasures) {
     long percent =
-        Math.max(100 * erasures.tombstones().end() / mostTombstones(), 100 * erasures.heapBytes() / mostHeapBytes());
-    String message = "The ledger fills %d%% of the room that a keeper has for it, and at 100%% erasures are refused. ".formatted(percent);
-    return percent < WARN_AT_PERCENT ? Optional.empty() : Optional.of(Alarm.of("ledger-large", message + REMEDY));
+        Math.max(
+            100 * erasures.tombstones().end() / mostTombstones(),
+            100 * erasures.heapBytes() / mostHeapBytes());
+    String message =
+        "The ledger fills %d%% of the room that a keeper has for it, and at 100%% erasures are refused. "
+            .formatted(percent);
+    return percent < WARN_AT_PERCENT
+        ? Optional.empty()
+        : Optional.of(Alarm.of("ledger-large", message + REMEDY));
   }
 
   /**
-   * Refuses a request that would not fit. The cluster's own tombstones, which have no notice, always
-   * pass, since it is by one of them that a day's notices expire. So does a repeated request.
+   * Refuses a request that would not fit. The cluster's own tombstones, which have no notice,
+   * always pass, since it is by one of them that a day's notices expire. So does a repeated
+   * request.
    */
   void require(Erasures erasures, Command.Request request) {
     boolean fits =
@@ -38,23 +46,30 @@ record LedgerRoom(long memoryBytes) {
                 || fits(erasures, erase.ids().length / 2, notice.ciphertext().length)
                 || allErased(erasures, erase.ids());
           }
-          case Command.Hold hold -> erasures.heapBytes() + Erasures.heapBytesOfHolds(hold.ids().length / 2) <= mostHeapBytes();
+          case Command.Hold hold ->
+              erasures.heapBytes() + Erasures.heapBytesOfHolds(hold.ids().length / 2)
+                  <= mostHeapBytes();
           default -> true;
         };
     if (!fits) {
-      throw Refusal.conflict("The keepers have no room for this request, so none of it was accepted. " + REMEDY);
+      throw Refusal.conflict(
+          "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
   }
 
   private boolean fits(Erasures erasures, int tombstones, int heapBytes) {
-    return erasures.tombstones().end() + tombstones <= mostTombstones() && erasures.heapBytes() + heapBytes <= mostHeapBytes();
+    return erasures.tombstones().end() + tombstones <= mostTombstones()
+        && erasures.heapBytes() + heapBytes <= mostHeapBytes();
   }
 
   private static boolean allErased(Erasures erasures, long[] ids) {
-    return IntStream.range(0, ids.length / 2).allMatch(i -> erasures.tombstones().positionOf(ids[2 * i], ids[2 * i + 1]) != 0);
+    return IntStream.range(0, ids.length / 2)
+        .allMatch(i -> erasures.tombstones().positionOf(ids[2 * i], ids[2 * i + 1]) != 0);
   }
 
-  /** They are off the heap, where a snapshot that is being installed needs room for a second index. */
+  /**
+   * They are off the heap, where a snapshot that is being installed needs room for a second index.
+   */
   private long mostTombstones() {
     return memoryBytes * 5 / 8 / TombstoneTable.BYTES_EACH;
   }

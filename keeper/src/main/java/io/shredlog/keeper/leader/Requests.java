@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.function.LongSupplier;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Tombstones;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A leader's answers to clusters. Every method runs on the ledger's loop. */
@@ -35,8 +35,10 @@ final class Requests {
   private static final int TOMBSTONES_PER_REPLY = 1 << 16;
   private static final int POSITIONS_PER_FEED = 1 << 16;
   private static final int MOST_STORIES = 1000;
-  
-  /** A page of stories ends once it has this much. Opened and indexed, ids take 20 times as much. */
+
+  /**
+   * A page of stories ends once it has this much. Opened and indexed, ids take 20 times as much.
+   */
   private static final int MOST_NOTICE_BYTES = 512 << 10;
 
   private static final int LARGEST_NOTE_BYTES = 1 << 20;
@@ -113,10 +115,18 @@ final class Requests {
             : request.applied();
     var empty = new AtomicLong(after);
     LongSupplier end = () -> Math.min(state.end(), leadership.punctures.lastWanted());
-    BooleanSupplier hasOwn = () -> empty.updateAndGet(from -> tombstones.emptyThrough(from, shard, registry.shards())) < end.getAsLong();
+    BooleanSupplier hasOwn =
+        () ->
+            empty.updateAndGet(from -> tombstones.emptyThrough(from, shard, registry.shards()))
+                < end.getAsLong();
     return term.await(hasOwn, LONG_POLL)
         .thenApply(
-            _ -> tombstones.ofShard(after, Math.min(end.getAsLong(), after + POSITIONS_PER_FEED), shard, registry.shards()));
+            _ ->
+                tombstones.ofShard(
+                    after,
+                    Math.min(end.getAsLong(), after + POSITIONS_PER_FEED),
+                    shard,
+                    registry.shards()));
   }
 
   CompletableFuture<LedgerCalls.Pages> keyring(LedgerCalls.PagesWanted wanted) {
@@ -157,7 +167,7 @@ final class Requests {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
- new LedgerRoom(term.setup().memoryBytes()).require(state.erasures(), request);
+    new LedgerRoom(term.setup().memoryBytes()).require(state.erasures(), request);
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
         .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());

@@ -1,11 +1,11 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.Arrays;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -38,7 +38,9 @@ public final class Erasures {
       Context context) {
     long heapBytes() {
       Notice notice = context.notice();
-      return RUN_BYTES + (ref == null ? 0L : ref.length()) + (notice == null ? 0 : notice.ciphertext().length);
+      return RUN_BYTES
+          + (ref == null ? 0L : ref.length())
+          + (notice == null ? 0 : notice.ciphertext().length);
     }
 
     Run withoutNotice() {
@@ -78,10 +80,14 @@ public final class Erasures {
     /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
     List<Stored> parts() {
       var parts = new ArrayList<Stored>();
-      split(runs, Run::heapBytes).forEach(some -> parts.add(new Stored(some, List.of(), List.of(), List.of())));
-      split(keyDestroyed, _ -> MARK_BYTES).forEach(some -> parts.add(new Stored(List.of(), some, List.of(), List.of())));
-      split(erased, _ -> MARK_BYTES).forEach(some -> parts.add(new Stored(List.of(), List.of(), some, List.of())));
-      split(held, _ -> HOLD_BYTES).forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some)));
+      split(runs, Run::heapBytes)
+          .forEach(some -> parts.add(new Stored(some, List.of(), List.of(), List.of())));
+      split(keyDestroyed, _ -> MARK_BYTES)
+          .forEach(some -> parts.add(new Stored(List.of(), some, List.of(), List.of())));
+      split(erased, _ -> MARK_BYTES)
+          .forEach(some -> parts.add(new Stored(List.of(), List.of(), some, List.of())));
+      split(held, _ -> HOLD_BYTES)
+          .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some)));
       return parts;
     }
 
@@ -99,8 +105,8 @@ public final class Erasures {
 
   private final TombstoneTable tombstones;
   private final List<Run> runs = new ArrayList<>();
- private final List<Mark> keyDestroyed = new ArrayList<>();
- private final List<Mark> erased = new ArrayList<>();
+  private final List<Mark> keyDestroyed = new ArrayList<>();
+  private final List<Mark> erased = new ArrayList<>();
   private final SortedMap<KeyId, HeldPerson> held = new TreeMap<>();
 
   private long runBytes;
@@ -109,7 +115,9 @@ public final class Erasures {
     this.tombstones = tombstones;
   }
 
-  /** Takes in the next part of a snapshot, sharing the runs that the state which it replaces has. */
+  /**
+   * Takes in the next part of a snapshot, sharing the runs that the state which it replaces has.
+   */
   void load(Stored part, Erasures old) {
     for (Run run : part.runs) {
       Run same = runs.size() < old.runs.size() ? old.runs.get(runs.size()) : null;
@@ -125,7 +133,9 @@ public final class Erasures {
     Notice first = a.context.notice();
     Notice second = b.context.notice();
     return a.withoutNotice().equals(b.withoutNotice())
-        && (first == null || second == null ? first == null && second == null : Arrays.equals(first.nonce(), second.nonce()));
+        && (first == null || second == null
+            ? first == null && second == null
+            : Arrays.equals(first.nonce(), second.nonce()));
   }
 
   private void add(Run run) {
@@ -135,7 +145,9 @@ public final class Erasures {
 
   /** About how much of the heap the requests, their notices and the holds take. */
   public long heapBytes() {
-    return runBytes + (long) MARK_BYTES * (keyDestroyed.size() + erased.size()) + heapBytesOfHolds(held.size());
+    return runBytes
+        + (long) MARK_BYTES * (keyDestroyed.size() + erased.size())
+        + heapBytesOfHolds(held.size());
   }
 
   public static long heapBytesOfHolds(int people) {
@@ -192,7 +204,8 @@ public final class Erasures {
       }
     }
     if (tombstones.end() > before) {
-      add(new Run(
+      add(
+          new Run(
               before,
               tombstones.end(),
               people,
@@ -275,7 +288,7 @@ public final class Erasures {
           Notice notice = run.context.notice();
           return notice != null && notice.secret().equals(secret) ? run.withoutNotice() : run;
         });
- runBytes = runs.stream().mapToLong(Run::heapBytes).sum();
+    runBytes = runs.stream().mapToLong(Run::heapBytes).sum();
   }
 
   Stored freeze() {

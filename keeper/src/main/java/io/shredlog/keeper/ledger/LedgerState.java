@@ -65,7 +65,8 @@ public final class LedgerState {
       SortedMap<String, byte[]> notes,
       List<String> sharesWrittenOff,
       @Nullable SortedMap<Integer, ShardExtent> extents,
-      Erasures.Stored erasures, int parts) {}
+      Erasures.Stored erasures,
+      int parts) {}
 
   private final Erasures erasures;
   private final List<Cut> cuts;
@@ -88,8 +89,9 @@ public final class LedgerState {
             new TreeMap<>(),
             List.of(),
             null,
-            Erasures.Stored.EMPTY, 0),
- new Erasures(new TombstoneTable()));
+            Erasures.Stored.EMPTY,
+            0),
+        new Erasures(new TombstoneTable()));
   }
 
   private LedgerState(Stored stored, Erasures erasures) {
@@ -128,7 +130,7 @@ public final class LedgerState {
   }
 
   public Frozen freeze() {
- List<Erasures.Stored> parts = erasures.freeze().parts();
+    List<Erasures.Stored> parts = erasures.freeze().parts();
     var stored =
         new Stored(
             registry,
@@ -139,15 +141,16 @@ public final class LedgerState {
             new TreeMap<>(notes),
             List.copyOf(sharesWrittenOff),
             new TreeMap<>(extents),
-            Erasures.Stored.EMPTY, parts.size());
- TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
+            Erasures.Stored.EMPTY,
+            parts.size());
+    TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
       var data = new DataOutputStream(out);
       writeFrame(FORMAT.encode(stored), data);
- tombstones.writeTo(data);
- for (Erasures.Stored part : parts) {
- writeFrame(PART.encode(part), data);
-}
+      tombstones.writeTo(data);
+      for (Erasures.Stored part : parts) {
+        writeFrame(PART.encode(part), data);
+      }
       data.flush();
     };
   }

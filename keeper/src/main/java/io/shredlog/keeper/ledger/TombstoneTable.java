@@ -1,22 +1,23 @@
 package io.shredlog.keeper.ledger;
 
-import java.lang.foreign.ValueLayout;
-import io.shredlog.keeper.Tombstones;
-import java.lang.foreign.MemorySegment;
-import java.util.stream.LongStream;
-import java.util.List;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.keeper.Identity;
-import java.io.IOException;
-import java.io.DataOutputStream;
-import java.io.DataInputStream;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Tombstones;
+import io.shredlog.sealing.KeyId;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** Every tombstone, by position and by id, off the heap. Not thread-safe. */
 public final class TombstoneTable {
@@ -32,7 +33,8 @@ public final class TombstoneTable {
   private static final int PARTS = 1 << PART_BITS;
   private static final MemorySegment EMPTY_PART = Arena.global().allocate(JAVA_INT, 1);
 
-  // Ids as a snapshot has them. Only ever appended to, so other tables and frozen copies share them.
+  // Ids as a snapshot has them. Only ever appended to, so other tables and frozen copies share
+  // them.
   private final List<MemorySegment> chunks = new ArrayList<>();
 
   // Positions, by open addressing on the id; 0 is a free cell. No part is ever full.
@@ -98,7 +100,6 @@ public final class TombstoneTable {
     return new Tombstones(after, last, packed.build().toArray());
   }
 
-
   /** Adds the tombstone of an id that has none. */
   long add(long hi, long lo) {
     if (end % CHUNK == 0) {
@@ -124,7 +125,8 @@ public final class TombstoneTable {
       int ids = Math.min(CHUNK, count - table.end);
       in.readFully(bytes, 0, ids * KeyId.SIZE);
       var read = MemorySegment.ofArray(bytes);
-      MemorySegment held = ids == CHUNK && table.end + CHUNK <= old.end ? old.chunks.get(table.end / CHUNK) : null;
+      MemorySegment held =
+          ids == CHUNK && table.end + CHUNK <= old.end ? old.chunks.get(table.end / CHUNK) : null;
       table.chunks.add(held != null && held.mismatch(read) < 0 ? held : newChunk().copyFrom(read));
       for (int i = 0; i < ids; i++) {
         table.index(++table.end);
@@ -168,7 +170,9 @@ public final class TombstoneTable {
   }
 
   private long half(int position, int which) {
-    return chunks.get((position - 1) / CHUNK).getAtIndex(HALF, 2L * ((position - 1) % CHUNK) + which);
+    return chunks
+        .get((position - 1) / CHUNK)
+        .getAtIndex(HALF, 2L * ((position - 1) % CHUNK) + which);
   }
 
   private boolean isOfShard(long position, int shard, int shards) {

@@ -89,7 +89,11 @@ class LedgerStateTest {
       var erase = new Command.Erase(ids, null, "officer", new Command.Context(notice, false));
       ask(erase);
       long[] others = random.longs(40_000).toArray();
-      other.apply(new Command.Asked("owner", 0, run < 2 ? erase : new Command.Erase(others, null, "clerk", Command.Context.NONE)));
+      other.apply(
+          new Command.Asked(
+              "owner",
+              0,
+              run < 2 ? erase : new Command.Erase(others, null, "clerk", Command.Context.NONE)));
     }
     byte[] snapshot = bytesOf(state.freeze());
 
@@ -98,7 +102,8 @@ class LedgerStateTest {
     assertThat(bytesOf(restored.freeze())).isEqualTo(snapshot);
     assertThat(restored.erasures().heapBytes()).isEqualTo(state.erasures().heapBytes());
     for (int i = 0; i < ids.length; i += 2) {
-      assertThat(restored.erasures().tombstones().positionOf(ids[i], ids[i + 1])).isEqualTo(100_001 + i / 2);
+      assertThat(restored.erasures().tombstones().positionOf(ids[i], ids[i + 1]))
+          .isEqualTo(100_001 + i / 2);
     }
   }
 

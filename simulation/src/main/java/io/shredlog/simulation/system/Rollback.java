@@ -3,6 +3,7 @@ package io.shredlog.simulation.system;
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.Keys;
@@ -57,12 +58,15 @@ final class Rollback {
     for (int i = 0; i < machines.size(); i++) {
       machines.get(i).replaceDisk(images.get(i));
     }
-    restart();
+    cast.nemesis().heal();
+    world.runFor(WITNESSED);
+    new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
     long position = erase("lost-1");
     site.violations()
         .require(
             !site.within(Duration.ofSeconds(12), () -> isDestroyed(position)),
             () -> "P3: an erasure finished though its key lives on in lost history");
+    new Terminal(site).call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
     recover();
 
     demandDestroyed(position);
@@ -84,6 +88,7 @@ final class Rollback {
   private void recover() {
     KeyRecoveryJob job = begin();
     if (world.random().nextBoolean()) {
+      site.demand("every replica is sound", site::isWhole, site::describeReplicas);
       cast.cutAllPower();
       restart();
       job = begin();
