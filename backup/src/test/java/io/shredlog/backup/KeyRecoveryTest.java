@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
-import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.log.Outcome;
@@ -35,7 +34,7 @@ class KeyRecoveryTest {
     site.visit(CROWD).erase("p0", ERASED);
     site.sleep(Duration.ofSeconds(2));
     List<Event> kept = site.readSealed();
-    restoreUnnoticed(site, images);
+    restore(site, images);
 
     site.eventually("the alarm is raised", () -> site.hasAlarm("keys-lost"));
     assertThat(site.tryVisit("p1")).isNotEqualTo(Outcome.OK);
@@ -61,7 +60,7 @@ class KeyRecoveryTest {
     List<SimDisk> images = images(site);
     site.visit("ben").sleep(Duration.ofSeconds(2));
     List<SimDisk> later = images(site);
-    restoreUnnoticed(site, images);
+    restore(site, images);
 
     long position = accept(site, "ben");
     site.sleep(Duration.ofSeconds(20));
@@ -78,7 +77,7 @@ class KeyRecoveryTest {
     Site site = Site.owner(6, POLICY).visit(CROWD);
     List<SimDisk> images = images(site);
     site.visit("ben").erase("ben", ERASED);
-    putBack(site, images);
+    restore(site, images);
 
     site.beginKeyRecovery(null).complete();
     assertThat(site.visit(LATECOMERS).names()).hasSize(48).doesNotContain("null");
@@ -100,9 +99,7 @@ class KeyRecoveryTest {
         .containsExactly("ADA", "BEN", "erased", "lost");
 
     site.backUp(store);
-    Site drill = site.attached().restore(store);
-    drill.recovered = true;
-    assertThat(drill.names()).isEqualTo(site.names());
+    assertThat(site.attached().restore(store).names()).isEqualTo(site.names());
   }
 
   @Test
@@ -181,27 +178,10 @@ class KeyRecoveryTest {
     return site.logNodes().stream().map(node -> site.cluster.machine(node).disk().copy()).toList();
   }
 
-  private static void putBack(Site site, List<SimDisk> images) {
+  private static void restore(Site site, List<SimDisk> images) {
     site.logNodes()
         .forEach(node -> site.cluster.machine(node).replaceDisk(images.get(node - 1).copy()));
     site.cluster.startAll();
-    site.sleep(Duration.ofSeconds(10));
-  }
-
-  private static void restore(Site site, List<SimDisk> images) {
-    putBack(site, images);
-    site.call(PartitionRecovery.RECOVER_CONTROLLER, NOTHING);
-    site.recoverPartitions();
-  }
-
-  /** The shards find leaders unaided, as they do when their disks' witnesses were restored too. */
-  private static void restoreUnnoticed(Site site, List<SimDisk> images) {
-    restore(site, images);
-    var groups = new PartitionRecovery(site.node());
-    for (int shard = 0; shard < site.settings.keyShards(); shard++) {
-      site.world.await(
-          groups.survey(GroupKind.KEY_SHARD.group(shard)).thenCompose(groups::recover));
-    }
     site.sleep(Duration.ofSeconds(10));
   }
 

@@ -103,7 +103,7 @@ final class Site implements Admin, Host {
   private long takenOverAt = -1;
 
   /** Whether partitions were recovered, each time with a gap. */
-  boolean recovered;
+  private boolean recovered;
 
   private Site(SimWorld world, ClusterSettings settings, long segmentBytes) {
     this.world = world;

@@ -51,15 +51,12 @@ class KeyShardRecoveryTest {
         Folders.delete(node.folder());
         Folders.copy(imageOf(node, cluster), node.folder());
       }
-      var started = CompletableFuture.runAsync(cluster::restart);
-      recoverController(shredlog);
+      cluster.restart();
       awaitAlarm(shredlog);
-      shredlog.run("partition", "recover-all", "--yes");
       assertThat(shredlog.attempt("key-shard", "recover").err()).contains("--yes");
       assertThat(shredlog.run("key-shard", "recover", "--yes").text())
           .contains("UNACCOUNTED FROM SLOT", "Loaded the keys of backup");
 
-      started.get();
       diary.write("cat", "eve");
       assertThat(fates(reader.openEvents(events(diary))))
           .containsExactly("ada-wrote", "cat-wrote", "eve-wrote");

@@ -205,7 +205,11 @@ public final class PartitionRecovery {
   /** Whether the group has no leader, and too few sound replicas answer to elect one. */
   public static boolean lostMajority(Survey survey) {
     List<ReplicaView> views = survey.replicas();
-    return sound(views) <= views.size() / 2 && views.stream().noneMatch(ReplicaView::hasLeader);
+    // The lone voter that a recovery left may be unable to elect itself, however sound its learners
+    // are.
+    boolean alone = views.stream().anyMatch(view -> view.voters() == 1);
+    return (alone || sound(views) <= views.size() / 2)
+        && views.stream().noneMatch(ReplicaView::hasLeader);
   }
 
   private static boolean isAboutToLoseLeader(Survey survey) {

@@ -133,9 +133,8 @@ public final class Erasures {
     Notice first = a.context.notice();
     Notice second = b.context.notice();
     return a.withoutNotice().equals(b.withoutNotice())
-        && (first == null || second == null
-            ? first == null && second == null
-            : Arrays.equals(first.nonce(), second.nonce()));
+        && Arrays.equals(
+            first == null ? null : first.nonce(), second == null ? null : second.nonce());
   }
 
   private void add(Run run) {

@@ -138,14 +138,14 @@ public final class TombstoneTable {
   /** Parts fill evenly, so each gets a size of its own, or all would grow at once. */
   private void reserve(int count) {
     for (int number = 0; count >= CHUNK && number < PARTS; number++) {
-      parts[number] = newPart((long) (count / PARTS * (1.5 + 0.6 * number / PARTS)));
+      parts[number] = newPart((long) (count * (1.5 + 0.6 * number / PARTS) / PARTS));
     }
   }
 
   private void index(int position) {
     int number = partOf(hashAt(position));
     MemorySegment part = parts[number];
-    if (++cellsUsed[number] > 0.7 * cellsOf(part)) {
+    if (++cellsUsed[number] > fullAt(number) * cellsOf(part)) {
       parts[number] = newPart(Math.max(16 + number / 32, cellsOf(part) * 3 / 2));
       for (long cell = 0; cell < cellsOf(part); cell++) {
         int moved = part.getAtIndex(JAVA_INT, cell);
@@ -155,6 +155,11 @@ public final class TombstoneTable {
       }
     }
     place(position, parts[number]);
+  }
+
+  /** Each 32 parts start at one size, and these grow at loads of their own. */
+  private static double fullAt(int part) {
+    return 0.66 + 0.04 * (part % 32) / 32;
   }
 
   private void place(int position, MemorySegment part) {

@@ -6,6 +6,7 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -36,7 +37,7 @@ public final class LedgerMemory {
 
   private static LedgerState filled(int people) {
     var state = new LedgerState();
-    state.apply(new Command.Found("registry", "owner", 3, Roots.NONE.custody()));
+    state.apply(new Command.Found("registry", "owner", 3, new Custody(List.of())));
     var random = new SplittableRandom(1);
     long start = System.nanoTime();
     long slowest = 0;

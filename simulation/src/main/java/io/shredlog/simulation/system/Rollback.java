@@ -3,7 +3,6 @@ package io.shredlog.simulation.system;
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.Role;
-import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.Keys;
@@ -58,15 +57,13 @@ final class Rollback {
     for (int i = 0; i < machines.size(); i++) {
       machines.get(i).replaceDisk(images.get(i));
     }
-    cast.nemesis().heal();
-    world.runFor(WITNESSED);
-    new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
+    restart();
     long position = erase("lost-1");
     site.violations()
         .require(
             !site.within(Duration.ofSeconds(12), () -> isDestroyed(position)),
             () -> "P3: an erasure finished though its key lives on in lost history");
-    new Terminal(site).call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
+
     recover();
 
     demandDestroyed(position);
@@ -88,7 +85,6 @@ final class Rollback {
   private void recover() {
     KeyRecoveryJob job = begin();
     if (world.random().nextBoolean()) {
-      site.demand("every replica is sound", site::isWhole, site::describeReplicas);
       cast.cutAllPower();
       restart();
       job = begin();
