@@ -45,17 +45,28 @@ public final class ClusterCommands {
     @Override
     protected void run() {
       ClusterStatus status = client().call(StatusRoutes.STATUS, Nothing.NOTHING);
-      print(status, () -> nodes(status) + "\n" + groups(status));
+      print(status, () -> nodes(status) + "\n" + groups(status) + upgrade(status));
+    }
+
+    private static String upgrade(ClusterStatus status) {
+      boolean underWay =
+          status.nodes().stream()
+              .anyMatch(n -> n.version() != null && !n.version().equals(status.version()));
+      return underWay
+          ? "\nThe cluster keeps to the formats of %s until every node is upgraded."
+              .formatted(status.version())
+          : "";
     }
 
     private static String nodes(ClusterStatus status) {
       return Text.table(
-          List.of("NODE", "STATE", "ZONE", "HOST", "ROLES", "REPLICAS", "LEADS", "FREE"),
+          List.of("NODE", "STATE", "VERSION", "ZONE", "HOST", "ROLES", "REPLICAS", "LEADS", "FREE"),
           status.nodes(),
           n ->
-              List.of(
+              Arrays.asList(
                   n.name(),
                   n.draining() ? List.of(n.state(), "draining") : n.state(),
+                  n.version(),
                   n.zone(),
                   n.host(),
                   n.roles(),

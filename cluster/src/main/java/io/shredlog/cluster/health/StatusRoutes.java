@@ -8,6 +8,7 @@ import io.shredlog.cluster.Leaders.Leader;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
@@ -31,12 +32,14 @@ public final class StatusRoutes {
     UNKNOWN
   }
 
+  /** The {@code version} is that on which the node last started. */
   public record NodeView(
       int id,
       String name,
       List<Role> roles,
       String zone,
       String host,
+      @Nullable String version,
       NodeState state,
       boolean draining,
       int replicas,
@@ -55,10 +58,11 @@ public final class StatusRoutes {
 
   /**
    * It is {@code ready} when every group has a leader, and {@code healthy} when also every node is
-   * up and every replica in sync.
+   * up and every replica in sync. Its {@code version} is the release whose formats it writes.
    */
   public record ClusterStatus(
       String clusterId,
+      @Nullable String version,
       boolean secure,
       boolean ready,
       boolean healthy,
@@ -104,6 +108,7 @@ public final class StatusRoutes {
             leaders ->
                 new ClusterStatus(
                     context.settings().clusterId(),
+                    Releases.inUse(image).version(),
                     context.settings().secure(),
                     leaders.size() == placements.size(),
                     leaders.size() == placements.size()
@@ -134,6 +139,7 @@ public final class StatusRoutes {
                   node.roles(),
                   node.zone(),
                   node.host(),
+                  node.disk() == null ? null : Releases.of(image, node).version(),
                   last == null ? NodeState.UNKNOWN : last.up() ? NodeState.UP : NodeState.DOWN,
                   node.draining(),
                   replicas.getOrDefault(node.id(), 0),

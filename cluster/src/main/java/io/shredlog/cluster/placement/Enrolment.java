@@ -2,6 +2,7 @@ package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -22,8 +23,8 @@ public final class Enrolment {
   }
 
   /**
-   * Records a node's disk, reading no other node's row, so that all can do so at once. Refuses a
-   * node that was never added, or has been removed.
+   * Records a node's disk and release, reading no other node's row, so that all can do so at once.
+   * Refuses a node that was never added, or has been removed.
    */
   public static void enrol(Transaction tx, NodeId self, DiskId disk) {
     NodeInfo node = NodeInfo.find(tx, self);
@@ -31,6 +32,7 @@ public final class Enrolment {
       throw Refusal.notFound(
           "Node " + self + " is not a member of the cluster. Add it with `shredlog node add`.");
     }
+    Releases.record(tx, self, disk);
     if (!disk.equals(node.disk())) {
       tx.put(NodeInfo.TABLE, self.toString(), node.withDisk(disk));
       Placements.loseCopies(tx, self, disk);

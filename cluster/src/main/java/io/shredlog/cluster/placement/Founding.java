@@ -5,6 +5,7 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.access.User;
@@ -16,7 +17,7 @@ import java.util.Set;
 
 /**
  * The controller's first duty: it lists the founders and, once all have enrolled, places the first
- * groups.
+ * groups. Then, and after each upgrade, it switches the cluster to the release that all nodes run.
  */
 public final class Founding {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -49,7 +50,8 @@ public final class Founding {
   }
 
   private void proceed() {
-    if (!busy && isDue(metadata.image())) {
+    Rows image = metadata.image();
+    if (!busy && (isDue(image) || (isOver(image) && Releases.switchIsDue(image)))) {
       busy = true;
       loop.when(
           metadata.update(this::step), _ -> resume(), _ -> loop.after(RETRY_PAUSE, this::resume));
@@ -67,6 +69,9 @@ public final class Founding {
       settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));
     } else if (isDue(tx)) {
       placeFirstGroups(tx);
+    }
+    if (isOver(tx)) {
+      Releases.switchIfDue(tx);
     }
   }
 

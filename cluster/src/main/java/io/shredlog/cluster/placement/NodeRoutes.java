@@ -6,6 +6,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
@@ -124,6 +125,7 @@ public final class NodeRoutes {
         throw Refusal.conflict(name + " still holds data. First use `shredlog node drain`.");
       }
       tx.delete(NodeInfo.TABLE, node.id().toString());
+      Releases.forget(tx, node.id());
       Placements.loseCopies(tx, node.id(), DiskId.NONE);
     }
     return new Remaining(name, 0, 0, true);
