@@ -91,7 +91,7 @@ class OperationsTest {
         .doesNotContain("node-3");
     assertThat(kcat("-C -e -t numbers").lines().map(Integer::valueOf).sorted())
         .containsExactlyElementsOf(IntStream.rangeClosed(1, 1000).boxed().toList());
-    shredlog.run("stream", "delete", "numbers", "--yes");
+    shredlog.run("stream", "delete", "numbers", "--yes", "--override-holds");
   }
 
   @Test
