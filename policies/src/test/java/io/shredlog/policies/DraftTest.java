@@ -125,6 +125,22 @@ class DraftTest {
   }
 
   @Test
+  void eventsThatNameAPersonInAnUnknownWordAreNotLeftClear() {
+    var events = new ArrayList<>(many(9, i -> event(null, "{'type':'a','user_id':%d}", i)));
+    events.addAll(many(40, i -> event(null, "{'type':'b','mieter':%d,'weight':7%<d}", i % 9)));
+    assertUnsure(events, "$.mieter");
+    assertUnsure(many(40, i -> event(null, "{'mieter_id':%d,'weight':7%<d}", i % 9)), "$.weight");
+  }
+
+  @Test
+  void aDocumentFromMongoIsErasedByItsKey() {
+    String change =
+        "{'op':'c','source':{'collection':'customers'},'before':null,'after':'{\\'_id\\':{\\'$oid\\':\\'a%d\\'},\\'email\\':\\'canary%<d_@example.org\\'}'}";
+    assertErases(
+        many(9, i -> event("{\"id\":\"{\\\"$oid\\\":\\\"a" + i + "\\\"}\"}", change, i)), "a7");
+  }
+
+  @Test
   void anExpandedReferenceIsTheSamePerson() {
     assertErases(
         many(
@@ -300,7 +316,9 @@ class DraftTest {
                     event(
                         null,
                         "{%s'user_id':%d,'bio':'canary%<d_'}",
-                        List.of("'type':'a',", "'type':'b',", "'event_type':'c',", "").get(i % 4),
+                        List.of("'type':'a',", "'type':'b',", "'event_type':'c',", "")
+                            .get(i % 4)
+                            .replace('\'', '"'),
                         i % 9)),
             "7");
     assertThat(draft).contains("type: [$.type, $.event_type]", "\"*\":");

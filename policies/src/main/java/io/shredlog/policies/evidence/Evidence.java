@@ -44,6 +44,14 @@ public final class Evidence {
     }
   }
 
+  /** Takes what was seen in one field for another of the same form, where nothing was. */
+  public void assumeLike(Field seen, Field unseen) {
+    cells.putIfAbsent(unseen.place(), cellsOf(seen));
+    for (int child = 0; child < seen.children().size(); child++) {
+      assumeLike(seen.children().get(child), unseen.children().get(child));
+    }
+  }
+
   /** The numbers of the sampled events that have a value there. */
   public BitSet eventsWith(Field field) {
     var events = new BitSet();
@@ -94,6 +102,9 @@ public final class Evidence {
   /** Where one of the ids has so many values of this field that it can't be one person's. */
   public Optional<String> crowdAt(List<Field> ids, Field field) {
     Tie tie = tie(ids, field);
+    if (ids.stream().anyMatch(Signs::identifiesRow) && tie.widest() < VALUES_OF_A_CROWD) {
+      return Optional.empty();
+    }
     boolean othersAreSteady = tie.repeatedIds() >= 10 && 10 * tie.splitIds() <= tie.repeatedIds();
     boolean crowd =
         Signs.isIdentity(field)

@@ -48,7 +48,7 @@ public final class Field {
     this.path = path;
     this.shape = shape;
     this.place = place;
-    this.words = name.isEmpty() && parent != null ? parent.words : Vocabulary.split(name);
+    this.words = isNameless() && parent != null ? parent.words : Vocabulary.split(name);
     this.pathWords = findPathWords();
     this.lists = findLists();
     if (step != Step.HEADER && step != Step.NAMES) {
@@ -184,7 +184,7 @@ public final class Field {
     var all = new ArrayList<>(parent == null ? List.of() : parent.pathWords());
     if (isWildcard()) {
       all.add("*");
-    } else if (!name.isEmpty()) {
+    } else if (!isNameless()) {
       words.stream().filter(word -> !Vocabulary.FILLER.contains(word)).forEach(all::add);
     }
     return all;
@@ -208,6 +208,11 @@ public final class Field {
     List<Field> ours = lists();
     List<Field> theirs = other.lists();
     return theirs.size() >= ours.size() && theirs.subList(0, ours.size()).equals(ours);
+  }
+
+  /** MongoDB wraps an id in an object that only says its type. */
+  private boolean isNameless() {
+    return name.isEmpty() || name.equals("$oid") || name.startsWith("$number");
   }
 
   private boolean isWildcard() {

@@ -34,6 +34,17 @@ public final class Signs {
         && couldBeId(field);
   }
 
+  /** Whether it identifies the row of a change event, whose other values are meant to change. */
+  public static boolean identifiesRow(Field id) {
+    return (isOwnId(id) || isContact(id))
+        && id.pathWords().size() == id.words().size()
+        && id.withAncestors().anyMatch(Signs::isRow);
+  }
+
+  public static boolean isRow(Field field) {
+    return field.name().equals("before") || field.name().equals("after");
+  }
+
   /** Whether every value is a made-up id, which says nothing of its person. */
   public static boolean isOpaque(Field field) {
     Shape shape = field.shape();

@@ -2,6 +2,7 @@ package io.shredlog.policies.suggest;
 
 import io.shredlog.policies.evidence.Evidence;
 import io.shredlog.policies.evidence.Field;
+import io.shredlog.policies.evidence.Signs;
 import io.shredlog.policies.survey.Shape;
 import io.shredlog.policies.survey.Survey.Sample;
 import io.shredlog.policies.survey.Trait;
@@ -9,6 +10,7 @@ import io.shredlog.policies.survey.Vocabulary;
 import io.shredlog.sealing.Policy;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What is known of one type's events before anything is decided.
@@ -28,8 +30,18 @@ record Events(
     String subject) {
 
   static Events of(String type, Sample sample, List<String> typePaths) {
-    Field.allOf(sample).stream().filter(Envelope::isChange).forEach(Events::completeRows);
+    List<String> filledIn =
+        Field.allOf(sample).stream()
+            .filter(Envelope::isChange)
+            .flatMap(Events::completeRows)
+            .toList();
     List<Field> fields = Field.allOf(sample);
+    var evidence = new Evidence(sample.rows());
+    for (Field row : fields) {
+      if (filledIn.contains(row.toString())) {
+        row.siblings().filter(Signs::isRow).forEach(seen -> evidence.assumeLike(seen, row));
+      }
+    }
     var envelope = new Envelope(fields);
     List<Field> data =
         fields.stream()
@@ -41,24 +53,24 @@ record Events(
         fields,
         data,
         envelope,
-        new Evidence(sample.rows()),
+        evidence,
         typePaths,
         type.equals(Policy.NO_VALUE) ? "" : subjectOf(type));
   }
 
-  /** A history of inserts has no row under {@code before}, but the first update will have one. */
-  private static void completeRows(Field change) {
-    var members = change.shape().members();
-    Shape before = members.get("before");
-    Shape after = members.get("after");
-    if (before != null && after != null) {
-      members.put("before", isRow(before) ? before : before.plus(after));
-      members.put("after", isRow(after) ? after : after.plus(before));
+  /**
+   * A history of inserts has no row under {@code before}, but the first update will have one.
+   * Returns the paths of the rows that it has filled in.
+   */
+  private static Stream<String> completeRows(Field change) {
+    List<Field> rows = change.children().stream().filter(Signs::isRow).toList();
+    List<Field> unseen = rows.stream().filter(row -> row.children().isEmpty()).toList();
+    if (rows.size() != 2 || unseen.size() != 1) {
+      return Stream.empty();
     }
-  }
-
-  private static boolean isRow(Shape image) {
-    return image.count(Trait.SEEN) > image.count(Trait.NULL);
+    Shape both = rows.getFirst().shape().plus(rows.getLast().shape());
+    change.shape().members().put(unseen.getFirst().name(), both);
+    return Stream.of(unseen.getFirst().toString());
   }
 
   /** Both com.shop.user.created and UserUpdated give user. */

@@ -39,13 +39,14 @@ final class OwnerFinder {
     this.people = people;
     this.otherIds =
         events.dataFields().stream()
-            .filter(id -> Signs.couldBeId(id) && Signs.isOpaque(id) && !Signs.isMeasure(id))
+            .filter(id -> Signs.couldBeId(id) && !Signs.isMeasure(id))
+            .filter(id -> Signs.isOpaque(id) || Vocabulary.ID.contains(id.lastWord()))
             .filter(id -> !anyIn(id.words(), Vocabulary.GOODS) && !id.lastWord().equals("sku"))
             .filter(id -> people.stream().noneMatch(person -> person.ids.contains(id)))
             .toList();
     this.strangers =
         otherIds.stream()
-            .filter(id -> Vocabulary.ID.contains(id.lastWord()))
+            .filter(id -> Vocabulary.ID.contains(id.lastWord()) && !Person.stemOf(id).isEmpty())
             .filter(
                 id ->
                     Stream.of(Vocabulary.DEALINGS, Vocabulary.GOODS, Vocabulary.PERSONAL)
@@ -205,7 +206,10 @@ final class OwnerFinder {
   /** A person has one name and address. Only a change to their own row is expected to alter it. */
   private boolean contradicts(Person owner, Field field) {
     Tie tie = tie(owner, field);
-    boolean ownRow = events.envelope().isChange() && owner.stems().anyMatch(List::isEmpty);
+    boolean ownRow =
+        owner.ids.stream()
+            .anyMatch(
+                id -> Signs.identifiesRow(id) || (id.isInKey() && events.envelope().isChange()));
     return (tie.wanders() && !ownRow) || (Signs.isContact(field) && tie.isShared());
   }
 
@@ -220,9 +224,16 @@ final class OwnerFinder {
       return false;
     }
     return !Signs.describesGoods(field)
-        && otherIds.stream()
-            .filter(id -> !id.equals(field) && id.reaches(field))
-            .anyMatch(id -> evidence.tie(List.of(id), field).isOneToOne());
+        && (staysWithAStranger(field)
+            || otherIds.stream()
+                .filter(id -> !id.equals(field) && id.reaches(field))
+                .anyMatch(id -> evidence.tie(List.of(id), field).isOneToOne()));
+  }
+
+  private boolean staysWithAStranger(Field field) {
+    return strangers.stream()
+        .filter(other -> !other.id().equals(field) && other.id().reaches(field))
+        .anyMatch(other -> tie(other, field).isSteady());
   }
 
   private Verdict withNobody(Field field) {
@@ -237,7 +248,9 @@ final class OwnerFinder {
             || Signs.isChoice(field)
             || Signs.describesGoods(field)
             || field.shape().mostly(Trait.TIME);
-    return plain ? Verdict.CLEAR : Verdict.CLEAR.doubted(Doubt.GUESSED_CLEAR);
+    return plain && !staysWithAStranger(field)
+        ? Verdict.CLEAR
+        : Verdict.CLEAR.doubted(Doubt.GUESSED_CLEAR);
   }
 
   private Verdict amongSeveral(Field field, List<Person> near) {

@@ -43,6 +43,7 @@ final class PersonFinder {
     finder.byPrimaryKey();
     finder.byName();
     finder.byOwnId();
+    finder.byKnownNumbers();
     finder.byWhatIsLeft();
     finder.addCopies();
     return finder.people;
@@ -152,6 +153,19 @@ final class PersonFinder {
         && (isAnyone(stem) || isEmail(field) || stem.getLast().equals(events.subject()));
   }
 
+  /** Events that seem to name nobody would stay clear whole, so even a small number is followed. */
+  private void byKnownNumbers() {
+    if (people.isEmpty()) {
+      fields.stream()
+          .filter(field -> Signs.couldBeId(field) && field.shape().count(Trait.NUMBER) > 0)
+          .filter(field -> !Signs.isOwnId(field) && !Signs.isMeasure(field) && !isAThing(field))
+          .filter(field -> !Signs.isHarmless(field) || Vocabulary.ID.contains(field.lastWord()))
+          .filter(
+              field -> !field.isInKey() && knownIds.stream().anyMatch(field.shape()::liesWithin))
+          .forEach(id -> guessUnless(false, id));
+    }
+  }
+
   /** Personal values that no id reaches yet need one, even if it has to be a guess. */
   private void byWhatIsLeft() {
     List<Field> personal =
@@ -214,7 +228,11 @@ final class PersonFinder {
           .filter(subject -> !tie(subject, field).isShared())
           .findFirst()
           .ifPresentOrElse(
-              subject -> guessUnless(events.isAboutAPerson() && Signs.isIdentity(field), subject),
+              subject ->
+                  guessUnless(
+                      (events.isAboutAPerson() || events.envelope().isChange())
+                          && isRecordOf(field),
+                      subject),
               () ->
                   email.ifPresent(
                       address -> guessUnless(own.isEmpty() && isRecordOf(field), address)));

@@ -60,12 +60,8 @@ public final class TypeFinder {
     return (isTable(field) || (atTheTop && nameRank(field) >= 0))
         && !field.name().isEmpty()
         && !field.isInKey()
-        && field.withAncestors().noneMatch(f -> f.step() == Field.Step.INSIDE || isRow(f))
+        && field.withAncestors().noneMatch(f -> f.step() == Field.Step.INSIDE || Signs.isRow(f))
         && !Signs.hasPersonalValues(field);
-  }
-
-  private static boolean isRow(Field field) {
-    return field.name().equals("before") || field.name().equals("after");
   }
 
   private static boolean isTable(Field field) {

@@ -17,9 +17,9 @@ public final class Vocabulary {
           """
           buyer seller author owner visitor courier driver rider recipient sender receiver patient
           employee staff guest host subscriber reporter suspect bidder voter actor agent payer payee
-          reviewer follower followee friend student teacher doctor tenant passenger player shopper
+          reviewer follower followee friend student teacher doctor passenger player shopper
           contact applicant candidate participant attendee assignee creator merchant vendor by
-          committer pusher requester invitee inviter manager""");
+          committer pusher requester invitee inviter manager purchaser borrower lender""");
 
   /** Someone whose details are kept in another person's record. */
   public static final Set<String> THIRD_PARTIES =
@@ -75,7 +75,7 @@ public final class Vocabulary {
       of(
           """
           event data payload object record row value before after body detail meta metadata header
-          envelope attribute property create update delete insert upsert change snapshot new old""");
+          envelope attribute property create update delete insert upsert change snapshot new old cdc""");
 
   /** Names of the field that holds the entity type, likeliest first. */
   public static final List<String> TYPE_FIELDS =
