@@ -11,7 +11,11 @@ import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.keeper.erasure.ErasureRoutes;
+import io.shredlog.keys.KeyTables;
 import io.shredlog.log.Outcome;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.simulator.SimDisk;
@@ -145,6 +149,35 @@ class KeyRecoveryTest {
   }
 
   @Test
+  void anExportListsLostValuesApartFromErasedOnes() {
+    Site site = Site.owner(8, POLICY).visit("ada", "ben");
+    loseEveryKey(site);
+    site.visit("ada");
+
+    var place = new ExportRoutes.Place(Site.STREAM, 0, 0, null);
+    ExportRoutes.Found found =
+        site.call(ExportRoutes.EXPORT, new ExportRoutes.Search("ada", place));
+    assertThat(found.events())
+        .extracting(ExportRoutes.Exported::lost)
+        .containsExactly("[\"$.name\"]", null);
+    assertThat(found.events()).extracting(ExportRoutes.Exported::withheld).containsOnlyNulls();
+    assertThat(found.lost()).isOne();
+  }
+
+  @Test
+  void plaintextIsNotRetiredForACopyUnderALostKeyThoughThePersonHasANewOne() {
+    Site site = Site.owner(9, null).visit("ada");
+    site.migrate(POLICY, Step.READERS, Step.CUTOVER);
+    loseEveryKey(site);
+    site.visit("ada");
+
+    var visits = new MigrationRoutes.Of(Site.STREAM);
+    site.call(MigrationRoutes.RETIRE, visits);
+    site.eventually("the audit objects", () -> site.hasAlarm("mismatch"));
+    assertThat(site.call(MigrationRoutes.STATUS, visits).hasFinished(Step.RETIRE)).isFalse();
+  }
+
+  @Test
   void aSoundClusterIsNotRecovered() {
     Site site = Site.owner(7, POLICY).visit(CROWD);
     site.loseLogNodes();
@@ -157,6 +190,15 @@ class KeyRecoveryTest {
     assertThatThrownBy(() -> site.call(KeyRecoveryRoutes.BEGIN, shard)).isInstanceOf(Refusal.class);
     assertThat(site.call(KeyRecoveryRoutes.COMPLETE, shard)).isEmpty();
     assertThat(site.names()).hasSize(48).doesNotContain("null");
+  }
+
+  /** The partitions keep their events, as they may when the shards are on other nodes. */
+  private static void loseEveryKey(Site site) {
+    KeyTables tables = site.services(1).keys().tables();
+    List<Integer> shards = IntStream.range(0, site.settings.keyShards()).boxed().toList();
+    site.world.await(tables.ledger().recoverShards(0, shards));
+    shards.forEach(shard -> site.world.await(tables.cut(shard, 1, 0)));
+    site.beginKeyRecovery(null).complete();
   }
 
   private static long accept(Site site, String person) {

@@ -6,6 +6,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.GroupSpec;
@@ -18,6 +19,7 @@ import io.shredlog.keeper.leader.KeeperSetup;
 import io.shredlog.keeper.leader.LedgerMachine;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class KeeperService {
                 node.settings().clusterId(),
                 node.settings().keyShards(),
                 node.memoryBytes(),
+                () -> Releases.allows(node.metadata().image(), Release.V0_2),
                 () -> intended(node.metadata().image()),
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));

@@ -9,6 +9,7 @@ import io.shredlog.backup.api.KeyRecoveryRoutes.Shards;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
@@ -20,6 +21,7 @@ import io.shredlog.keys.Keys;
 import io.shredlog.keys.shard.ShardTable;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -291,7 +293,13 @@ final class KeyRecovery {
   }
 
   private CompletableFuture<ShardExtent> furthest(int shard) {
-    return ledger.witness(shard, ShardExtent.EMPTY);
+    return Futures.done()
+        .thenRun(this::requireRelease)
+        .thenCompose(_ -> ledger.witness(shard, ShardExtent.EMPTY));
+  }
+
+  private void requireRelease() {
+    Releases.require(node.metadata().image(), Release.V0_2, "Recovering key shards");
   }
 
   private CompletableFuture<Survey> replicas(int shard) {

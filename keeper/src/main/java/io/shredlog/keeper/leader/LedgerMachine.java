@@ -88,7 +88,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
 
   @Override
   public Snapshot snapshot() {
-    return state.freeze()::writeTo;
+    return state.freeze(setup.upgraded().getAsBoolean())::writeTo;
   }
 
   @Override

@@ -130,7 +130,14 @@ public final class LedgerState {
   }
 
   public Frozen freeze() {
-    List<Erasures.Stored> parts = erasures.freeze().parts();
+    return freeze(true);
+  }
+
+  /** A snapshot that is not in parts is at version 1, so it can be sent to a keeper of 0.1.0. */
+  public Frozen freeze(boolean inParts) {
+    Erasures.Stored all = erasures.freeze();
+    List<Erasures.Stored> parts = inParts ? all.parts() : List.of();
+    var format = inParts ? FORMAT : new StoredFormat<>(FORMAT.magic(), 1, FORMAT.codec());
     var stored =
         new Stored(
             registry,
@@ -141,12 +148,12 @@ public final class LedgerState {
             new TreeMap<>(notes),
             List.copyOf(sharesWrittenOff),
             new TreeMap<>(extents),
-            Erasures.Stored.EMPTY,
+            inParts ? Erasures.Stored.EMPTY : all,
             parts.size());
     TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
       var data = new DataOutputStream(out);
-      writeFrame(FORMAT.encode(stored), data);
+      writeFrame(format.encode(stored), data);
       tombstones.writeTo(data);
       for (Erasures.Stored part : parts) {
         writeFrame(PART.encode(part), data);

@@ -9,6 +9,7 @@ import io.shredlog.runtime.NodeId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -74,6 +75,10 @@ class LedgerStateTest {
     assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999]))
         .isEqualTo(9_999);
     assertThat(restored.erasures().held()).hasSize(1);
+    byte[] inOnePiece = bytesOf(restored.freeze(false));
+    assertThat(ByteBuffer.wrap(inOnePiece).getInt(8)).as("the version").isOne();
+    assertThat(bytesOf(LedgerState.read(new ByteArrayInputStream(inOnePiece), state).freeze()))
+        .isEqualTo(before);
     assertThat(state.end()).isEqualTo(10_000);
   }
 

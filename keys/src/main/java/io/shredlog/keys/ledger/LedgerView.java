@@ -6,6 +6,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
@@ -16,6 +17,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -126,6 +128,11 @@ public final class LedgerView {
    */
   public int epoch() {
     return epoch;
+  }
+
+  /** Whether every keeper has a release that records how far the shards have got. */
+  public boolean keepersWitness() {
+    return Releases.allows(metadata.image(), Release.V0_2);
   }
 
   public boolean leased() {

@@ -46,7 +46,7 @@ final class Witnessing {
 
   /** Succeeds if the table lacks nothing. Only the first call in an epoch waits for the keepers. */
   synchronized CompletableFuture<Void> requireWhole() {
-    if (view.readOnly()) {
+    if (isIdle()) {
       return Futures.done();
     }
     if (lacksRows()) {
@@ -62,7 +62,11 @@ final class Witnessing {
   /** Succeeds once the table is whole, and the keepers would notice the loss of that much of it. */
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
     return requireWhole()
-        .thenCompose(_ -> view.readOnly() || hasRecorded(extent) ? Futures.done() : record());
+        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : record());
+  }
+
+  private boolean isIdle() {
+    return view.readOnly() || !view.keepersWitness();
   }
 
   private synchronized boolean hasRecorded(ShardExtent extent) {
