@@ -101,8 +101,12 @@ class ApiDescriptionTest extends SharedCluster {
               }
             });
     assertThat(unanswered)
-        .as("queries that need an import, a restore, a backup in progress or a reader's lease")
-        .allMatch(path -> path.matches("/v1/(stream/import-status|(restore|backup|reader)/.*)"));
+        .as(
+            "queries that need an import, a restore, a backup or recovery in progress or a reader's lease")
+        .allMatch(
+            path ->
+                path.matches(
+                    "/v1/(stream/import-status|key-shard/(load|unaccounted)|(restore|backup|reader)/.*)"));
   }
 
   private void askEveryQuery() throws Exception {
