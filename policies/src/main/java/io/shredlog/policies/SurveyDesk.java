@@ -1,6 +1,7 @@
 package io.shredlog.policies;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.EventPage;
@@ -14,6 +15,7 @@ import io.shredlog.policies.PolicyRoutes.SurveyRequest;
 import io.shredlog.policies.survey.Surveyor;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
@@ -50,6 +52,8 @@ final class SurveyDesk {
   }
 
   private CompletableFuture<SurveyPage> forward(SurveyRequest request) {
+    // An older node's page has no evidence in it.
+    Releases.require(node.metadata().image(), Release.V0_2, "Drafting or checking a policy");
     StreamInfo stream = StreamInfo.require(node.metadata().image(), request.stream());
     if (request.partition() < 0 || request.partition() >= stream.partitions()) {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
