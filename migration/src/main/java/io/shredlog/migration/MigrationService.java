@@ -66,7 +66,7 @@ public final class MigrationService {
   public void start(Partitions partitions) {
     var histories = new Histories(partitions);
     var throttle = new Throttle(node.env().threads().cores(), node.memoryBytes());
-    var syncs = new Syncs(node.env(), loop, throttle::strained);
+    var syncs = new Syncs(node.env());
     var shipping = new Shipping(node.env(), loop, histories, syncs);
     var jobs = new Jobs(node, loop, keys, shipping, syncs, throttle.mostSlots());
     var started = new Crew(node, loop, histories, jobs, throttle);

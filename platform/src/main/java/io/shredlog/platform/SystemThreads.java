@@ -19,9 +19,6 @@ import java.util.stream.IntStream;
 
 /** Real threads. They are daemons. */
 public final class SystemThreads implements Threads {
-  /** Set by the launcher when a cluster has more processes on this machine than it has cores. */
-  private static final boolean CROWDED = Boolean.getBoolean("shredlog.crowded");
-
   /** Syncs mostly wait, so there are many more of these than cores. */
   private static final int DISK_THREADS = 64;
 
@@ -34,6 +31,7 @@ public final class SystemThreads implements Threads {
   private final AtomicInteger loopsHandedOut = new AtomicInteger();
   private final Workers live;
   private final Workers serving;
+  private final BulkPool bulkPool;
   private final Workers bulk;
   private final Workers disk;
 
@@ -48,7 +46,8 @@ public final class SystemThreads implements Threads {
         IntStream.range(0, Math.clamp(cores / 3, 1, 8)).mapToObj(_ -> timedLoop(loops)).toList();
     live = guarded(startedNow(cores, Urgency.PROMPT.threads("live")));
     serving = guarded(startedNow(cores, Urgency.ORDINARY.threads("serving")));
-    bulk = guarded(bulkPool(cores, raft));
+    bulkPool = new BulkPool(cores, Urgency.SPARE.threads("bulk"));
+    bulk = guarded(bulkPool);
     disk = guarded(startedNow(DISK_THREADS, Urgency.PROMPT.threads("disk")));
   }
 
@@ -62,17 +61,6 @@ public final class SystemThreads implements Threads {
     Executor pool = Executors.newFixedThreadPool(threads, factory);
     IntStream.range(0, threads).forEach(_ -> pool.execute(() -> {}));
     return pool;
-  }
-
-  private static Executor bulkPool(int cores, Loop busiest) {
-    Executor pool =
-        Executors.newFixedThreadPool(CROWDED ? 1 : cores, Urgency.SPARE.threads("bulk"));
-    if (!CROWDED) {
-      return pool;
-    }
-    var backoff = new Backoff();
-    backoff.watch(busiest);
-    return task -> pool.execute(() -> backoff.run(task));
   }
 
   private Workers guarded(Executor executor) {
@@ -119,6 +107,11 @@ public final class SystemThreads implements Threads {
   @Override
   public Workers bulk() {
     return bulk;
+  }
+
+  @Override
+  public void limitBulk(double most) {
+    bulkPool.limit(most);
   }
 
   @Override

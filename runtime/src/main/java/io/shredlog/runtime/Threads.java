@@ -24,6 +24,12 @@ public interface Threads {
   /** For background computation and its file access. Runs at a lower priority. */
   Workers bulk();
 
+  /**
+   * Holds {@link #bulk} to this many cores, which may be a fraction but not none. It changes
+   * nothing where computation takes no time, as in the simulator.
+   */
+  default void limitBulk(double cores) {}
+
   /** For calls that wait on the disk, such as a sync. */
   Workers disk();
 

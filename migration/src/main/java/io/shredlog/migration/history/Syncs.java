@@ -1,13 +1,9 @@
 package io.shredlog.migration.history;
 
 import io.shredlog.runtime.ByteBudget;
-import io.shredlog.runtime.Clock;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
-import io.shredlog.runtime.Loop;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Takes a node's drafts to the disk in turn. An append's sync waits behind whatever the disk has
@@ -17,23 +13,9 @@ public final class Syncs {
   private static final long STEP_BYTES = 2 << 20;
   private static final long MOST_BYTES_AT_ONCE = 4 << 20;
 
-  /**
-   * Under strain a sync's turn goes on for this many times as long again, with the disk left free.
-   */
-  private static final int RESTS = 4;
-
-  private static final long LONGEST_REST_NANOS = Duration.ofMillis(250).toNanos();
-
-  private final Clock clock;
-  private final Loop loop;
-  private final BooleanSupplier strained;
   private final ByteBudget turns;
 
-  /** {@code strained} says whether live appends are suffering. */
-  public Syncs(Env env, Loop loop, BooleanSupplier strained) {
-    this.clock = env.clock();
-    this.loop = loop;
-    this.strained = strained;
+  public Syncs(Env env) {
     this.turns = new ByteBudget(env.threads().disk(), MOST_BYTES_AT_ONCE);
   }
 
@@ -47,10 +29,8 @@ public final class Syncs {
     return turns.run(
         draft.unsyncedBytes(),
         () -> {
-          long began = clock.nanos();
           draft.sync();
-          long rest = Math.min(RESTS * (clock.nanos() - began), LONGEST_REST_NANOS);
-          return strained.getAsBoolean() ? loop.sleep(Duration.ofNanos(rest)) : Futures.done();
+          return Futures.done();
         });
   }
 }

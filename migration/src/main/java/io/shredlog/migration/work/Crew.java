@@ -14,6 +14,7 @@ import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,7 +105,7 @@ public final class Crew {
 
   public void start() {
     node.metadata().watch(loop, _ -> review());
-    loop.every(TICK, () -> throttle.observe(histories.partitions().recentAppendNanos(), busy > 0));
+    loop.every(TICK, this::pace);
     loop.every(TICK, this::review);
     loop.every(RENEWAL_PERIOD, () -> posts.values().forEach(this::renew));
   }
@@ -116,6 +117,16 @@ public final class Crew {
       post.stir();
       seekWork();
     }
+  }
+
+  private void pace() {
+    throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
+    Threads threads = node.env().threads();
+    threads.limitBulk(posts.isEmpty() || allChecking ? threads.cores() : throttle.cores());
+  }
+
+  private boolean hasTasks() {
+    return posts.values().stream().anyMatch(post -> !post.tasks.isEmpty());
   }
 
   private void review() {
@@ -184,8 +195,7 @@ public final class Crew {
     busy++;
     post.asking = true;
     post.stirred = false;
-    boolean idle = posts.values().stream().allMatch(each -> each.tasks.isEmpty());
-    var claim = new Task.Claim(post.history.group(), maySeal, idle);
+    var claim = new Task.Claim(post.history.group(), maySeal, !hasTasks());
     loop.when(
         node.env().rpc().call(leader, Task.CLAIM, claim, CLAIM_TIMEOUT),
         offer -> {

@@ -1,83 +1,85 @@
 package io.shredlog.migration.work;
 
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
- * Says how many tasks this node may have in hand. It gives some up while live appends are slow, and
- * takes them back one by one. It never goes to none: a migration must end.
+ * Decides what share of this node a migration may take: all of it, unless that makes appends slow.
+ * The share sets both the cores for background work and the tasks in hand. It never goes to none,
+ * since a migration must end.
+ *
+ * <p>The latency that it holds is that of the slowest append in a typical tenth of a second. So one
+ * pause or slow sync, which holding back would not have prevented, changes nothing.
  */
 public final class Throttle {
+  private static final double HELD_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Appends that are slow without the migration may get this much slower, up to the limit. */
+  private static final double ALLOWANCE = 1.5;
+
+  private static final double LIMIT_NANOS = Duration.ofMillis(300).toNanos();
+  private static final double LEAST_SHARE = 1.0 / 16;
+  private static final int SAMPLES = 7;
+
+  /** The share moves by this power of the error at each tick, and by no more than the bounds. */
+  private static final double GAIN = 0.25;
+
+  private static final double SHARPEST_FALL = 0.8;
+  private static final double SHARPEST_RISE = 1.15;
+
+  /** Halves in four minutes what was learnt of slow appends, whose cause may have passed. */
+  private static final double FORGETTING = 0.9997;
+
   /** What one task's buffers can take, with room for their garbage. */
   private static final long BYTES_PER_SLOT = 96 << 20;
 
-  private static final int FEWEST_SLOTS_AT_BEST = 3;
+  /** A task spends most of its time waiting for keys, disks and peers. */
+  private static final int SLOTS_PER_CORE = 3;
 
   /** In a large cluster a task mostly waits for the slowest key shard, even on one core. */
   private static final int SLOTS_TO_FILL_WAITS = 8;
 
-  /** Up to this size, appends are slow for other reasons than the few tasks that fit. */
-  private static final int SMALL_NODE_CORES = 2;
+  private static final int FEWEST_SLOTS_AT_BEST = 3;
 
-  private static final long SLOW_NANOS = Duration.ofMillis(25).toNanos();
-  private static final long TOO_SLOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long STRAINED_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long DIRE_NANOS = Duration.ofMillis(500).toNanos();
-  private static final double RETREAT = 0.8;
-
-  /** A task that has begun runs for a second or so, so a doubtful slot is slow to come back. */
-  private static final double CREEP = 0.05;
-
-  private static final double SMOOTHING = 0.05;
-
-  private final boolean small;
+  private final int cores;
   private final int mostSlots;
-  private final int fewestSlots;
-  private double slots;
-  private volatile boolean strained;
+  private final long[] samples = new long[SAMPLES];
+  private int nextSample;
+  private double share = 1;
 
-  /** How slow appends are with no task in hand. That much is not the migration's to cure. */
+  /** How slow appends are with next to no migration. That much is not the migration's to cure. */
   private double quietNanos;
 
   public Throttle(int cores, long memoryBytes) {
-    // A task spends about half its time waiting for keys, disks and peers.
-    long wanted = Math.min(Math.max(2L * cores, SLOTS_TO_FILL_WAITS), memoryBytes / BYTES_PER_SLOT);
-    this.small = cores <= SMALL_NODE_CORES;
-    this.mostSlots = (int) Math.max(FEWEST_SLOTS_AT_BEST, wanted);
-    this.fewestSlots = Math.max(1, small ? mostSlots / 2 : mostSlots / 6);
-    this.slots = mostSlots;
+    long wanted = Math.max((long) SLOTS_PER_CORE * cores, SLOTS_TO_FILL_WAITS);
+    this.cores = cores;
+    this.mostSlots =
+        (int) Math.max(FEWEST_SLOTS_AT_BEST, Math.min(wanted, memoryBytes / BYTES_PER_SLOT));
   }
 
   public int mostSlots() {
     return mostSlots;
   }
 
+  /** How many tasks this node may have in hand. */
   int slots() {
-    return (int) slots;
+    return (int) Math.ceil(share * mostSlots);
   }
 
-  /** Whether even the tasks in hand should hold back. Any thread may ask. */
-  public boolean strained() {
-    return strained;
+  /** How many cores background work may use. */
+  double cores() {
+    return share * cores;
   }
 
-  /** Takes the longest that an append has lately taken. Call it about ten times a second. */
+  /** Takes the longest that an append has lately taken. Call it ten times a second. */
   void observe(long appendNanos, boolean working) {
-    strained = !small && appendNanos > STRAINED_NANOS;
-    if (!working) {
-      quietNanos += SMOOTHING * ((double) appendNanos - quietNanos);
-    }
-    if (appendNanos > toleratedNanos(working)) {
-      slots = Math.max(appendNanos > DIRE_NANOS ? 1 : fewestSlots, slots * RETREAT);
-    } else {
-      slots = Math.min(mostSlots, slots + (small || appendNanos <= SLOW_NANOS ? 1 : CREEP));
-    }
-  }
-
-  /** A node whose appends are slow before it has any task starts with few. */
-  private long toleratedNanos(boolean working) {
-    if (!working) {
-      return small ? Long.MAX_VALUE : SLOW_NANOS;
-    }
-    return Math.clamp((long) (2 * quietNanos), SLOW_NANOS, small ? Long.MAX_VALUE : TOO_SLOW_NANOS);
+    samples[nextSample] = appendNanos;
+    nextSample = (nextSample + 1) % SAMPLES;
+    double typical = Math.max(1, Arrays.stream(samples).sorted().toArray()[SAMPLES / 2]);
+    boolean quiet = !working || share == LEAST_SHARE;
+    quietNanos = quiet ? typical : Math.min(typical, quietNanos * FORGETTING);
+    double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, LIMIT_NANOS);
+    double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
+    share = Math.clamp(share * change, LEAST_SHARE, 1);
   }
 }

@@ -1,49 +1,63 @@
 package io.shredlog.migration.work;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
+import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
-  private Throttle throttle = new Throttle(8, 8L << 30);
+  private final Throttle throttle = new Throttle(8, 8L << 30);
 
-  private int slotsAfterTenSeconds(long appendMillis, boolean working) {
-    for (int tick = 0; tick < 100; tick++) {
-      throttle.observe(Duration.ofMillis(appendMillis).toNanos(), working);
+  /** Gives the mean of the cores allowed in the second half of the time. */
+  private double cores(int seconds, boolean working, IntToDoubleFunction millisAtTick) {
+    double sum = 0;
+    for (int tick = 0; tick < seconds * 10; tick++) {
+      throttle.observe((long) (millisAtTick.applyAsDouble(tick) * 1e6), working);
+      sum += tick < seconds * 5 ? 0 : throttle.cores();
     }
-    return throttle.slots();
+    return sum / (seconds * 5);
   }
 
   @Test
-  void givesWayToSlowAppendsButNeverStops() {
-    assertEquals(16, slotsAfterTenSeconds(5, true));
-    assertEquals(2, slotsAfterTenSeconds(60, true));
-    assertEquals(1, slotsAfterTenSeconds(900, true));
-    assertEquals(16, slotsAfterTenSeconds(5, true));
+  void takesEveryCoreWhileAppendsKeepTheirLatency() {
+    assertEquals(8, cores(10, true, _ -> 90));
+    assertEquals(24, throttle.slots());
   }
 
   @Test
-  void startsGentlyBesideSlowAppendsAndCreepsUpIfTheyGetNoWorse() {
-    assertEquals(2, slotsAfterTenSeconds(40, false));
-    assertEquals(6, slotsAfterTenSeconds(50, true), 1);
+  void aPauseInEverySecondChangesNothing() {
+    assertEquals(8, cores(10, true, tick -> tick % 10 < 3 ? 400 : 30));
+  }
+
+  @Test
+  void settlesAtTheCoresThatHoldTheLatency() {
+    cores(10, false, _ -> 10);
+    assertEquals(3, cores(20, true, _ -> 10 + 30 * throttle.cores()), 0.1);
+    assertEquals(9, throttle.slots(), 1);
+  }
+
+  @Test
+  void neverStopsAndTakesEverythingBackInSeconds() {
+    assertEquals(0.5, cores(4, true, _ -> 900));
+    assertEquals(2, throttle.slots());
+    assertEquals(8, cores(6, true, _ -> 5));
+  }
+
+  @Test
+  void doesNotGiveWayToAppendsThatAreAsSlowWithoutIt() {
+    assertEquals(8, cores(60, true, _ -> 150), 2);
   }
 
   @Test
   void givesWayToVerySlowAppendsEvenIfTheyWereAsSlowBefore() {
-    slotsAfterTenSeconds(300, false);
-    assertEquals(2, slotsAfterTenSeconds(300, true));
-    assertTrue(throttle.strained());
+    cores(10, false, _ -> 400);
+    assertEquals(0.5, cores(10, true, _ -> 400));
   }
 
   @Test
-  void aSmallNodeDoesNotGiveWayToAppendsThatWereAsSlowBefore() {
-    throttle = new Throttle(2, 8L << 30);
-    slotsAfterTenSeconds(300, false);
-    assertEquals(8, slotsAfterTenSeconds(350, true));
-    assertFalse(throttle.strained());
+  void holdsTheUsualLatencyAgainOnceASlowSpellHasPassed() {
+    cores(10, false, _ -> 200);
+    assertEquals(3, cores(1200, true, _ -> 10 + 30 * throttle.cores()), 0.1);
   }
 
   @Test
