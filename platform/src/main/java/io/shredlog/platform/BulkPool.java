@@ -57,8 +57,7 @@ final class BulkPool implements Executor {
         Runnable task = tasks.take();
         long began = System.nanoTime();
         task.run();
-        TimeUnit.NANOSECONDS.sleep(
-            restNanos(cores, rank, System.nanoTime() - began));
+        TimeUnit.NANOSECONDS.sleep(restNanos(cores, rank, System.nanoTime() - began));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

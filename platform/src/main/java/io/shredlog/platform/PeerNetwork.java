@@ -91,7 +91,7 @@ public final class PeerNetwork implements AutoCloseable {
     return switch (lane) {
       case CONTROL, LIVE -> threads.next();
       case APPEND -> raftThread;
-      case BULK -> bulkThreads.next();
+      case BULK, FILES -> bulkThreads.next();
     };
   }
 

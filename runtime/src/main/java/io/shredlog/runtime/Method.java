@@ -13,8 +13,10 @@ public record Method<Q, R>(String name, Lane lane, Codec<Q> request, Codec<R> re
     APPEND,
     /** Anything else that a client is waiting for. */
     LIVE,
-    /** Files, snapshots and other background traffic. */
-    BULK
+    /** Snapshots, the backfill's key look-ups and other background calls. */
+    BULK,
+    /** Range files, which can keep a connection full. Release 0.1.0 has no such lane. */
+    FILES
   }
 
   /** A method whose request and reply are records. */

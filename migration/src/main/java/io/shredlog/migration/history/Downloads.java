@@ -21,7 +21,7 @@ final class Downloads {
   private record Part(GroupId group, RangeRef file, long position) {}
 
   private static final Method<Part, byte[]> READ =
-      new Method<>("migration.read-file", Method.Lane.BULK, Codec.cbor(Part.class), Codec.BYTES);
+      new Method<>("migration.read-file", Method.Lane.FILES, Codec.cbor(Part.class), Codec.BYTES);
 
   private static final int PART_BYTES = 448 << 10;
 

@@ -10,7 +10,6 @@ import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +23,10 @@ import java.util.concurrent.CompletableFuture;
 public final class Shipping {
   private record FileOf(GroupId group, RangeRef file) {}
 
+  private record Pull(History history, RangeRef file, CompletableFuture<Void> done) {}
+
   private static final Method<FileOf, Nothing> OFFER =
       Method.of("migration.offer", Method.Lane.BULK, FileOf.class, Nothing.class);
-  private static final int MAX_RUNNING = 8;
   private static final int MAX_QUEUED = 256;
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(60);
 
@@ -35,7 +35,7 @@ public final class Shipping {
   private final Histories histories;
   private final Downloads downloads;
   private final Map<FileOf, CompletableFuture<Void>> pulls = new HashMap<>();
-  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+  private final PullQueue<Pull> queued = new PullQueue<>();
 
   public Shipping(Env env, Loop loop, Histories histories, Syncs syncs) {
     this.env = env;
@@ -83,7 +83,8 @@ public final class Shipping {
   }
 
   private CompletableFuture<Nothing> accept(NodeId from, FileOf offer) {
-    return pull(histories.require(offer.group()), offer.file(), List.of(from))
+    History history = histories.require(offer.group());
+    return pull(history, offer.file(), PullQueue.startingWith(from, peers(history)))
         .thenApply(_ -> Nothing.NOTHING);
   }
 
@@ -108,25 +109,30 @@ public final class Shipping {
     if (history.shelf().has(file)) {
       return Futures.done();
     }
-    if (queued.size() >= MAX_QUEUED) {
+    if (sources.isEmpty()) {
+      throw Refusal.unavailable("No peer has the file. Try again.");
+    }
+    if (queued.waiting() >= MAX_QUEUED) {
       throw Refusal.unavailable("This node is busy fetching files. Try again.");
     }
     var done = new CompletableFuture<Void>();
     pulls.put(key, done);
-    queued.add(() -> Futures.forward(downloads.fromAny(history, file, sources), done));
-    done.whenCompleteAsync(
-        (_, _) -> {
-          pulls.remove(key);
-          startQueued();
-        },
-        loop);
+    queued.add(new Pull(history, file, done), sources, env.clock().nanos());
     startQueued();
     return done;
   }
 
   private void startQueued() {
-    while (!queued.isEmpty() && pulls.size() - queued.size() < MAX_RUNNING) {
-      queued.remove().run();
+    for (PullQueue.Turn<Pull> turn : queued.begin(env.clock().nanos())) {
+      Pull pull = turn.file();
+      Futures.forward(downloads.fromAny(pull.history, pull.file, turn.sources()), pull.done);
+      pull.done.whenCompleteAsync(
+          (_, _) -> {
+            pulls.remove(new FileOf(pull.history.group(), pull.file));
+            queued.end(turn);
+            startQueued();
+          },
+          loop);
     }
   }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Syncs {
   private static final long STEP_BYTES = 2 << 20;
-  private static final long MOST_BYTES_AT_ONCE = 4 << 20;
+  private static final long MOST_BYTES_AT_ONCE = 8 << 20;
 
   private final ByteBudget turns;
 

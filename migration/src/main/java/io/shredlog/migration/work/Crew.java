@@ -6,6 +6,8 @@ import io.shredlog.consensus.GroupId;
 import io.shredlog.migration.history.Build;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.Range;
+import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.DiskFullException;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,18 @@ public final class Crew {
 
     @Nullable NodeId leader() {
       return history.partition().replica().status().leader();
+    }
+
+    List<Integer> atHand() {
+      Build build = history.build(history.partition().state().generation());
+      return build == null
+          ? List.of()
+          : build.ranges().stream()
+              .filter(Range::awaitsAudit)
+              .map(range -> Objects.requireNonNull(range.file()))
+              .filter(history.shelf()::has)
+              .map(RangeRef::index)
+              .toList();
     }
 
     void reorder() {
@@ -195,7 +210,7 @@ public final class Crew {
     busy++;
     post.asking = true;
     post.stirred = false;
-    var claim = new Task.Claim(post.history.group(), maySeal, !hasTasks());
+    var claim = new Task.Claim(post.history.group(), maySeal, !hasTasks(), post.atHand());
     loop.when(
         node.env().rpc().call(leader, Task.CLAIM, claim, CLAIM_TIMEOUT),
         offer -> {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +61,12 @@ final class Desk {
   }
 
   /** Claims the next task for a replica. Audits come first. */
-  @Nullable Task claim(NodeId worker, boolean maySeal, Facts facts) {
+  @Nullable Task claim(NodeId worker, boolean maySeal, List<Integer> atHand, Facts facts) {
     lastHeard.put(worker, facts.nanos);
     claimedUntil.values().removeIf(until -> until - facts.nanos < 0);
     shunnedUntil.values().removeIf(until -> until - facts.nanos < 0);
     begunAt.keySet().removeIf(attempt -> !claimedUntil.containsKey(attempt.slot));
-    Task task = audit(worker, facts);
+    Task task = audit(worker, atHand, facts);
     if (task == null) {
       task = confirmation(worker, facts);
     }
@@ -163,15 +164,17 @@ final class Desk {
     return build.ranges().size() - keysConfirmed.cardinality();
   }
 
-  private @Nullable Task audit(NodeId worker, Facts facts) {
+  /** A replica that is behind in fetching files would only wait for this one, so it seals. */
+  private @Nullable Task audit(NodeId worker, List<Integer> atHand, Facts facts) {
     unauditedSince.keySet().removeIf(index -> !facts.build.ranges().get(index).awaitsAudit());
     Task found = null;
     for (int index = 0; index < facts.build.ranges().size(); index++) {
       Range range = facts.build.ranges().get(index);
       if (range.awaitsAudit()) {
-        unauditedSince.putIfAbsent(index, facts.nanos);
+        long since = unauditedSince.computeIfAbsent(index, _ -> facts.nanos);
+        boolean ready = atHand.contains(index) || facts.nanos - since > OVERDUE.toNanos();
         boolean independent = !worker.equals(range.sealedBy()) || facts.voters == 1;
-        if (found == null && independent && isFree(worker, Task.Kind.AUDIT, index)) {
+        if (found == null && ready && independent && isFree(worker, Task.Kind.AUDIT, index)) {
           found = task(Task.Kind.AUDIT, index, facts);
         }
       }

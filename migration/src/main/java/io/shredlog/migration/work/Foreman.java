@@ -90,7 +90,7 @@ public final class Foreman {
             members.voters().size(),
             now());
     Desk desk = desk(history, build);
-    Task task = desk.claim(worker, claim.maySeal(), facts);
+    Task task = desk.claim(worker, claim.maySeal(), claim.atHand(), facts);
     return new Task.Offer(task == null && claim.idle() ? desk.relieve(worker, facts) : task);
   }
 

@@ -34,8 +34,13 @@ record Task(
     CONFIRM_KEYS
   }
 
-  /** Asks for work. A node is {@code idle} if it has no task in hand, for any partition. */
-  record Claim(GroupId group, boolean maySeal, boolean idle) {}
+  /**
+   * Asks for work.
+   *
+   * @param idle whether the node has no task in hand, for any partition
+   * @param atHand the ranges that await an audit, and whose files the node has
+   */
+  record Claim(GroupId group, boolean maySeal, boolean idle, List<Integer> atHand) {}
 
   /** The work, if there is any. */
   record Offer(@Nullable Task task) {}

@@ -26,7 +26,12 @@ class DeskTest {
   }
 
   private Task claim(NodeId worker, int seconds) {
-    return desk.claim(worker, true, new Desk.Facts(migration, build, 1, 300, 3, at(seconds)));
+    return claim(worker, seconds, List.of(0, 1, 2));
+  }
+
+  private Task claim(NodeId worker, int seconds, List<Integer> atHand) {
+    return desk.claim(
+        worker, true, atHand, new Desk.Facts(migration, build, 1, 300, 3, at(seconds)));
   }
 
   private Task relieve(NodeId worker, int seconds) {
@@ -49,6 +54,13 @@ class DeskTest {
     sealed(claim(A, 0), A);
     assertEquals("SEAL 1", what(claim(A, 0)));
     assertEquals("AUDIT 0", what(claim(B, 0)));
+  }
+
+  @Test
+  void aReplicaThatLacksTheFileSealsUntilTheAuditIsOverdue() {
+    sealed(claim(A, 0), A);
+    assertEquals("SEAL 1", what(claim(B, 0, List.of())));
+    assertEquals("AUDIT 0", what(claim(B, 6, List.of())));
   }
 
   @Test
