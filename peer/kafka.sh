@@ -10,6 +10,10 @@ start_servers() {
   MASTER_KEY=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')
   export MASTER_KEY SERVER_PIDS=
   start_postgres
+  start_brokers
+}
+
+start_brokers() {
   local id
   for id in 1 2 3; do start_broker $id; done
   export BROKERS=127.0.0.1:$((PORT + 1)),127.0.0.1:$((PORT + 2)),127.0.0.1:$((PORT + 3))

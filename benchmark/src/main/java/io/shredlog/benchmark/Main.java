@@ -19,6 +19,7 @@ public final class Main {
         MainJobCommand.class,
         PromisesCommand.class,
         PeerCommand.class,
+        AppendsCommand.class,
         WideCommand.class,
         RegistryCommand.class,
         WorkerCommand.class,

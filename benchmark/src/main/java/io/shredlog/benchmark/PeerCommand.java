@@ -4,17 +4,12 @@ import io.shredlog.benchmark.job.Gates;
 import io.shredlog.benchmark.job.Report;
 import io.shredlog.benchmark.operator.Cores;
 import io.shredlog.benchmark.operator.Folders;
-import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.PeerScript;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Shredlog;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,7 +76,7 @@ final class PeerCommand implements Callable<Integer> {
   private boolean json;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws InterruptedException {
     if (events < MIN_EVENTS) {
       throw new RunFailed("--events must be at least " + MIN_EVENTS + ".");
     }
@@ -109,31 +104,13 @@ final class PeerCommand implements Callable<Integer> {
   }
 
   private List<JsonNode> measure(Contender system, Cores given)
-      throws IOException, InterruptedException {
-    Path script =
-        Stream.iterate(Shredlog.ownLauncher(), Objects::nonNull, Path::getParent)
-            .map(folder -> folder.resolve("peer/run"))
-            .filter(Files::exists)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new RunFailed(
-                        "The peer isn't in the package. Run this from a clone of the repository."));
-    var builder =
-        new ProcessBuilder(script.toString(), system.name(), targets.toString())
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "JAVA_HOME", System.getProperty("java.home"),
-                "CORES", given.list(),
-                "PORT", Integer.toString(LocalCluster.freePorts()),
-                "EVENTS", Long.toString(events),
-                "COLD", Boolean.toString(cold),
-                "SHREDLOG", Shredlog.ownLauncher().toString()));
-    Process process = builder.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+      throws InterruptedException {
+    var environment =
+        Map.of(
+            "EVENTS", Long.toString(events),
+            "COLD", Boolean.toString(cold),
+            "SHREDLOG", Shredlog.ownLauncher().toString());
+    Process process = PeerScript.start(given, environment, system.name(), targets.toString());
     List<JsonNode> figures;
     try (var lines = process.inputReader().lines()) {
       figures =

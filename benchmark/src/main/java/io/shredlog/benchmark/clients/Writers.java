@@ -143,8 +143,8 @@ public final class Writers implements AutoCloseable {
         partitions, lane * partitions.length / lanes, (lane + 1) * partitions.length / lanes);
   }
 
-  /** The event as a producer sends it. */
-  public static ProducerRecord<byte[], byte[]> record(String stream, int partition, Event event) {
+  /** The event as a producer sends it. With no partition, the producer chooses by the key. */
+  public static ProducerRecord<byte[], byte[]> record(String stream, @Nullable Integer partition, Event event) {
     var record =
         new ProducerRecord<>(
             stream, partition, event.timestamp(), event.key(), event.copyOfValue());

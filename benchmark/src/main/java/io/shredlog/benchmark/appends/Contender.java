@@ -1,0 +1,20 @@
+package io.shredlog.benchmark.appends;
+
+import java.util.List;
+
+/** A running cluster that takes appends. Closing it stops it and deletes its files. */
+public interface Contender extends AutoCloseable {
+  /** The consumer that reads everything back. */
+  String READER = "read-back";
+
+  String bootstrap();
+
+  /** Makes a stream with three replicas, and returns when it is ready. */
+  void create(String stream, int partitions);
+
+  /** Every process whose CPU counts. */
+  List<ProcessHandle> servers();
+
+  @Override
+  void close();
+}
