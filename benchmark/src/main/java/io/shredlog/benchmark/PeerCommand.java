@@ -103,8 +103,7 @@ final class PeerCommand implements Callable<Integer> {
     return report.print(json);
   }
 
-  private List<JsonNode> measure(Contender system, Cores given)
-      throws InterruptedException {
+  private List<JsonNode> measure(Contender system, Cores given) throws InterruptedException {
     var environment =
         Map.of(
             "EVENTS", Long.toString(events),

@@ -111,8 +111,13 @@ public final class FolderDisk implements Disk {
   @Override
   public void evict(String path) {
     if (Libc.LINUX) {
-      PageCache.drop(resolve(path));
+      LinuxFiles.dropCache(resolve(path));
     }
+  }
+
+  @Override
+  public boolean reserve(String path, long size) {
+    return Libc.LINUX && LinuxFiles.allocate(resolve(path), size);
   }
 
   @Override

@@ -36,6 +36,12 @@ public interface Disk {
   /** Says that a synced file will not be read soon, so that its cache can go to others. */
   default void evict(String path) {}
 
+  /**
+   * Sets aside room for a file to grow to this size, and leaves its length alone. False if the disk
+   * is too full, or has no way to do it. Truncating the file gives the room up.
+   */
+  boolean reserve(String path, long size);
+
   /** Bytes that may still be written. */
   long freeBytes();
 

@@ -47,6 +47,20 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
   }
 
   @Override
+  public boolean reserve(String path, long size) {
+    SimFile file = disk().file(path);
+    boolean fits = fits(size - file.footprint());
+    if (fits) {
+      file.reserve(Math.toIntExact(size));
+    }
+    return fits;
+  }
+
+  private boolean fits(long growth) {
+    return growth <= 0 || totalBytes() >= (1L << 40) || growth <= freeBytes();
+  }
+
+  @Override
   public long freeBytes() {
     return Math.max(0, totalBytes() - disk().usedBytes());
   }
@@ -98,8 +112,7 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
     @Override
     public void write(long position, ByteBuffer from) {
       changing(false);
-      long growth = position + from.remaining() - size();
-      if (growth > 0 && totalBytes() < (1L << 40) && growth > freeBytes()) {
+      if (!fits(position + from.remaining() - file().footprint())) {
         throw new DiskFullException(path);
       }
       byte[] data = new byte[from.remaining()];

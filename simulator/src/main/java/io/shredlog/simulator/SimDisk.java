@@ -74,7 +74,7 @@ public final class SimDisk {
     }
     long used = 0;
     for (SimFile file : listed) {
-      used += file.size();
+      used += file.footprint();
     }
     return used;
   }

@@ -20,6 +20,7 @@ final class SimFile {
   // Invariant: every byte from size on is zero.
   private byte[] bytes;
   private int size;
+  private int reserved;
   private @Nullable String text;
 
   SimFile(byte[] content) {
@@ -29,6 +30,15 @@ final class SimFile {
 
   int size() {
     return size;
+  }
+
+  /** The room that it takes on the disk. */
+  int footprint() {
+    return Math.max(size, reserved);
+  }
+
+  void reserve(int room) {
+    reserved = Math.max(reserved, room);
   }
 
   byte[] content() {
@@ -56,6 +66,7 @@ final class SimFile {
 
   void truncate(int newSize) {
     if (newSize < size) {
+      reserved = 0;
       unsynced.add(new Change(newSize, new byte[0], slice(newSize, size), size));
       resize(newSize);
     }

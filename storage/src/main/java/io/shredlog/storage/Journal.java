@@ -1,6 +1,5 @@
 package io.shredlog.storage;
 
-import io.shredlog.consensus.Entry;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
@@ -14,8 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Makes small appends to many logs durable with one sync. Each log still writes its own files; the
- * journal keeps a copy of those bytes until a checkpoint has synced the files. Thread-safe.
+ * Makes small appends to many logs durable with one sync. Each log writes its own files later; the
+ * journal keeps those bytes until a checkpoint has synced the files. Thread-safe.
  *
  * <p>Locks are taken in the order {@code checkpointing}, {@code writing}, {@code this}.
  */
@@ -23,24 +22,11 @@ public final class Journal {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
   private static final long CHECKPOINT_BYTES = 64 << 20;
 
-  /** A checkpoint is an empty entry. It starts a file, so that all before it can be deleted. */
-  private static final Layout LAYOUT =
-      new Layout() {
-        @Override
-        public long segmentBytes() {
-          return Long.MAX_VALUE;
-        }
-
-        @Override
-        public boolean startsSegment(Entry command) {
-          return command.payload().length == 0;
-        }
-      };
-
   private record Request(SegmentLog log, Patch patch, CompletableFuture<Void> durable) {}
 
   private final Env env;
-  private final SegmentLog entries;
+  private final JournalFolder folder;
+  private final Pages pages = new Pages();
   private final Object checkpointing = new Object();
   private final Object writing = new Object();
   private final AtomicBoolean checkpointQueued = new AtomicBoolean();
@@ -48,35 +34,38 @@ public final class Journal {
   private List<Request> queue = new ArrayList<>();
   private boolean writerRunning;
 
-  // Both count from the last checkpoint, and are guarded by `writing`.
+  /** The logs with patches since the last turn of the files. Guarded by {@code writing}. */
   private final Set<SegmentLog> patched = new LinkedHashSet<>();
-  private long bytes;
 
   // Checkpoints are numbered from 1. Both are changed under `checkpointing`.
   private final AtomicLong lastBegun = new AtomicLong();
   private long lastCompleted;
 
-  private Journal(Env env, SegmentLog entries) {
+  private Journal(Env env, JournalFolder folder) {
     this.env = env;
-    this.entries = entries;
+    this.folder = folder;
   }
 
   /**
-   * Puts back into the logs' files whatever a power cut took from them. It must come before any log
+   * Puts back into the logs' files whatever a crash took from them. It must come before any log
    * that used the journal is opened. Blocks on the disk.
    *
    * @param logFolders every log on the disk
    */
   public static Journal open(Env env, String folder, List<String> logFolders) {
-    SegmentLog entries = SegmentLog.open(env, folder, LAYOUT);
-    Replay.run(env.disk(), entries, logFolders);
-    entries.truncateFrom(entries.firstIndex());
-    var journal = new Journal(env, entries);
+    var replay = new Replay(env.disk(), logFolders);
+    SegmentedJournal.replayAndDelete(env, folder, replay);
+    var journal = new Journal(env, JournalFolder.open(env.disk(), folder, replay));
     env.threads().sharedLoop().every(CHECKPOINT_PERIOD, journal::checkpointSoon);
     return journal;
   }
 
-  /** Completes, on a disk worker, once the patch would survive a power cut. */
+  /** The memory for bytes that the logs have yet to write to their own files. */
+  Pages pages() {
+    return pages;
+  }
+
+  /** Completes once the patch would survive a power cut. */
   CompletableFuture<Void> write(SegmentLog log, Patch patch) {
     var request = new Request(log, patch, new CompletableFuture<>());
     if (enqueue(request)) {
@@ -118,26 +107,20 @@ public final class Journal {
         return;
       }
       try {
-        append(Patch.encode(requests.stream().map(Request::patch).toList()));
+        folder.append(requests.stream().map(Request::patch).toList());
       } catch (DiskFullException _) {
         requests.forEach(
             one -> Futures.forward(env.threads().disk().run(one.log()::sync), one.durable()));
         return;
       }
-      entries.sync();
-      for (Request request : requests) {
-        patched.add(request.log());
-        request.durable().complete(null);
-      }
-      if (bytes >= CHECKPOINT_BYTES) {
+      requests.forEach(request -> patched.add(request.log()));
+      // In one task, so that the groups' answers share a packet.
+      env.threads().raftLoop().execute(() -> requests.forEach(one -> one.durable().complete(null)));
+      folder.mark();
+      if (folder.usedBytes() >= CHECKPOINT_BYTES) {
         checkpointSoon();
       }
     }
-  }
-
-  private void append(byte[] payload) {
-    entries.append(List.of(new Entry(1, entries.lastIndex() + 1, Entry.Kind.COMMAND, payload)));
-    bytes += payload.length;
   }
 
   private void checkpointSoon() {
@@ -166,20 +149,18 @@ public final class Journal {
         return;
       }
       long number = lastBegun.incrementAndGet();
+      folder.recycle(); // A full disk may have stopped the last one.
       List<SegmentLog> logs;
-      long first;
       synchronized (writing) {
         writeQueued();
-        if (bytes > 0) {
-          append(new byte[0]);
-          bytes = 0;
+        if (folder.usedBytes() > 0) {
+          folder.turn();
         }
         logs = List.copyOf(patched);
         patched.clear();
-        first = entries.lastIndex();
       }
       logs.forEach(SegmentLog::sync);
-      entries.compact(first);
+      folder.recycle();
       lastCompleted = number;
     }
   }

@@ -4,6 +4,7 @@ import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
 import io.shredlog.runtime.DiskFullException;
+import io.shredlog.runtime.Env;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import java.nio.ByteBuffer;
@@ -114,11 +115,11 @@ final class LogFolder {
   }
 
   /** Opens the segments that follow on from the start without a gap. */
-  List<Segment> load(Layout layout) {
+  List<Segment> load(Env env, Layout layout) {
     List<Segment> segments = new ArrayList<>();
     long next = start.firstIndex();
     while (disk.exists(segmentPath(next))) {
-      Optional<Segment> found = Segment.load(disk, layout, segmentPath(next), next);
+      Optional<Segment> found = Segment.load(env, layout, segmentPath(next), next);
       badBytes |=
           found.isEmpty()
               ? sizeOf(segmentPath(next)) >= Segment.HEADER_BYTES

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Bytes that were written to a segment, as the journal holds them.
+ * Bytes that were appended to a segment, as the journal holds them.
  *
  * @param fileId the patch is void if the path names another file by now
  * @param revision the patch is void if the log has been truncated since
@@ -15,8 +15,9 @@ import java.util.List;
 record Patch(String path, long fileId, long revision, long position, List<ByteBuffer> parts) {
   private static final int FIXED_BYTES = 4 + 8 + 8 + 8 + 4;
 
-  static byte[] encode(List<Patch> patches) {
-    int size = 0;
+  /** The patches' bytes, and then so many that are left for the caller to fill. */
+  static byte[] encode(List<Patch> patches, int spareBytes) {
+    int size = spareBytes;
     for (Patch patch : patches) {
       size += FIXED_BYTES + patch.path.getBytes(UTF_8).length + patch.length();
     }

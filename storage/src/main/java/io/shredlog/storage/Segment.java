@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One file of consecutive entries. One thread at a time may change it; any may read it. */
 final class Segment {
@@ -46,23 +47,23 @@ final class Segment {
   private final Disk disk;
   private final Layout layout;
   private final String path;
-  private final DiskFile file;
+  private final WriteBehind file;
   private final long firstIndex;
   private final Header header;
   private final SegmentIndex index;
 
   private Segment(
-      Disk disk,
+      Env env,
       Layout layout,
       String path,
       DiskFile file,
       long firstIndex,
       Header header,
       SegmentIndex index) {
-    this.disk = disk;
+    this.disk = env.disk();
     this.layout = layout;
     this.path = path;
-    this.file = file;
+    this.file = new WriteBehind(env, path, file, layout.segmentBytes());
     this.firstIndex = firstIndex;
     this.header = header;
     this.index = index;
@@ -82,11 +83,12 @@ final class Segment {
       throw e;
     }
     var index = new SegmentIndex(firstIndex, HEADER_BYTES);
-    return new Segment(env.disk(), layout, path, file, firstIndex, header, index);
+    return new Segment(env, layout, path, file, firstIndex, header, index);
   }
 
   /** Opens and syncs a file, up to its first bad frame; nothing if even its header is bad. */
-  static Optional<Segment> load(Disk disk, Layout layout, String path, long firstIndex) {
+  static Optional<Segment> load(Env env, Layout layout, String path, long firstIndex) {
+    Disk disk = env.disk();
     DiskFile file = disk.create(path);
     Header header = headerOf(file, path).orElse(null);
     if (header == null) {
@@ -95,7 +97,7 @@ final class Segment {
     }
     Optional<SegmentIndex> saved = savedIndex(disk, path, header);
     SegmentIndex index = saved.orElseGet(() -> new SegmentIndex(firstIndex, HEADER_BYTES));
-    var segment = new Segment(disk, layout, path, file, firstIndex, header, index);
+    var segment = new Segment(env, layout, path, file, firstIndex, header, index);
     if (saved.isEmpty()) {
       Frames.Reader reader = segment.readerAtEnd();
       for (Entry entry = reader.next(); entry != null; entry = reader.next()) {
@@ -164,12 +166,21 @@ final class Segment {
     return index;
   }
 
-  /** Adds all of the entries or, on a full disk, none. Gives the bytes that it wrote. */
-  List<ByteBuffer> append(List<Entry> entries) {
+  /** Adds all of the entries or, on a full disk, none. */
+  void append(List<Entry> entries) {
+    append(entries, null);
+  }
+
+  /** The same, but given memory it may write the bytes later. Gives those bytes. */
+  List<ByteBuffer> append(List<Entry> entries, @Nullable Pages memory) {
     List<ByteBuffer> frames = Frames.encode(entries);
     long position = index.end().position();
     try {
-      file.write(position, frames);
+      if (memory == null) {
+        file.write(position, frames);
+      } else {
+        file.append(position, frames, memory);
+      }
     } catch (DiskFullException e) {
       file.truncate(position);
       throw e;

@@ -7,7 +7,6 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.runtime.Workers;
 import io.shredlog.storage.LogFolder.Start;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +60,7 @@ public final class SegmentLog implements LogStore {
     this.layout = layout;
     folder = new LogFolder(env.disk(), path);
     Start start = folder.start();
-    shape = new Shape(start.firstIndex(), start.termBefore(), folder.load(layout));
+    shape = new Shape(start.firstIndex(), start.termBefore(), folder.load(env, layout));
   }
 
   /** Opens a log that snapshots keep short. */
@@ -172,10 +171,10 @@ public final class SegmentLog implements LogStore {
         && last.index().end().position() < layout.segmentBytes()
         && !startsSegment(entries.getFirst())) {
       long position = last.index().end().position();
-      List<ByteBuffer> frames = last.append(entries);
       if (journal != null && entries.stream().allMatch(this::mayJournal)) {
-        sinceAsked.add(position, frames);
+        sinceAsked.add(position, last.append(entries, journal.pages()));
       } else {
+        last.append(entries);
         sinceAsked.requireOwnSync();
       }
       markUnsynced(last);

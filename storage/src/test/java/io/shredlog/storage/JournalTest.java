@@ -196,23 +196,23 @@ class JournalTest {
 
   @Test
   void aCheckpointThatHadAlreadyBegunDoesNotStandInForALaterOne() throws Exception {
-    var deleting = new CompletableFuture<Boolean>();
+    var committing = new CompletableFuture<Boolean>();
     var resume = new CompletableFuture<Boolean>();
     Thread test = Thread.currentThread();
     Runnable pause =
         () -> {
           if (!Thread.currentThread().equals(test)) {
-            deleting.complete(true);
+            committing.complete(true);
             resume.join();
           }
         };
-    var node = new Node(beforeEachDeletion(machine.boot(), pause));
+    var node = new Node(beforeEachRename(machine.boot(), pause));
     for (String text : List.of("first", "early")) {
       node.append(0, text);
       world.await(node.sync());
     }
     Thread earlier = Thread.ofPlatform().daemon().start(node.journal::checkpoint);
-    deleting.get(1, TimeUnit.MINUTES);
+    committing.get(1, TimeUnit.MINUTES);
     node.append(0, "late");
     world.await(node.sync());
     assertThat(journalFilesWith("late")).isNotEmpty();
@@ -228,10 +228,10 @@ class JournalTest {
     assertThat(journalFilesWith("late")).isEmpty();
   }
 
-  private static Env beforeEachDeletion(Env env, Runnable action) {
+  private static Env beforeEachRename(Env env, Runnable action) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("delete")) {
+          if (method.getName().equals("rename")) {
             action.run();
           }
           return method.invoke(env.disk(), arguments);

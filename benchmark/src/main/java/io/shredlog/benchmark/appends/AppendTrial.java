@@ -82,7 +82,8 @@ public final class AppendTrial implements Sender.Listener {
     long cpuBefore = cpuNanos();
     Time.sleepUntil(timetable.due(load.events()));
     double cpuMicros = (cpuNanos() - cpuBefore) / 1e3 / (receipts.count() - acknowledgedBefore);
-    if (!Time.whileProgressing(PATIENCE, receipts::count, () -> receipts.count() == load.events())) {
+    if (!Time.whileProgressing(
+        PATIENCE, receipts::count, () -> receipts.count() == load.events())) {
       throw new RunFailed("Some appends were never acknowledged.");
     }
     return new Figures(
@@ -132,7 +133,8 @@ public final class AppendTrial implements Sender.Listener {
       consumer.seekToBeginning(partitions);
       long stored = consumer.endOffsets(partitions).values().stream().mapToLong(end -> end).sum();
       if (stored != load.events()) {
-        throw new RunFailed("%,d events were sent, and %,d stored.".formatted(load.events(), stored));
+        throw new RunFailed(
+            "%,d events were sent, and %,d stored.".formatted(load.events(), stored));
       }
       while (receipts.read() < stored) {
         var records = consumer.poll(PATIENCE);

@@ -144,7 +144,8 @@ public final class Writers implements AutoCloseable {
   }
 
   /** The event as a producer sends it. With no partition, the producer chooses by the key. */
-  public static ProducerRecord<byte[], byte[]> record(String stream, @Nullable Integer partition, Event event) {
+  public static ProducerRecord<byte[], byte[]> record(
+      String stream, @Nullable Integer partition, Event event) {
     var record =
         new ProducerRecord<>(
             stream, partition, event.timestamp(), event.key(), event.copyOfValue());

@@ -9,9 +9,11 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** Advice to Linux's cache of files. Loading this class elsewhere fails. */
-final class PageCache {
+/** The calls on files that only Linux has. Loading this class elsewhere fails. */
+final class LinuxFiles {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_WRONLY_CLOEXEC = 0x80001;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
 
   private static final MethodHandle OPEN =
@@ -20,13 +22,16 @@ final class PageCache {
       Libc.link(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle ALLOCATE =
+      Libc.link(
+          "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle CLOSE =
       Libc.link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
-  private PageCache() {}
+  private LinuxFiles() {}
 
   /** Drops the file's clean pages, if it is there. */
-  static void drop(Path path) {
+  static void dropCache(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       int file = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
       if (file >= 0) {
@@ -35,6 +40,21 @@ final class PageCache {
       }
     } catch (Throwable e) {
       throw new LinkageError("posix_fadvise", e);
+    }
+  }
+
+  /** Gives the file blocks up to this size without changing its length. False if that fails. */
+  static boolean allocate(Path path, long size) {
+    try (Arena arena = Arena.ofConfined()) {
+      int file = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY_CLOEXEC);
+      if (file < 0) {
+        return false;
+      }
+      int result = (int) ALLOCATE.invokeExact(file, FALLOC_FL_KEEP_SIZE, 0L, size);
+      int _ = (int) CLOSE.invokeExact(file);
+      return result == 0;
+    } catch (Throwable e) {
+      throw new LinkageError("fallocate", e);
     }
   }
 }
