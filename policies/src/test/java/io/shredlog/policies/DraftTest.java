@@ -299,6 +299,15 @@ class DraftTest {
   }
 
   @Test
+  void numberedWorkersAmongNumberedCustomersAreAGuessThoughNoDetailsClash() {
+    String delivery = "{'buyer':{'id':%s,'phone':'+4915%d'},'courier':{'id':%s,'location':'x %d'}}";
+    assertUnsure(many(50, i -> event(null, delivery, i, 1000000 + i, i % 7, i % 7)), "`kind`");
+    assertUnsure(
+        many(50, i -> event(null, delivery, "\"" + i + "\"", 1000000 + i, "\"" + i % 7 + "\"", i % 7)),
+        "`kind`");
+  }
+
+  @Test
   void aTombstoneKeyedByAddressAmongNumberedPeopleIsAGuess() {
     var events =
         new ArrayList<>(many(9, i -> event("canary" + i + "_@example.org", "{'user_id':%d}", i)));

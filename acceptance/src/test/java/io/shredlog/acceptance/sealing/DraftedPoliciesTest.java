@@ -257,7 +257,7 @@ class DraftedPoliciesTest {
   }
 
   @Test
-  void theDemosStreamNeedsNoGuess(@TempDir Path folder) throws Exception {
+  void theDemosStreamHasOneGuessWhichIsThatCouriersAreNumberedApart(@TempDir Path folder) throws Exception {
     var traffic = new Traffic(1, 20_000, 2000, 1);
     var made = new io.shredlog.benchmark.traffic.Event();
     var lines = new StringBuilder();
@@ -274,8 +274,12 @@ class DraftedPoliciesTest {
     String draft = shredlog.run("policy", "suggest", "--sample", sample).out();
     assertThat(draft)
         .contains("owns: [$.buyer, $.ship_to]", "owns: [key, ")
-        .doesNotContain("unsure");
-    Path policy = Files.writeString(folder.resolve("policy.yaml"), draft);
+        .containsOnlyOnce("unsure:");
+    String guesses = draft.substring(draft.indexOf("unsure:")).split("\n(?=\\S)", 2)[0];
+    assertThat(guesses.lines().filter(line -> line.strip().startsWith("- ")))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("`kind`") && line.contains("courier"));
+    Path policy = Files.writeString(folder.resolve("policy.yaml"), draft.replace(guesses, ""));
     shredlog.run("policy", "check", "--sample", sample, "--policy", policy, "--strict");
   }
 

@@ -7,6 +7,8 @@ enum Doubt {
   TWO_FORMS("People are named by email address here, and by another id in other events"),
   TWO_SERIES(
       "The same ids have other names or addresses in another field. If these are other people, give them a `kind`"),
+  OWN_SERIES(
+      "These have some of the same numbers, and erasing one would erase the other. If they are separate series, give one a `kind`"),
   CROWD(
       "An id seems to stand for many people. Read it at the partition and offset given, and list it in `not_ids`"),
   UNREADABLE("We can't see inside this, so it may hold anyone's data"),

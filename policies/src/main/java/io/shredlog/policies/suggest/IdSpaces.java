@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Looks across a draft's entities for one person under two ids, and two people under one. */
 final class IdSpaces {
@@ -20,6 +21,7 @@ final class IdSpaces {
   static void compare(List<EntityDraft> drafts) {
     boolean madeUpIds =
         drafts.stream().flatMap(draft -> draft.people.stream()).anyMatch(p -> !byEmail(p));
+    compareNumbered(drafts);
     var firstSeen = new HashMap<List<String>, Detail>();
     for (EntityDraft draft : drafts) {
       for (Person person : draft.people) {
@@ -37,6 +39,39 @@ final class IdSpaces {
         }
       }
     }
+  }
+
+  /** A courier and a buyer with one number may be one person, but more likely come from two counters. */
+  private static void compareNumbered(List<EntityDraft> drafts) {
+    var others = new HashMap<Integer, Person>();
+    for (EntityDraft draft : drafts) {
+      draft.people.stream()
+          .filter(person -> isNumbered(person) && !isWorker(person))
+          .forEach(person -> sampledIds(draft, person).forEach(id -> others.putIfAbsent(id, person)));
+    }
+    for (EntityDraft draft : drafts) {
+      for (Person person : draft.people) {
+        if (isNumbered(person) && isWorker(person)) {
+          sampledIds(draft, person).stream()
+              .map(others::get)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .ifPresent(other -> draft.doubts.add(Doubt.OWN_SERIES, person.id() + " and " + other.id()));
+        }
+      }
+    }
+  }
+
+  private static Set<Integer> sampledIds(EntityDraft draft, Person person) {
+    return draft.events.evidence().valuesById(person.ids, person.id()).keySet();
+  }
+
+  private static boolean isNumbered(Person person) {
+    return person.id().shape().mostly(Trait.NUMBER) || person.id().shape().mostly(Trait.DIGITS);
+  }
+
+  private static boolean isWorker(Person person) {
+    return Vocabulary.anyIn(Person.stemOf(person.id()), Vocabulary.WORKERS);
   }
 
   private static boolean byEmail(Person person) {

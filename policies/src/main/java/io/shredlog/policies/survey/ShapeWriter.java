@@ -196,6 +196,9 @@ final class ShapeWriter {
 
   private void text(Spot spot, String text) {
     spot.shape.add(Trait.STRING, 1);
+    if (!text.isEmpty() && text.chars().allMatch(c -> c >= '0' && c <= '9')) {
+      spot.shape.add(Trait.DIGITS, 1);
+    }
     scalar(spot, text, Looks.of(text));
   }
 

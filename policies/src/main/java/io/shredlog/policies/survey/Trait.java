@@ -38,5 +38,7 @@ public enum Trait {
   /** An object or list that was too deep, or one too many, to be read. */
   UNREAD,
   /** A field that its format does not allow to be null. */
-  REQUIRED
+  REQUIRED,
+  /** Text that is a whole number. */
+  DIGITS
 }

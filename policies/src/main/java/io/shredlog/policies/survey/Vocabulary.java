@@ -21,6 +21,10 @@ public final class Vocabulary {
           contact applicant candidate participant attendee assignee creator merchant vendor by
           committer pusher requester invitee inviter manager purchaser borrower lender""");
 
+  /** People who serve the others, and so are often numbered in a series of their own. */
+  public static final Set<String> WORKERS =
+      of("courier driver employee staff agent teacher doctor merchant vendor");
+
   /** Someone whose details are kept in another person's record. */
   public static final Set<String> THIRD_PARTIES =
       of("spouse partner guardian emergency kin manager referee beneficiary friend invitee");
