@@ -135,6 +135,34 @@ class PlacementTest {
   }
 
   @Test
+  void aContradictedReplicaThatIsPlacedElsewhereIsKeptListedAndAlarmedAbout() {
+    countOnceInEveryPartition();
+    Placement placement =
+        placements().stream()
+            .filter(p -> p.kind() == GroupKind.PARTITION && p.hosts().contains(new NodeId(5)))
+            .findFirst()
+            .orElseThrow();
+    var row = new ContradictedReplica(cluster.context(5).diskId(), placement.group());
+    cluster.machine(5).kill();
+    world.await(
+        cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(ContradictedReplica.TABLE, row.key(), row)));
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n5", false));
+    world.runFor(ofMinutes(3));
+    cluster.machine(5).disk().remove("metadata");
+    cluster.start(5);
+    world.runFor(ofMinutes(1));
+
+    assertThat(cluster.context(5).groups().stored()).containsExactly(placement.group());
+    assertThat(copies()).extracting(copy -> copy.node().value()).contains(5);
+    assertThat(world.await(cluster.context(1).alarms().list()))
+        .extracting(Alarm::kind)
+        .contains("replica-contradicted");
+  }
+
+  @Test
   void aLostNodesReplicasAreRebuiltAndItsPlaintextStaysListed() {
     countOnceInEveryPartition();
     cluster.machine(5).cutPower();

@@ -303,7 +303,9 @@ class DraftTest {
     String delivery = "{'buyer':{'id':%s,'phone':'+4915%d'},'courier':{'id':%s,'location':'x %d'}}";
     assertUnsure(many(50, i -> event(null, delivery, i, 1000000 + i, i % 7, i % 7)), "`kind`");
     assertUnsure(
-        many(50, i -> event(null, delivery, "\"" + i + "\"", 1000000 + i, "\"" + i % 7 + "\"", i % 7)),
+        many(
+            50,
+            i -> event(null, delivery, "\"" + i + "\"", 1000000 + i, "\"" + i % 7 + "\"", i % 7)),
         "`kind`");
   }
 

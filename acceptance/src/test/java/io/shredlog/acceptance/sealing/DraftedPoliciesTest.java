@@ -257,7 +257,8 @@ class DraftedPoliciesTest {
   }
 
   @Test
-  void theDemosStreamHasOneGuessWhichIsThatCouriersAreNumberedApart(@TempDir Path folder) throws Exception {
+  void theDemosStreamHasOneGuessWhichIsThatCouriersAreNumberedApart(@TempDir Path folder)
+      throws Exception {
     var traffic = new Traffic(1, 20_000, 2000, 1);
     var made = new io.shredlog.benchmark.traffic.Event();
     var lines = new StringBuilder();

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.Image;
@@ -204,7 +205,9 @@ public final class ReplicaKeeper implements Hosting {
   }
 
   private List<GroupId> strays(Rows rows, List<GroupId> stored) {
+    List<GroupId> kept = ContradictedReplica.on(rows, host.diskId());
     return stored.stream()
+        .filter(group -> !kept.contains(group))
         .filter(
             group -> {
               Placement placement = Placement.find(rows, group);
@@ -222,8 +225,10 @@ public final class ReplicaKeeper implements Hosting {
     rows.all(PlaintextCopy.TABLE).stream()
         .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && host.diskId().equals(copy.disk()))
         .forEach(copy -> gone.add(copy.id()));
-    for (Placement placement : placedHere(rows)) {
-      if (placement.streamId() != null) {
+    List<GroupId> kept = ContradictedReplica.on(rows, host.diskId());
+    for (Placement placement : rows.all(Placement.TABLE)) {
+      boolean here = placement.hosts().contains(env.self()) || kept.contains(placement.group());
+      if (here && placement.streamId() != null) {
         gone.remove(PlaintextCopy.idOf(placement.streamId(), host.diskId()));
       }
     }

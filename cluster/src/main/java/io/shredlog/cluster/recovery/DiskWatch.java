@@ -1,10 +1,12 @@
 package io.shredlog.cluster.recovery;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.consensus.GroupHost;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.ReplicaStatus;
 import io.shredlog.consensus.Standing;
@@ -12,6 +14,7 @@ import io.shredlog.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Raises an alarm while this node's replicas wait for someone to vouch for its disk, or hold
@@ -30,6 +33,7 @@ public final class DiskWatch {
   private final String name;
   private int unprovenRounds;
   private CompletableFuture<?> trusting = Futures.done();
+  private CompletableFuture<?> listing = Futures.done();
 
   private DiskWatch(NodeContext context) {
     this.context = context;
@@ -60,15 +64,12 @@ public final class DiskWatch {
           "Nobody can vouch that %s's disk is as it was when it stopped, so %d of its replicas count only when all of their group votes. Start the nodes that are down. If one is lost, and this disk was not restored from a copy, run `shredlog node vouch %s`, or `shredlog node vouch --all` for every node that is up."
               .formatted(name, unproven, name));
     }
-    List<Replica<?>> contradicted =
-        groups.replicas().stream()
-            .filter(replica -> replica.status().standing() == Standing.CONTRADICTED)
-            .toList();
+    List<GroupId> contradicted = listContradicted();
     if (!contradicted.isEmpty()) {
       raise(
           "replica-contradicted",
           "%s has committed entries that the leaders of %d groups lack, %s among them, so an old disk has voted. It keeps them, and has stopped taking part in those groups. Copy its data folder, and see docs/replication.md to choose which history goes on."
-              .formatted(name, contradicted.size(), contradicted.getFirst().id()));
+              .formatted(name, contradicted.size(), contradicted.getFirst()));
     }
     if (unproven == 0 && groups.diskIsInDoubt() && trusting.isDone()) {
       // The disk may have forgotten whole groups, and its own copy of the metadata with them.
@@ -78,6 +79,36 @@ public final class DiskWatch {
               .latest()
               .thenCompose(image -> hasCaughtUp(image) ? groups.trustDisk() : Futures.done());
     }
+  }
+
+  /** Brings their rows up to date. A replica that has been placed elsewhere may not be open. */
+  private List<GroupId> listContradicted() {
+    List<GroupId> listed = ContradictedReplica.on(context.metadata().image(), groups.diskId());
+    List<GroupId> actual =
+        Stream.concat(
+                listed.stream().filter(group -> groups.find(group).isEmpty()),
+                groups.replicas().stream()
+                    .filter(replica -> replica.status().standing() == Standing.CONTRADICTED)
+                    .map(Replica::id))
+            .toList();
+    if (listing.isDone() && (listed.size() != actual.size() || !listed.containsAll(actual))) {
+      listing =
+          context
+              .metadata()
+              .update(
+                  tx -> {
+                    listed.forEach(
+                        group -> tx.delete(ContradictedReplica.TABLE, rowOf(group).key()));
+                    actual.forEach(
+                        group ->
+                            tx.put(ContradictedReplica.TABLE, rowOf(group).key(), rowOf(group)));
+                  });
+    }
+    return actual;
+  }
+
+  private ContradictedReplica rowOf(GroupId group) {
+    return new ContradictedReplica(groups.diskId(), group);
   }
 
   private boolean hasCaughtUp(Image image) {

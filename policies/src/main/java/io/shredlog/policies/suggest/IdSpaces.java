@@ -41,13 +41,17 @@ final class IdSpaces {
     }
   }
 
-  /** A courier and a buyer with one number may be one person, but more likely come from two counters. */
+  /**
+   * A courier and a buyer with one number may be one person, but more likely come from two
+   * counters.
+   */
   private static void compareNumbered(List<EntityDraft> drafts) {
     var others = new HashMap<Integer, Person>();
     for (EntityDraft draft : drafts) {
       draft.people.stream()
           .filter(person -> isNumbered(person) && !isWorker(person))
-          .forEach(person -> sampledIds(draft, person).forEach(id -> others.putIfAbsent(id, person)));
+          .forEach(
+              person -> sampledIds(draft, person).forEach(id -> others.putIfAbsent(id, person)));
     }
     for (EntityDraft draft : drafts) {
       for (Person person : draft.people) {
@@ -56,7 +60,8 @@ final class IdSpaces {
               .map(others::get)
               .filter(Objects::nonNull)
               .findFirst()
-              .ifPresent(other -> draft.doubts.add(Doubt.OWN_SERIES, person.id() + " and " + other.id()));
+              .ifPresent(
+                  other -> draft.doubts.add(Doubt.OWN_SERIES, person.id() + " and " + other.id()));
         }
       }
     }
