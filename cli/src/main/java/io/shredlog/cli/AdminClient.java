@@ -3,11 +3,14 @@ package io.shredlog.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
+import io.shredlog.node.admin.AdminServer;
 import io.shredlog.node.admin.ApiHandler;
 import io.shredlog.node.admin.Problem;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +28,7 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 
 /**
  * Calls a cluster's admin API through whichever node answers. Failures are refusals. Thread-safe.
@@ -61,15 +65,23 @@ public final class AdminClient {
    * once, to a node that has just shown that it is working, and may end {@code TIMED_OUT}.
    */
   public <Q, R> R call(Route<Q, R> route, Q request) {
-    byte[] body = encoding.mapper().writeValueAsBytes(request);
+    return send(route, encoding.mapper().writeValueAsBytes(request), false);
+  }
+
+  /** A node of release 0.1.0 would misread many requests, so it gets only those that both share. */
+  private <R> R send(Route<?, R> route, byte[] body, boolean toAnyRelease) {
     String cause = "";
+    boolean someAreOlder = false;
     int first = current;
     for (int tried = 0; tried < profile.admin().size(); tried++) {
       int index = (first + tried) % profile.admin().size();
       String node = profile.admin().get(index);
       boolean sent = false;
       try {
-        probe(node + "/health");
+        if (probe(node + "/health") == null && !toAnyRelease) {
+          someAreOlder = true;
+          continue;
+        }
         current = index;
         sent = true;
         return post(node, route, body);
@@ -81,6 +93,14 @@ public final class AdminClient {
               "The node stopped answering, so the command may or may not have run. Run it again.");
         }
       }
+    }
+    if (someAreOlder && (route.equals(StatusRoutes.STATUS) || route.equals(StatusRoutes.ALARMS))) {
+      return send(route, body, true);
+    }
+    if (someAreOlder) {
+      throw Refusal.conflict(
+          "This command is release %s, and the nodes that answer run 0.1.0. Use their own command until they are upgraded."
+              .formatted(Release.CURRENT.version()));
     }
     throw Refusal.unavailable(
         "No node answers at %s%s. Start the cluster, or check the profile."
@@ -112,11 +132,16 @@ public final class AdminClient {
     }
   }
 
-  /** A frozen node accepts connections, so only a prompt answer shows that it is working. */
-  private void probe(String url) throws IOException {
-    try (InputStream in = connect(url, PROBE_MILLIS).getInputStream()) {
+  /**
+   * A frozen node accepts connections, so only a prompt answer shows that it is working. Gives the
+   * release that the node names.
+   */
+  private @Nullable String probe(String url) throws IOException {
+    HttpURLConnection http = connect(url, PROBE_MILLIS);
+    try (InputStream in = http.getInputStream()) {
       in.readAllBytes();
     }
+    return http.getHeaderField(AdminServer.RELEASE_HEADER);
   }
 
   private <R> R post(String node, Route<?, R> route, byte[] body) throws IOException {
@@ -132,7 +157,12 @@ public final class AdminClient {
       }
       throw Documents.JSON.readValue(problem, Problem.class).refusal();
     }
-    return encoding.mapper().readValue(http.getInputStream(), route.reply());
+    // A later release may add members to a reply.
+    return encoding
+        .mapper()
+        .readerFor(route.reply())
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(http.getInputStream());
   }
 
   private HttpURLConnection connect(String url, int readMillis) throws IOException {

@@ -38,6 +38,7 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.List;
@@ -84,7 +85,8 @@ public final class ClusterMember {
             env,
             setup.logs(),
             () -> witnesses(setup, cache.image()),
-            node -> !ownWitnesses(setup, cache.image()).contains(node));
+            node -> !ownWitnesses(setup, cache.image()).contains(node),
+            () -> Founding.isOver(cache.image()) && !Releases.allows(cache.image(), Release.V0_2));
     this.leaders = new LeaderFinder(env, groups, settings, cache);
     this.metadata = new MetadataClient(env, settings, cache, leaders);
     introduce(settings.founders());

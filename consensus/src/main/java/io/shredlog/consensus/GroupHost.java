@@ -7,6 +7,7 @@ import io.shredlog.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -19,18 +20,20 @@ public interface GroupHost {
    *     Every host can be a witness. It is asked for every second, on the control loop.
    * @param outsiders the witnesses that share no group with this node. If only they know that the
    *     disk is old, it stays in doubt, and nobody can vouch for it.
+   * @param upgrading whether any node may still run release 0.1.0
    */
   static GroupHost start(
       Env env,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders) {
-    return new Host(env, logs, witnesses, outsiders);
+      Predicate<NodeId> outsiders,
+      BooleanSupplier upgrading) {
+    return new Host(env, logs, witnesses, outsiders, upgrading);
   }
 
   /** The same, with witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, logs, () -> witnesses, _ -> false);
+    return start(env, logs, () -> witnesses, _ -> false, () -> false);
   }
 
   DiskId diskId();

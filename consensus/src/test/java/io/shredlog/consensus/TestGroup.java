@@ -51,7 +51,11 @@ final class TestGroup {
     hosts.put(
         node,
         GroupHost.start(
-            machine(node).boot(), WholeFileLog::new, () -> witnesses, outsiders::contains));
+            machine(node).boot(),
+            WholeFileLog::new,
+            () -> witnesses,
+            outsiders::contains,
+            () -> false));
     return host(node);
   }
 

@@ -3,7 +3,9 @@ package io.shredlog.node;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.kafka.KafkaService;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LogService;
@@ -17,6 +19,7 @@ import io.shredlog.platform.NodeTls;
 import io.shredlog.platform.PeerIdentity;
 import io.shredlog.platform.PeerNetwork;
 import io.shredlog.platform.PrivateFiles;
+import io.shredlog.platform.ReleaseGate;
 import io.shredlog.platform.SystemClock;
 import io.shredlog.platform.SystemEntropy;
 import io.shredlog.platform.SystemThreads;
@@ -24,6 +27,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.StoredFormat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +37,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -74,9 +79,13 @@ public final class Server {
     var threads = new SystemThreads(cores, Server::halt);
     var entropy = new SystemEntropy();
     NodeId self = config.node().id();
+    var releases = new ReleaseGate(this::releaseInUse, Set.of(ControllerCalls.HEARSAY_NAME));
     this.network =
         new PeerNetwork(
-            new PeerIdentity(self, config.peerSecret(), tls), this::addressOf, threads, entropy);
+            new PeerIdentity(self, config.peerSecret(), tls, releases),
+            this::addressOf,
+            threads,
+            entropy);
     this.env =
         new Env(
             self,
@@ -198,6 +207,11 @@ public final class Server {
     return Layout.isLoopback(host)
         ? new InetSocketAddress(host, port)
         : new InetSocketAddress(port);
+  }
+
+  private Release releaseInUse() {
+    ClusterMember joined = member;
+    return joined == null ? Release.V0_1 : Releases.inUse(joined.image());
   }
 
   private @Nullable InetSocketAddress addressOf(NodeId id) {

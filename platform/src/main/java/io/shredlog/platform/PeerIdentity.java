@@ -7,28 +7,43 @@ import io.netty.handler.ssl.SslHandler;
 import io.shredlog.runtime.Frame;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Release;
 import java.security.MessageDigest;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How nodes know each other. A connection opens with a greeting: the caller's id, the id that it
- * means to reach, its lane, and the cluster's secret. With TLS, each end's certificate must name
- * its id.
+ * means to reach, its lane, the level of the release that the cluster has switched to, and the
+ * cluster's secret. So a node that is older than that is sent nothing. With TLS, each end's
+ * certificate must name its id.
  */
-public record PeerIdentity(NodeId self, String secret, @Nullable NodeTls tls) {
-  private static final String PROTOCOL = "shredlog/1 ";
+public record PeerIdentity(
+    NodeId self, String secret, @Nullable NodeTls tls, ReleaseGate releases) {
+  /** For nodes that all run this build. */
+  public PeerIdentity(NodeId self, String secret, @Nullable NodeTls tls) {
+    this(self, secret, tls, ReleaseGate.CURRENT);
+  }
+
+  private static String protocol(int level, Method.Lane lane) {
+    return "shredlog/" + level + " " + lane;
+  }
 
   Frame greeting(NodeId to, Method.Lane lane) {
     long ids = (long) self.value() << 32 | Integer.toUnsignedLong(to.value());
-    return new Frame(Frame.Type.ONE_WAY, ids, PROTOCOL + lane, secret.getBytes(UTF_8));
+    String protocol = protocol(releases.inUse().get().level(), lane);
+    return new Frame(Frame.Type.ONE_WAY, ids, protocol, secret.getBytes(UTF_8));
   }
 
   static Optional<Method.Lane> laneOf(Frame greeting) {
     return Stream.of(Method.Lane.values())
-        .filter(lane -> greeting.method().equals(PROTOCOL + lane))
+        .filter(
+            lane ->
+                IntStream.rangeClosed(1, Release.CURRENT.level())
+                    .anyMatch(level -> greeting.method().equals(protocol(level, lane))))
         .findAny();
   }
 

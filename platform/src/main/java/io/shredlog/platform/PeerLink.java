@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import io.shredlog.runtime.Frame;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.RpcEndpoint;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -135,6 +136,7 @@ final class PeerLink {
       failedAtNanos = System.nanoTime();
     } else {
       made.write(identity.greeting(to, lane));
+      made.write(ReleaseGate.naming(Release.CURRENT));
       made.closeFuture().addListener(_ -> closed(made));
     }
     List<Frame> frames = List.copyOf(waiting);

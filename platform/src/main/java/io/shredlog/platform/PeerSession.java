@@ -7,9 +7,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.shredlog.runtime.Frame;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.RpcEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   private final FrameCodec codec;
   private final Function<Method.Lane, EventLoop> threads;
   private @Nullable NodeId caller;
+  private @Nullable Release release;
+  private boolean refused;
   private boolean signDue;
 
   /** What arrives while the connection moves to its lane's thread. */
@@ -60,17 +65,35 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     if (early != null) {
       early.add(frame);
     } else if (caller != null) {
-      endpoint.received(caller, frame, answer -> answer(channel, answer));
+      take(caller, frame, channel);
     } else if (channel.isActive()) {
       caller = identity.caller(frame, channel);
       if (caller == null) {
-        LOG.warn("{} is not a node of this cluster.", channel.remoteAddress());
+        LOG.warn(
+            "{} is not a node of this cluster, or needs a later release here.",
+            channel.remoteAddress());
         context.close();
       } else {
         codec.trust();
         move(context, threads.apply(PeerIdentity.laneOf(frame).orElseThrow()));
       }
     }
+  }
+
+  private void take(NodeId from, Frame frame, Channel channel) {
+    if (release == null) {
+      release = Objects.requireNonNullElse(ReleaseGate.namedBy(frame), Release.V0_1);
+    }
+    Refusal refusal = identity.releases().refusal(release, frame);
+    if (refusal == null) {
+      endpoint.received(from, frame, answer -> answer(channel, answer));
+      return;
+    }
+    if (!refused) {
+      refused = true;
+      LOG.warn("Node {} is turned away: {}", from, refusal.getMessage());
+    }
+    RpcEndpoint.refuse(frame, refusal, answer -> answer(channel, answer));
   }
 
   private void move(ChannelHandlerContext context, EventLoop thread) {

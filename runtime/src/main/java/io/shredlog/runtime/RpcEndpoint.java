@@ -93,8 +93,8 @@ public final class RpcEndpoint implements Rpc {
         Served<?, ?> target = served.get(frame.method());
         if (target != null) {
           dispatch(target, from, frame, back);
-        } else if (frame.type() == Frame.Type.REQUEST) {
-          back.accept(refusal(frame, Refusal.unavailable("A node is starting. Try again.")));
+        } else {
+          refuse(frame, Refusal.unavailable("A node is starting. Try again."), back);
         }
       }
       case REPLY -> {
@@ -108,6 +108,13 @@ public final class RpcEndpoint implements Rpc {
         WireRefusal wire = REFUSALS.decode(frame.body());
         fail(frame.id(), new Refusal(wire.kind(), wire.message(), wire.leader()));
       }
+    }
+  }
+
+  /** Answers a frame with a refusal, if it wants an answer, and does nothing else with it. */
+  public static void refuse(Frame frame, Refusal refusal, Consumer<Frame> back) {
+    if (frame.type() == Frame.Type.REQUEST) {
+      back.accept(refusal(frame, refusal));
     }
   }
 

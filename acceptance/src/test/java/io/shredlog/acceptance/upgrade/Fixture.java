@@ -134,7 +134,7 @@ final class Fixture {
     }
   }
 
-  private static void write(LocalCluster cluster, String stream) {
+  static void write(LocalCluster cluster, String stream) {
     Shredlog shredlog = cluster.shredlog();
     shredlog.run("stream", "create", stream, "--partitions", PARTITIONS, "--plaintext");
     shredlog.run("consumer", "set", CONSUMER, "--stream", stream, "--reads", "open");

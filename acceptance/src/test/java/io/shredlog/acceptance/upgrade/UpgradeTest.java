@@ -100,7 +100,7 @@ class UpgradeTest {
   }
 
   /** Every stream has exactly its first events, and the consumer's commit. */
-  private static void assertHolds(LocalCluster cluster, int events, Set<Integer> erased) {
+  static void assertHolds(LocalCluster cluster, int events, Set<Integer> erased) {
     var settings = Map.<String, Object>of("group.id", CONSUMER, "enable.auto.commit", false);
     for (String stream : STREAMS) {
       var partitions =
@@ -142,9 +142,11 @@ class UpgradeTest {
         n,
         Fixture.timestamp(n),
         "k" + n,
-        masked.contains(n % Fixture.PEOPLE)
-            ? value.replaceFirst("\"canary[^\"]*\"", "null")
-            : value);
+        masked.contains(n % Fixture.PEOPLE) ? masked(value) : value);
+  }
+
+  static String masked(String value) {
+    return value.replaceFirst("\"canary[^\"]*\"", "null");
   }
 
   private static String line(long n, long timestamp, String key, String value) {

@@ -2,12 +2,14 @@ package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
+import io.shredlog.runtime.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -78,7 +80,8 @@ public final class RoleReach implements FitnessWatch.Trouble {
       return;
     }
     List<NodeInfo> nodes = NodeInfo.withRole(metadata.image(), role);
-    if (nodes.isEmpty()) {
+    // A node of release 0.1.0 answers no ping.
+    if (nodes.isEmpty() || !Releases.allows(metadata.image(), Release.V0_2)) {
       heardNanos = env.clock().nanos();
       return;
     }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerCalls {
   public static final GroupId GROUP = GroupKind.CONTROLLER.group(0);
 
+  /** The call by which any node, however old, may fetch an image. */
+  public static final String HEARSAY_NAME = "metadata.hearsay";
+
   /** The version of the caller's image. */
   record Since(long version) {}
 
@@ -66,7 +69,7 @@ public final class ControllerCalls {
 
   /** Asks any node for its own image, if that is newer and of the same cluster. */
   static final Method<Rumour, Update> HEARSAY =
-      Method.of("metadata.hearsay", Lane.BULK, Rumour.class, Update.class);
+      Method.of(HEARSAY_NAME, Lane.BULK, Rumour.class, Update.class);
 
   static final Method<Watch, Update> RELAY_WATCH = ofRelay(WATCH);
   static final Method<Nothing, Nothing> RELAY_LEAVE = ofRelay(LEAVE);

@@ -41,7 +41,8 @@ public final class Founding {
     metadata.whileLeading(loop, () -> metadata.watch(loop, _ -> founding.proceed()));
   }
 
-  static boolean isOver(Rows rows) {
+  /** Whether the first groups have been placed. */
+  public static boolean isOver(Rows rows) {
     return Placement.find(rows, GroupKind.CONTROLLER.group(0)) != null;
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
@@ -21,6 +22,7 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +61,9 @@ public final class StreamCatalog implements Streams {
     }
     if ((stream.contents() == Contents.SEALED) != (stream.policy() != null)) {
       throw Refusal.invalid("A sealed stream needs a policy, and no other kind takes one.");
+    }
+    if (stream.policy() != null || stream.appendTime()) {
+      Releases.require(rows, Release.V0_2, "A new stream with a policy, or with append times,");
     }
     if (stream.retentionMillis() < 0 || stream.retentionBytes() < 0) {
       throw Refusal.invalid("Retention can't be negative. Leave it out to keep everything.");

@@ -6,9 +6,11 @@ import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -42,8 +44,11 @@ final class DiskCounter {
   // Twice, because no peer can give it back.
   private static final List<String> ID_PATHS = List.of("disk-id", "disk-id.spare");
   private static final String COUNT_PATH = "disk-count";
+
+  /** Its version is the level of the last release to use the folder, so no earlier one opens it. */
   private static final StoredFormat<DiskId> ID =
-      new StoredFormat<>("SLDI", 1, Codec.cbor(DiskId.class));
+      new StoredFormat<>("SLDI", Release.CURRENT.level(), Codec.cbor(DiskId.class));
+
   private static final StoredFormat<Count> COUNT =
       new StoredFormat<>("SLDC", 1, Codec.cbor(Count.class));
 
@@ -73,6 +78,7 @@ final class DiskCounter {
   private final Loop loop;
   private final Supplier<List<NodeId>> appointed;
   private final Predicate<NodeId> outsiders;
+  private final FormerWitnessing former;
   private final DiskId id;
   private final long eraAtBoot;
   private final Witness.Run run;
@@ -93,7 +99,12 @@ final class DiskCounter {
   private boolean stopped;
 
   /** Blocks on the disk. */
-  DiskCounter(Env env, Supplier<List<NodeId>> witnesses, Predicate<NodeId> outsiders) {
+  DiskCounter(
+      Env env,
+      Supplier<List<NodeId>> witnesses,
+      Predicate<NodeId> outsiders,
+      FormerWitnessing former) {
+    this.former = former;
     this.outsiders = outsiders;
     this.env = env;
     this.loop = env.threads().controlLoop();
@@ -109,7 +120,9 @@ final class DiskCounter {
       COUNT.write(env.disk(), COUNT_PATH, stored);
     }
     ID_PATHS.stream()
-        .filter(path -> idIn(path).isEmpty())
+        .filter(
+            path ->
+                !env.disk().exists(path) || !Arrays.equals(env.disk().read(path), ID.encode(id)))
         .forEach(path -> ID.write(env.disk(), path, id));
     eraAtBoot = stored.era();
     run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt());
@@ -246,7 +259,7 @@ final class DiskCounter {
   private CompletableFuture<Witness.Answer> tell(NodeId witness) {
     asking.add(witness);
     var report = new Witness.Report(id, stored.count(), run, stored.inDoubt());
-    var reply = env.rpc().call(witness, Witness.REPORT, report, PERIOD);
+    var reply = former.tell(witness, report, PERIOD);
     loop.when(reply, answer -> heard(witness, answer), _ -> asking.remove(witness));
     return reply;
   }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -38,7 +39,8 @@ public final class Host implements GroupHost {
       Env env,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders) {
+      Predicate<NodeId> outsiders,
+      BooleanSupplier upgrading) {
     this.env = env;
     this.logs = logs;
     var transport = new Transport(env);
@@ -48,9 +50,11 @@ public final class Host implements GroupHost {
             new SharedVotes(env),
             new ElectionLimit(),
             new FitnessExchange(env, this::peers));
-    counter = new DiskCounter(env, witnesses, outsiders);
+    var witness = new Witness(env);
+    counter =
+        new DiskCounter(env, witnesses, outsiders, new FormerWitnessing(env, witness, upgrading));
     marks = new CommitMarks(env, this::noteCommitted);
-    env.rpc().serve(Witness.REPORT, new Witness(env)::hear);
+    env.rpc().serve(Witness.REPORT, witness::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
     transport.listen(this::deliver);

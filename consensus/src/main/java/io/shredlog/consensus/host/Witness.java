@@ -130,6 +130,20 @@ final class Witness {
     return loop.submit(() -> answer(from.value(), report));
   }
 
+  /** Takes a bare count, and gives the highest known, but for those that this run has reported. */
+  CompletableFuture<Long> hearCount(NodeId from, DiskId disk, long count, long run) {
+    return loop.submit(
+        () -> {
+          Heard known = lastHeard(from.value(), disk);
+          remember(from.value(), known, new Heard(disk, count, 0));
+          if (run == 0 || known.run() != run) {
+            return Math.max(count, known.count());
+          }
+          Arrival arrival = arrivals.get(from.value());
+          return arrival == null ? 0 : arrival.earlierCount();
+        });
+  }
+
   private void restore(Stored stored) {
     nodes.putAll(stored.nodes());
     running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
@@ -141,11 +155,7 @@ final class Witness {
   private Answer answer(int node, Report report) {
     noticePause();
     long run = report.run().id();
-    Heard known =
-        disksOf(node).stream()
-            .filter(old -> old.disk().equals(report.disk()))
-            .findFirst()
-            .orElse(new Heard(report.disk(), 0, 0));
+    Heard known = lastHeard(node, report.disk());
     if (known.run() != run) {
       if (report.count() <= known.count()) {
         return new Answer(known.count(), false, null);
@@ -156,15 +166,7 @@ final class Witness {
         awaited.remove(node);
       }
     }
-    if (report.count() > known.count()) {
-      var disks = new ArrayList<>(disksOf(node));
-      disks.remove(known);
-      disks.add(new Heard(report.disk(), report.count(), run));
-      int first = Math.max(0, disks.size() - DISKS_PER_NODE);
-      nodes.put(node, List.copyOf(disks.subList(first, disks.size())));
-      heardNanos.put(node, env.clock().nanos());
-      changed = true;
-    }
+    remember(node, known, new Heard(report.disk(), report.count(), run));
     Arrival arrival = arrivals.get(node);
     if (arrival == null || arrival.run() != run) {
       return new Answer(0, false, null);
@@ -172,6 +174,25 @@ final class Witness {
     boolean vouches = vouchesFor(arrival);
     boolean cut = vouches && arrival.gap() == Gap.SHARED && report.inDoubt();
     return new Answer(arrival.earlierCount(), vouches, cut ? lastStop : null);
+  }
+
+  private Heard lastHeard(int node, DiskId disk) {
+    return disksOf(node).stream()
+        .filter(old -> old.disk().equals(disk))
+        .findFirst()
+        .orElse(new Heard(disk, 0, 0));
+  }
+
+  private void remember(int node, Heard known, Heard now) {
+    if (now.count() > known.count()) {
+      var disks = new ArrayList<>(disksOf(node));
+      disks.remove(known);
+      disks.add(now);
+      int first = Math.max(0, disks.size() - DISKS_PER_NODE);
+      nodes.put(node, List.copyOf(disks.subList(first, disks.size())));
+      heardNanos.put(node, env.clock().nanos());
+      changed = true;
+    }
   }
 
   private Gap gapBefore(int node, Report report, Heard known) {

@@ -4,6 +4,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
@@ -18,6 +19,7 @@ import io.shredlog.log.LostOffsets;
 import io.shredlog.log.watch.LogRoutes;
 import io.shredlog.log.watch.LogRoutes.PartitionStats;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
@@ -59,6 +61,7 @@ final class ImportAdmin {
   }
 
   private Status start(Start start) {
+    requireUpgraded();
     if (start.policy() != null) {
       Policy.parse(start.policy()).requireSettled();
     }
@@ -163,6 +166,10 @@ final class ImportAdmin {
     }
   }
 
+  private void requireUpgraded() {
+    Releases.require(metadata.image(), Release.V0_2, "Starting, changing or promoting an import");
+  }
+
   private static void requireResumable(Import row) {
     if (row.stoppedForGood()) {
       throw Refusal.conflict("The import can't be resumed. " + row.stopped());
@@ -191,6 +198,7 @@ final class ImportAdmin {
   }
 
   private Status accept(Acceptance word) {
+    requireUpgraded();
     List<String> groups = Objects.requireNonNullElse(word.groups(), List.of());
     if (groups.isEmpty() != word.all()) {
       throw Refusal.invalid("Name the groups, or accept all, but not both.");
@@ -208,6 +216,7 @@ final class ImportAdmin {
   }
 
   private Status promote(Promotion promotion) throws InterruptedException {
+    requireUpgraded();
     Import row = requireStarted(promotion.name());
     if (row.finalOffsets() != null) {
       return describe(row, null, row.finalOffsets(), List.of());

@@ -91,7 +91,8 @@ final class Requests {
               granted && renewal.position() <= state.end(),
               state.end(),
               leadership.leases.size(),
-              epoch);
+              epoch,
+              state.hasExtents());
         });
   }
 

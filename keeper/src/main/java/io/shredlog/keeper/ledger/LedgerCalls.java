@@ -57,10 +57,10 @@ public final class LedgerCalls {
   public record Renewal(String cluster, String holder, long position) {}
 
   /**
-   * A holder that is behind the barrier is not granted its lease. It is told how many hold one, and
-   * the epoch.
+   * A holder that is behind the barrier is not granted its lease. It is told how many hold one, the
+   * epoch, and whether the keepers have begun to record how far shards get.
    */
-  public record Renewed(boolean granted, long end, int holders, int epoch) {}
+  public record Renewed(boolean granted, long end, int holders, int epoch, boolean witnessing) {}
 
   /** With {@code await}, a request for tombstones that don't exist yet waits a second for them. */
   public record Range(long after, long through, boolean await) {}

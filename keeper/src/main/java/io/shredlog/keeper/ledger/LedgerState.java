@@ -129,6 +129,11 @@ public final class LedgerState {
     out.write(frame);
   }
 
+  /** Whether any shard's extent is recorded. */
+  public boolean hasExtents() {
+    return !extents.isEmpty();
+  }
+
   public Frozen freeze() {
     return freeze(true);
   }

@@ -49,6 +49,7 @@ public final class LedgerView {
   private volatile long registryTag;
   private volatile boolean fenced;
   private volatile int epoch;
+  private volatile boolean witnessed;
   private volatile @Nullable LeaseHolder lease;
   // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
   private volatile long position;
@@ -132,7 +133,8 @@ public final class LedgerView {
 
   /** Whether every keeper has a release that records how far the shards have got. */
   public boolean keepersWitness() {
-    return Releases.allows(metadata.image(), Release.V0_2);
+    // The keepers' word counts too, since the metadata may have been restored with the keys.
+    return witnessed || Releases.allows(metadata.image(), Release.V0_2);
   }
 
   public boolean leased() {
@@ -228,6 +230,11 @@ public final class LedgerView {
     @Override
     public void heardOfEpoch(int heard) {
       enter(heard);
+    }
+
+    @Override
+    public void heardOfWitnessing() {
+      witnessed = true;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.shredlog.log.replica;
 
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupSpec;
 import io.shredlog.consensus.Replica;
@@ -23,6 +24,7 @@ import io.shredlog.log.ViewPage;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
@@ -495,8 +497,11 @@ public final class LocalPartition implements Partition {
     compactIfDue();
     Sequencer leader = sequencer;
     if (stream != null && leader != null && trimmer != null && serves()) {
-      trimmer.tick(stream);
-      leader.forgetIdleProducers(env.clock().nanos());
+      boolean upgraded = Releases.allows(host.node.metadata().image(), Release.V0_2);
+      trimmer.tick(stream, upgraded);
+      if (upgraded) {
+        leader.forgetIdleProducers(env.clock().nanos());
+      }
     }
   }
 

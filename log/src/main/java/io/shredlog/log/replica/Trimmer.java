@@ -65,8 +65,12 @@ final class Trimmer {
     endedAtNanos = env.clock().nanos();
   }
 
-  /** Starts a pass, if one is due. */
-  void tick(StreamInfo stream) {
+  /**
+   * Starts a pass, if one is due.
+   *
+   * @param canKeep whether every replica can read a copy. Until then, any hold stops retention.
+   */
+  void tick(StreamInfo stream, boolean canKeep) {
     Applied applied = machine.applied();
     long began = env.clock().nanos();
     if (running
@@ -84,7 +88,12 @@ final class Trimmer {
       running = true;
       holds
           .recent()
-          .thenComposeAsync(held -> new Pass(held.people(), applied.state()).run(due), loop)
+          .thenComposeAsync(
+              held ->
+                  canKeep || held.people().isEmpty()
+                      ? new Pass(held.people(), applied.state()).run(due).thenAccept(_ -> {})
+                      : Futures.done(),
+              loop)
           .whenCompleteAsync((_, error) -> end(began, error), loop);
     }
   }

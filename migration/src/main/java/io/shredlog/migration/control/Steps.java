@@ -2,6 +2,7 @@ package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -14,6 +15,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.sealing.Policy;
 import java.util.List;
 import java.util.function.Predicate;
@@ -267,6 +269,7 @@ final class Steps {
   }
 
   private Migration verifiedIn(int round) {
+    Releases.require(tx, Release.V0_2, "A cutover or a retirement");
     Migration migration = after(Stage.VERIFIED);
     if (migration.orders().round() != round) {
       throw conflict("has had ranges redone meanwhile. Try again.");
@@ -318,6 +321,7 @@ final class Steps {
   }
 
   private void order(StreamInfo changed, String policy, @Nullable String beganWith) {
+    Releases.require(tx, Release.V0_2, "Attaching a policy");
     int version = OrderedPolicy.versionOf(tx, stream) + 1;
     var attached = new AttachedPolicy(changed.newestGeneration(), version, policy);
     tx.put(OrderedPolicy.TABLE, stream.id(), new OrderedPolicy(stream.id(), attached, beganWith));

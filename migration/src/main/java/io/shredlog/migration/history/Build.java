@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
@@ -28,7 +29,13 @@ public record Build(
     Tail tail) {
 
   /** What has been opened of the events from the marker on. */
-  public record Tail(long verifiedTo, List<Opened> tallies) {}
+  public record Tail(long verifiedTo, List<Opened> tallies) {
+    /** Release 0.1.0 can't use a snapshot that lacks this member. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    List<Mismatch> mismatches() {
+      return List.of();
+    }
+  }
 
   /** A build with nothing sealed yet. */
   public static Build of(Note.Planned plan) {

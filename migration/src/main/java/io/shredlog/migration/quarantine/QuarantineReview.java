@@ -2,6 +2,7 @@ package io.shredlog.migration.quarantine;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.consensus.GroupId;
@@ -18,6 +19,7 @@ import io.shredlog.migration.model.Stage;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
 import java.time.Duration;
@@ -113,6 +115,7 @@ public final class QuarantineReview {
         .latest()
         .thenCompose(
             rows -> {
+              Releases.require(rows, Release.V0_2, "Reviewing quarantined events");
               StreamInfo stream = StreamInfo.require(rows, name);
               Migration migration = Migration.find(rows, stream.id());
               if (migration != null && migration.stage().isBefore(Stage.VERIFIED)) {

@@ -1,6 +1,7 @@
 package io.shredlog.migration.work;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.migration.history.Build;
@@ -16,6 +17,7 @@ import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -174,7 +176,7 @@ public final class Crew {
 
   private static boolean isActive(Rows rows, String streamId) {
     Migration migration = Migration.find(rows, streamId);
-    return migration != null && migration.auditable();
+    return migration != null && migration.auditable() && Releases.allows(rows, Release.V0_2);
   }
 
   private void seekWork() {

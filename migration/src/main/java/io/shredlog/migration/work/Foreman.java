@@ -3,6 +3,7 @@ package io.shredlog.migration.work;
 import static io.shredlog.runtime.Nothing.NOTHING;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.consensus.GroupId;
 import io.shredlog.consensus.Membership;
 import io.shredlog.log.PartitionState;
@@ -21,6 +22,7 @@ import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Nothing;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Rpc;
 import java.time.Duration;
 import java.util.HashMap;
@@ -76,6 +78,7 @@ public final class Foreman {
     if (migration == null
         || build == null
         || !migration.auditable()
+        || !Releases.allows(node.metadata().image(), Release.V0_2)
         || build.round() != migration.orders().round()
         || !members.voters().contains(worker)) {
       return new Task.Offer(null);

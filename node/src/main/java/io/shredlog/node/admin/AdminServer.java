@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.shredlog.platform.NodeTls;
 import io.shredlog.platform.PeerNetwork;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.runtime.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /** The admin port: HTTP on loopback, and HTTPS with TLS settings. */
 public final class AdminServer {
+  /** The header in which every answer gives the node's release. Release 0.1.0 sent none. */
+  public static final String RELEASE_HEADER = "Shredlog-Release";
+
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
   private static final int BACKLOG = 256;
 
@@ -85,6 +89,7 @@ public final class AdminServer {
     exchange.getResponseHeaders().set("Content-Type", type);
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.getResponseHeaders().set(RELEASE_HEADER, Release.CURRENT.version());
     exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
     exchange.getResponseBody().write(body);
   }
