@@ -19,7 +19,7 @@ public final class BadBatchException extends RuntimeException {
     this.reason = reason;
   }
 
-  static BadBatchException corrupt(String what) {
+  public static BadBatchException corrupt(String what) {
     return new BadBatchException(Reason.CORRUPT, "The record batch is damaged: " + what + ".");
   }
 

@@ -22,7 +22,38 @@ public final class BatchHeader {
   static final int COUNT_AT = 57;
   static final byte MAGIC = 2;
 
+  /** What a header says of its batch's events. */
+  public record Span(
+      int count, long baseOffset, long lastOffset, long baseTimestamp, long maxTimestamp) {}
+
   private BatchHeader() {}
+
+  /** Fills in the header of a batch that is the whole buffer, and is otherwise complete. */
+  static void write(
+      ByteBuffer batch,
+      int codec,
+      Span span,
+      long producerId,
+      short producerEpoch,
+      int baseSequence) {
+    int noLeaderEpoch = -1;
+    batch
+        .putLong(span.baseOffset)
+        .putInt(batch.limit() - LEADER_EPOCH_AT)
+        .putInt(noLeaderEpoch)
+        .put(MAGIC)
+        .position(ATTRIBUTES_AT)
+        .putShort((short) codec)
+        .putInt((int) (span.lastOffset - span.baseOffset))
+        .putLong(span.baseTimestamp)
+        .putLong(span.maxTimestamp)
+        .putLong(producerId)
+        .putShort(producerEpoch)
+        .putInt(baseSequence)
+        .putInt(span.count)
+        .rewind();
+    batch.putInt(CRC_AT, checksum(batch));
+  }
 
   /**
    * Checks that a whole version 2 batch is there and that its checksum holds.

@@ -171,23 +171,8 @@ public final class BatchWriter {
   }
 
   private void writeHeader(ByteBuffer batch) {
-    int noLeaderEpoch = -1;
-    batch
-        .putLong(baseOffset)
-        .putInt(batch.limit() - BatchHeader.LEADER_EPOCH_AT)
-        .putInt(noLeaderEpoch)
-        .put(BatchHeader.MAGIC)
-        .position(BatchHeader.ATTRIBUTES_AT)
-        .putShort((short) compression.codec)
-        .putInt((int) (lastOffset - baseOffset))
-        .putLong(baseTimestamp)
-        .putLong(maxTimestamp)
-        .putLong(producerId)
-        .putShort(producerEpoch)
-        .putInt(baseSequence)
-        .putInt(count)
-        .rewind();
-    batch.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(batch));
+    var span = new BatchHeader.Span(count, baseOffset, lastOffset, baseTimestamp, maxTimestamp);
+    BatchHeader.write(batch, compression.codec, span, producerId, producerEpoch, baseSequence);
   }
 
   private void resetBatch() {

@@ -58,15 +58,19 @@ public final class Bytes {
 
   /** Appends a zigzag varint, as Kafka's records use for both int and long. */
   public void putVarint(long value) {
-    byte[] to = array.length - size >= 10 ? array : reserve(varintSize(value));
-    int at = size;
+    size = writeVarint(array.length - size >= 10 ? array : reserve(varintSize(value)), size, value);
+  }
+
+  /** Writes such a varint where there is room for it, and returns its end. */
+  public static int writeVarint(byte[] to, int start, long value) {
+    int at = start;
     long rest = (value << 1) ^ (value >> 63);
     while ((rest & ~0x7fL) != 0) {
       to[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
     to[at++] = (byte) rest;
-    size = at;
+    return at;
   }
 
   /** Appends a varint length and the bytes. A length of -1 stands for null. */

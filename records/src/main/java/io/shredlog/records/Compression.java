@@ -31,35 +31,21 @@ public enum Compression {
   private static final int SNAPPY_CODEC = 2;
   static final int LZ4_CODEC = 3;
 
-  // A context costs more to make than a batch does to compress, and holds native memory.
-
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   final int codec;
 
-  @SuppressWarnings({"ImmutableEnumChecker", "ThreadLocalUsage"})
-  private final ThreadLocal<ZstdCompressCtx> compressor;
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final ZstdCompressor compressor;
 
   Compression(int codec, Consumer<ZstdCompressCtx> tuning) {
     this.codec = codec;
-    this.compressor =
-        ThreadLocal.withInitial(
-            () -> {
-              var context = new ZstdCompressCtx();
-              tuning.accept(context);
-              return context;
-            });
+    this.compressor = new ZstdCompressor(tuning);
   }
 
   void compress(Bytes from, Bytes to) {
-
-    int room = Math.toIntExact(Zstd.compressBound(from.size()));
-    int written =
-        compressor
-            .get()
-            .compressByteArray(to.reserve(room), to.size(), room, from.array(), 0, from.size());
-    to.setSize(to.size() + written);
+    compressor.compress(from, to);
   }
 
   /** Appends the decompressed bytes, which may not exceed the limit. */

@@ -322,6 +322,11 @@ public final class EventBatch {
     return data.array();
   }
 
+  /** As {@link #bytes()}, grown if need be so that this many bytes follow the last event. */
+  public byte[] bytes(int slack) {
+    return data.reserve(slack);
+  }
+
   public long offset(int event) {
     return offsets[event];
   }

@@ -1,5 +1,8 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,6 +88,44 @@ class SealingPropertiesTest {
       assertSame(bench.mask(masked, Form.MASKED), expected, context);
       assertSame(bench.open(sealedFromMasked), expected, context);
     }
+  }
+
+  /** Here pieces are met again, with other holes and scalars than they were learnt with. */
+  @Property(tries = 300, seed = "5", shrinking = ShrinkingMode.OFF)
+  void blockOfManyEventsGivesBackTheirExactBytes(@ForAll long seed) {
+    var random = new Random(seed);
+    boolean wide = random.nextBoolean();
+    var bench = new Workbench(wide ? widePolicy(random) : policy(random));
+    if (random.nextBoolean()) {
+      bench.erase(pick(random, PEOPLE));
+    }
+    var events = new ArrayList<Event>();
+    for (long offset = 0; offset < 150; offset += 1 + random.nextInt(8) / 7) {
+      Event event = wide ? wideEvent(random) : event(random);
+      if (!events.isEmpty() && random.nextBoolean()) {
+        event = events.get(random.nextInt(events.size()));
+      }
+      if (bench.scan(event).sealable()) {
+        events.add(
+            new Event(offset, random.nextLong(), event.key(), event.value(), event.headers()));
+      }
+    }
+    var sealed = EventBatch.of(bench.seal(events, Form.PRODUCED));
+    var writer = new BlockWriter().begin(bench.rules);
+    IntStream.range(0, sealed.count()).forEach(event -> writer.add(sealed, event));
+    long from = random.nextInt(50);
+    long to = 100 + random.nextInt(60);
+    Predicate<String> types = type -> ((type.hashCode() + seed) & 3) != 0;
+    var read = new EventBatch();
+    new BlockReader(writer.finish(), types).read(Workbench.HASHER, from, to, read);
+
+    assertThat(read.events())
+        .isEqualTo(
+            IntStream.range(0, sealed.count())
+                .filter(e -> sealed.offset(e) >= from && sealed.offset(e) < to)
+                .filter(e -> types.test(bench.plan.type(e)))
+                .mapToObj(sealed::event)
+                .toList());
   }
 
   private static String widePolicy(Random random) {

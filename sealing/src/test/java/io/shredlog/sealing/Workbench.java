@@ -1,5 +1,9 @@
 package io.shredlog.sealing;
 
+import java.util.ArrayList;
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -69,7 +73,27 @@ final class Workbench {
   List<Event> seal(List<Event> events, Form form, Random entropy) {
     var out = new EventBatch();
     scan(events, form).seal(entropy, out);
+    assertSurvivesBlocks(out);
     return out.events();
+  }
+
+  /** So whatever any test seals is also a test of the block. */
+  private void assertSurvivesBlocks(EventBatch sealed) {
+    var writer = new BlockWriter().begin(rules);
+    var read = new EventBatch();
+    var written = new ArrayList<Event>();
+    long last = -1;
+    for (int event = 0; event <= sealed.count(); event++) {
+      if ((event == sealed.count() || sealed.offset(event) <= last) && writer.openBytes() > 0) {
+        new BlockReader(writer.finish(), _ -> true).read(HASHER, 0, Long.MAX_VALUE, read);
+      }
+      if (event < sealed.count() && BlockWriter.takes(sealed, event)) {
+        writer.add(sealed, event);
+        written.add(sealed.event(event));
+        last = sealed.offset(event);
+      }
+    }
+    assertThat(read.events()).isEqualTo(written);
   }
 
   Event mask(Event event, Form form) {

@@ -1,0 +1,40 @@
+package io.shredlog.records;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The outside of a templated block: a batch header with a codec of our own, and zstd frames. Only
+ * the sealing module knows what is inside, so {@link EventBatch} can't read one.
+ */
+public final class BlockBatch {
+  /** For columns of numbers, which gain from entropy coding and little else. */
+  public static final ZstdCompressor NUMBERS =
+      new ZstdCompressor(zstd -> zstd.setLevel(1).setMinMatch(7).setHashLog(8));
+
+  /** For columns in which words recur. */
+  public static final ZstdCompressor TEXT =
+      new ZstdCompressor(zstd -> zstd.setLevel(1).setMinMatch(6).setHashLog(15));
+
+  private static final int CODEC = 6;
+
+  private BlockBatch() {}
+
+  public static boolean isBlock(ByteBuffer batch) {
+    return BatchHeader.codec(batch) == CODEC;
+  }
+
+  /** Fills in the header of the block that is the whole buffer. */
+  public static void finish(ByteBuffer block, BatchHeader.Span span) {
+    BatchHeader.write(block, CODEC, span, -1, (short) -1, -1);
+  }
+
+  /** Appends the content of zstd frames in a heap buffer, which must have exactly that size. */
+  public static void decompress(ByteBuffer frames, Bytes to, int size) {
+    int end = to.size() + size;
+    to.reserve(size);
+    Compression.unzstd(frames, to, size);
+    if (to.size() != end) {
+      throw BadBatchException.corrupt("it does not decompress");
+    }
+  }
+}

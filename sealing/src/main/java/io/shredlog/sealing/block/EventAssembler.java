@@ -1,0 +1,198 @@
+package io.shredlog.sealing.block;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.records.Cursor;
+import io.shredlog.sealing.IdHasher;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.cipher.Gcm;
+
+/** Puts one block's sealed events together again from their columns, each type's in order. */
+final class EventAssembler {
+  /** The room left for a length that is not known yet, which is what most take. */
+  private static final int USUAL_LENGTH_BYTES = 2;
+
+  private static final long TRUE = 0x65757274L;
+  private static final long FALSE = 0x65736c6166L;
+
+  private final IdHasher hash = new IdHasher();
+  private final Scalars scalars = new Scalars();
+  private final Bytes places = new Bytes();
+  private final PersonHasher hasher;
+  private final byte[][] prefixes;
+  private final byte[] columns;
+  private final byte[] block;
+  private int holes;
+
+  /** How far the value moved once its length was known. */
+  private int shift;
+
+  /** The decompressed columns have slack after them. The opaque ones lie in the block. */
+  EventAssembler(PersonHasher hasher, byte[][] prefixes, byte[] columns, byte[] block) {
+    this.hasher = hasher;
+    this.prefixes = prefixes;
+    this.columns = columns;
+    this.block = block;
+  }
+
+  /**
+   * Appends the section's next body, for which there is room, with slack. Returns the size of the
+   * ciphertexts and tags that it ends with.
+   */
+  int assemble(SectionReader from, int envelopes, Nonce nonce, Bytes body) {
+    byte[] out = body.array();
+    int keyLength = from.sizes.varint(-1, Integer.MAX_VALUE);
+    int at = Bytes.writeVarint(out, body.size(), keyLength);
+    scalars.clear();
+    scalars.add(at, keyLength);
+    at = copy(from.keys, Math.max(0, keyLength), out, at);
+    at = value(from, out, at);
+    at = copy(from.headers, from.headers.varint(1, Integer.MAX_VALUE), out, at);
+    at = Bytes.writeVarint(out, at, Directory.NAME_LENGTH);
+    Words.copy(Directory.NAME, 0, out, at, Directory.NAME_LENGTH);
+    int lengthAt = at + Directory.NAME_LENGTH;
+
+    at = lengthAt + USUAL_LENGTH_BYTES;
+    out[at++] = (byte) from.headers.varlong();
+    at = Bytes.writeVarint(out, at, from.typeLength);
+    Words.copy(from.type, 0, out, at, from.typeLength);
+    at = Bytes.writeVarint(out, at + from.typeLength, envelopes);
+    int ciphertext = 0;
+    int scalar = 0;
+    for (int envelope = 0; envelope < envelopes; envelope++) {
+      int length = from.sizes.varint(1, Integer.MAX_VALUE);
+      int keys = from.owners.varint(1, Integer.MAX_VALUE);
+      ciphertext += length + Gcm.TAG_SIZE;
+      at = Bytes.writeVarint(out, Bytes.writeVarint(out, at, length), keys);
+      for (; keys > 0; keys--, at += KeyId.SIZE) {
+        scalar = keyId(from, scalar, out, at);
+      }
+    }
+    int looseHoles = from.headers.varint(0, Integer.MAX_VALUE);
+    if (envelopes > 0) {
+      nonce.write(out, at);
+      at = holes(from.headers, looseHoles, out, at + Gcm.NONCE_SIZE);
+    }
+    at = close(out, lengthAt, at, ciphertext);
+    System.arraycopy(block, from.opaque.skip(ciphertext), out, at, ciphertext);
+    body.setSize(at + ciphertext);
+    return ciphertext;
+  }
+
+  private int value(SectionReader from, byte[] out, int lengthAt) {
+    int at = lengthAt + USUAL_LENGTH_BYTES;
+    int place = at;
+    int tag = 0;
+    places.clear();
+    holes = 0;
+    Piece piece = from.last;
+    do {
+      piece = from.after(piece, columns);
+      int[] inPiece = piece.holes;
+      for (int hole = 0; hole < inPiece.length; hole += 2, holes++) {
+        tag += inPiece[hole + 1];
+        places.putVarint(tag);
+        places.putVarint((long) at + inPiece[hole] - place);
+        place = at + inPiece[hole];
+      }
+      piece.copyTo(out, at);
+      at = scalar(piece, from, out, at + piece.length);
+    } while (!piece.endsValue());
+    from.last = piece;
+    int end =
+        piece.then == Piece.NO_VALUE
+            ? Bytes.writeVarint(out, lengthAt, -1)
+            : close(out, lengthAt, at, 0);
+    shift = end - at;
+    return end;
+  }
+
+  private int scalar(Piece piece, SectionReader from, byte[] out, int at) {
+    switch (piece.then) {
+      case Piece.STRING -> {
+        int length = from.sizes.varint(0, Integer.MAX_VALUE);
+        out[at] = '"';
+        scalars.add(at + 1, length);
+        int end = copy(from.text, length, out, at + 1);
+        out[end] = '"';
+        return end + 1;
+      }
+      case Piece.NUMBER -> {
+        return number(piece, from, out, at);
+      }
+      case Piece.BOOLEAN -> {
+        boolean yes = columns[from.sizes.skip(1)] != 0;
+        Words.set(out, at, yes ? TRUE : FALSE);
+        return at + (yes ? 4 : 5);
+      }
+      case Piece.REST -> {
+        return copy(from.text, from.sizes.varint(0, Integer.MAX_VALUE), out, at);
+      }
+      default -> {
+        return at;
+      }
+    }
+  }
+
+  private int number(Piece piece, SectionReader from, byte[] out, int at) {
+    int size = columns[from.sizes.skip(1)];
+    int shared = size >> 4 & Piece.NIBBLE;
+    int rest = size & Piece.NIBBLE;
+    if (rest == Piece.NIBBLE) {
+      rest += from.sizes.varint(0, from.digits.remaining());
+    }
+    Words.set(out, at, piece.lastLow);
+    Words.set(out, at + Long.BYTES, piece.lastHigh);
+    int end = copy(from.digits, rest, out, at + shared);
+    piece.lastLow = Words.get(out, at);
+    piece.lastHigh = Words.get(out, at + Long.BYTES);
+    scalars.add(at, end - at);
+    return end;
+  }
+
+  /** Returns the last scalar that was an id. */
+  private int keyId(SectionReader from, int lastScalar, byte[] out, int at) {
+    int code = from.owners.varint(0, 2 * prefixes.length) - 1;
+    if (code < 0) {
+      System.arraycopy(block, from.opaque.skip(KeyId.SIZE), out, at, KeyId.SIZE);
+      return lastScalar;
+    }
+    int scalar = lastScalar + from.owners.varint(-lastScalar, scalars.count() - 1 - lastScalar);
+    int start = scalars.start(scalar) + (scalar == Scalars.KEY ? 0 : shift);
+    hash.hash(hasher, prefixes[code >> 1], out, start, scalars.length(scalar));
+    Words.setBigEndian(out, at, hash.hi());
+    Words.setBigEndian(out, at + Long.BYTES, hash.lo() | (code & 1));
+    return scalar;
+  }
+
+  private int holes(Cursor headers, int loose, byte[] out, int start) {
+    int at = Bytes.writeVarint(out, start, (long) holes + loose);
+    if (loose > 0) {
+      at = copy(headers, headers.varint(0, Integer.MAX_VALUE), out, at);
+    }
+    places.reserve(Words.SLACK);
+    Words.copy(places.array(), 0, out, at, places.size());
+    at += places.size();
+    return loose > 0 ? copy(headers, headers.varint(0, Integer.MAX_VALUE), out, at) : at;
+  }
+
+  private int copy(Cursor column, int length, byte[] out, int at) {
+    Words.copy(columns, column.skip(length), out, at, length);
+    return at + length;
+  }
+
+  /**
+   * Writes a field's length into the room left for it, given the end of what is written and how
+   * much is to come. Returns that end, which moves if the length takes other room.
+   */
+  private static int close(byte[] out, int lengthAt, int end, int more) {
+    int start = lengthAt + USUAL_LENGTH_BYTES;
+    int length = end - start + more;
+    int moved = Bytes.varintSize(length) - USUAL_LENGTH_BYTES;
+    if (moved != 0) {
+      System.arraycopy(out, start, out, start + moved, end - start);
+    }
+    Bytes.writeVarint(out, lengthAt, length);
+    return end + moved;
+  }
+}

@@ -1,0 +1,126 @@
+package io.shredlog.sealing.block;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.records.Cursor;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece of a template: fixed bytes of a sealed value, the holes among them, and the kind of
+ * scalar that follows. A value is a chain of pieces, so a list of any length, an optional member or
+ * another order of members needs only a few more of them. Equal if their stored forms are.
+ */
+final class Piece {
+  // What follows the fixed bytes.
+  static final int STRING = 0;
+  static final int NUMBER = 1;
+  static final int BOOLEAN = 2;
+  static final int END = 3;
+
+  /** The rest of the value as it is, whatever its encoding. */
+  static final int REST = 4;
+
+  /** The value is Kafka's null. */
+  static final int NO_VALUE = 5;
+
+  static final int[] NO_HOLES = {};
+
+  /** The most leading bytes that a number shares with the last, and that a size byte counts. */
+  static final int NIBBLE = 15;
+
+  final int length;
+  final int then;
+
+  /** The fixed bytes, and slack. */
+  final byte[] bytes;
+
+  /** Two ints a hole: its place from the piece's start, and its tag less that of the one before. */
+  final int[] holes;
+
+  /** Its place among its type's pieces in the block. */
+  int number;
+
+  /** The piece that followed it last time, and is expected to again. */
+  @Nullable Piece next;
+
+  // The first sixteen bytes of the number that last followed it.
+  long lastLow;
+  long lastHigh;
+
+  int lastLength;
+
+  // The writer's guesses: the piece that followed before that, and a bit for each prefix with which
+  // the scalar has been someone's id.
+  @Nullable Piece earlierNext;
+  int idPrefixes;
+  int idTrials;
+
+  Piece(byte[] from, int start, int length, int then, int[] holes) {
+    this.length = length;
+    this.then = then;
+    this.holes = holes;
+    this.bytes = new byte[length + 2 * Long.BYTES];
+    System.arraycopy(from, start, bytes, 0, length);
+  }
+
+  /** Stands before a type's first piece. */
+  static Piece origin() {
+    return new Piece(new byte[0], 0, 0, END, NO_HOLES);
+  }
+
+  static Piece read(byte[] bytes, Cursor from) {
+    int then = from.varint(0, NO_VALUE);
+    int length = from.varint(0, from.remaining());
+    int start = from.skip(length);
+    int[] holes = new int[2 * from.varint(0, from.remaining())];
+    for (int at = 0; at < holes.length; at++) {
+      holes[at] = from.varint(Integer.MIN_VALUE, Integer.MAX_VALUE) + placeBefore(holes, at);
+    }
+    return new Piece(bytes, start, length, then, holes);
+  }
+
+  void write(Bytes to) {
+    to.putVarint(then);
+    to.putField(bytes, 0, length);
+    to.putVarint(holes.length / 2);
+    for (int at = 0; at < holes.length; at++) {
+      to.putVarint(holes[at] - placeBefore(holes, at));
+    }
+  }
+
+  private static int placeBefore(int[] holes, int at) {
+    return at > 0 && at % 2 == 0 ? holes[at - 2] : 0;
+  }
+
+  /** Whether the fixed bytes are there, in an array with slack. */
+  boolean isAt(byte[] value, int at) {
+    int n = 0;
+    for (; n + Long.BYTES <= length; n += Long.BYTES) {
+      if (Words.get(value, at + n) != Words.get(bytes, n)) {
+        return false;
+      }
+    }
+    return (Words.get(value, at + n) & ~(-1L << Byte.SIZE * (length - n))) == Words.get(bytes, n);
+  }
+
+  void copyTo(byte[] out, int at) {
+    Words.copy(bytes, 0, out, at, length);
+  }
+
+  boolean endsValue() {
+    return then >= END;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Piece that
+        && then == that.then
+        && Arrays.equals(bytes, that.bytes)
+        && Arrays.equals(holes, that.holes);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * Arrays.hashCode(bytes) + Arrays.hashCode(holes)) + then;
+  }
+}

@@ -1,0 +1,68 @@
+package io.shredlog.sealing.block;
+
+import io.shredlog.records.Cursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Where a reader is in one entity type's columns. */
+final class SectionReader {
+  final Cursor order = new Cursor();
+  final Cursor headers = new Cursor();
+  final Cursor owners = new Cursor();
+  final Cursor sizes = new Cursor();
+  final Cursor digits = new Cursor();
+  final Cursor keys = new Cursor();
+  final Cursor text = new Cursor();
+  final Cursor opaque = new Cursor();
+
+  /** The type's name, and slack. */
+  final byte[] type;
+
+  final int typeLength;
+  final boolean wanted;
+
+  /** The piece that the last value ended with. */
+  Piece last = Piece.origin();
+
+  private final Cursor definitions = new Cursor();
+  private final List<Cursor> columns =
+      List.of(order, definitions, headers, owners, sizes, digits, keys, text, opaque);
+  private final List<Piece> pieces = new ArrayList<>();
+
+  /** How many more pieces are the expected one, or -1 before the first. */
+  private int run = -1;
+
+  SectionReader(byte[] bytes, int typeStart, int typeLength, boolean wanted) {
+    this.type = new byte[typeLength + Words.SLACK];
+    this.typeLength = typeLength;
+    this.wanted = wanted;
+    System.arraycopy(bytes, typeStart, type, 0, typeLength);
+  }
+
+  Cursor column(Column column) {
+    return columns.get(column.ordinal());
+  }
+
+  /** The piece after this one. The columns lie in the array. */
+  Piece after(Piece before, byte[] columns) {
+    if (run > 0) {
+      run--;
+      return Objects.requireNonNull(before.next);
+    }
+    return turn(before, columns);
+  }
+
+  private Piece turn(Piece before, byte[] columns) {
+    if (run < 0) {
+      order.varint(0, 0);
+    }
+    int number = order.varint(0, pieces.size());
+    if (number == pieces.size()) {
+      pieces.add(Piece.read(columns, definitions));
+    }
+    run = order.varint(0, Integer.MAX_VALUE);
+    before.next = pieces.get(number);
+    return before.next;
+  }
+}

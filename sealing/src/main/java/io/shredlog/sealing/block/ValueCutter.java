@@ -1,0 +1,260 @@
+package io.shredlog.sealing.block;
+
+import io.shredlog.records.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a sealed value into pieces and scalars, and deals them to its type's columns. It only
+ * guesses at JSON: any bytes come back exactly, and a wrong guess costs only space.
+ */
+final class ValueCutter {
+  // Past either limit the rest of a value is kept whole, which bounds time and memory.
+  private static final int MOST_PIECES = 4096;
+  private static final int MOST_SCALARS = 64 << 10;
+
+  /** Numbers share fewer leading bytes by chance, and saying so costs more than it saves. */
+  private static final int LEAST_SHARED = 3;
+
+  private static final int NONE = -1;
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long TRUE = 0x65757274L;
+  private static final long FALSE = 0x65736c6166L;
+
+  /** The last value's scalars, after its key. */
+  final Scalars scalars = new Scalars();
+
+  private Piece[] before = new Piece[64];
+
+  private final Directory directory;
+  private int hole;
+
+  /** The end of the scalar after the piece last fitted or found. */
+  private int scalarEnd;
+
+  ValueCutter(Directory directory) {
+    this.directory = directory;
+  }
+
+  /** The piece before one of the value's scalars. */
+  Piece before(int scalar) {
+    return before[scalar];
+  }
+
+  /** A length of -1 is a null. The array has slack after the value. */
+  @SuppressWarnings("ReferenceEquality")
+  void cut(byte[] bytes, int start, int length, Section section) {
+    int end = start + length;
+    int at = start;
+    hole = 0;
+    Piece last = section.last;
+    do {
+      Piece piece = last.next;
+      if (!fits(piece, bytes, at, end) || scalars.count() == MOST_SCALARS) {
+        piece = last.earlierNext;
+        if (!fits(piece, bytes, at, end) || scalars.count() == MOST_SCALARS) {
+          piece = section.intern(find(bytes, at, end, at == start, section));
+        }
+      }
+      if (piece == last.next) {
+        section.run++;
+      } else {
+        section.turn(last, piece);
+      }
+      hole += piece.holes.length;
+      deal(piece, bytes, at + piece.length, section);
+      at = scalarEnd;
+      last = piece;
+    } while (!last.endsValue());
+    section.last = last;
+  }
+
+  private boolean fits(@Nullable Piece piece, byte[] bytes, int at, int end) {
+    if (piece == null) {
+      return false;
+    }
+    int after = at + piece.length;
+    if (piece.then == Piece.NO_VALUE) {
+      return end < at;
+    }
+    if (after > end || !piece.isAt(bytes, at) || !hasHoles(piece, at)) {
+      return false;
+    }
+    scalarEnd =
+        switch (piece.then) {
+          case Piece.STRING -> bytes[after] == '"' ? afterString(bytes, after, end) : NONE;
+          case Piece.NUMBER -> afterNumber(bytes, after, end);
+          case Piece.BOOLEAN -> afterBoolean(bytes, after, end);
+          case Piece.END -> after == end && takesLastHole(piece) ? end : NONE;
+          default -> takesLastHole(piece) && !startsAsJson(bytes, at, end) ? end : NONE;
+        };
+    return scalarEnd != NONE;
+  }
+
+  private boolean takesLastHole(Piece piece) {
+    return hole + piece.holes.length == directory.holeInts;
+  }
+
+  private boolean hasHoles(Piece piece, int at) {
+    int[] expected = piece.holes;
+    int[] holes = directory.holes;
+    int next = hole;
+    for (int n = 0; n < expected.length; n += 2, next += 2) {
+      if (holes[next] != at + expected[n] || holes[next + 1] != expected[n + 1]) {
+        return false;
+      }
+    }
+    return holes[next] >= at + piece.length;
+  }
+
+  /** Reads the piece that starts here, with no guess to go by. */
+  private Piece find(byte[] bytes, int start, int end, boolean first, Section section) {
+    if (end < start) {
+      return piece(bytes, start, start, Piece.NO_VALUE, start);
+    }
+    if (scalars.count() == MOST_SCALARS
+        || section.pieceCount() >= MOST_PIECES
+        || (first && directory.holeInts == 0 && !startsAsJson(bytes, start, end))) {
+      return piece(bytes, start, start, Piece.REST, end);
+    }
+    for (int at = start; at < end; ) {
+      byte next = bytes[at];
+      if (next == '"') {
+        int after = afterString(bytes, at, end);
+        if (after == NONE) {
+          return piece(bytes, start, at, Piece.REST, end);
+        }
+        int colon = afterSpace(bytes, after, end);
+        if (colon == end || bytes[colon] != ':') {
+          return piece(bytes, start, at, Piece.STRING, after);
+        }
+        at = colon;
+      } else if (next >= '-' && next <= '9') {
+        return piece(bytes, start, at, Piece.NUMBER, afterNumber(bytes, at, end));
+      } else if ((next == 't' || next == 'f') && afterBoolean(bytes, at, end) != NONE) {
+        return piece(bytes, start, at, Piece.BOOLEAN, afterBoolean(bytes, at, end));
+      }
+      at++;
+    }
+    return piece(bytes, start, end, Piece.END, end);
+  }
+
+  private Piece piece(byte[] bytes, int start, int end, int then, int scalarEnd) {
+    this.scalarEnd = scalarEnd;
+    int last = hole;
+    while (last < directory.holeInts && (then >= Piece.END || directory.holes[last] < scalarEnd)) {
+      last += 2;
+    }
+    int[] holes = last == hole ? Piece.NO_HOLES : Arrays.copyOfRange(directory.holes, hole, last);
+    for (int n = 0; n < holes.length; n += 2) {
+      holes[n] -= start;
+    }
+    return new Piece(bytes, start, end - start, then, holes);
+  }
+
+  private void deal(Piece piece, byte[] bytes, int start, Section section) {
+    int length = scalarEnd - start;
+    switch (piece.then) {
+      case Piece.STRING -> {
+        section.sizes.putVarint(length - 2L);
+        section.text.put(bytes, start + 1, length - 2);
+        note(piece, start + 1, length - 2);
+      }
+      case Piece.NUMBER -> {
+        dealNumber(piece, bytes, start, length, section);
+        note(piece, start, length);
+      }
+      case Piece.BOOLEAN -> section.sizes.put(bytes[start] == 't' ? 1 : 0);
+      case Piece.REST -> {
+        section.sizes.putVarint(length);
+        section.text.put(bytes, start, length);
+      }
+      default -> {}
+    }
+  }
+
+  /** Times and counters start as the last one did, so only the rest is stored. */
+  private static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
+    long low = Words.get(bytes, start);
+    long high = Words.get(bytes, start + Long.BYTES);
+    int shared =
+        low != piece.lastLow
+            ? Long.numberOfTrailingZeros(low ^ piece.lastLow) >>> 3
+            : Long.BYTES + (Long.numberOfTrailingZeros(high ^ piece.lastHigh) >>> 3);
+    shared = Math.min(Math.min(shared, piece.lastLength), Math.min(length, Piece.NIBBLE));
+    shared = shared < LEAST_SHARED ? 0 : shared;
+    piece.lastLow = low;
+    piece.lastHigh = high;
+    piece.lastLength = length;
+    int rest = length - shared;
+    section.sizes.put(shared << 4 | Math.min(rest, Piece.NIBBLE));
+    if (rest >= Piece.NIBBLE) {
+      section.sizes.putVarint(rest - (long) Piece.NIBBLE);
+    }
+    Bytes digits = section.digits;
+    Words.copy(bytes, start + shared, digits.reserve(rest + Words.SLACK), digits.size(), rest);
+    digits.setSize(digits.size() + rest);
+  }
+
+  void note(Piece piece, int start, int length) {
+    int scalar = scalars.count();
+    if (scalar == before.length) {
+      before = Arrays.copyOf(before, 2 * scalar);
+    }
+    before[scalar] = piece;
+    scalars.add(start, length);
+  }
+
+  private static boolean startsAsJson(byte[] bytes, int start, int end) {
+    int at = afterSpace(bytes, start, end);
+    return at < end && (bytes[at] == '{' || bytes[at] == '[');
+  }
+
+  private static int afterSpace(byte[] bytes, int start, int end) {
+    int at = start;
+    while (at < end && bytes[at] >= 0 && bytes[at] <= ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  private static int afterString(byte[] bytes, int start, int end) {
+    for (int at = start + 1; at < end; ) {
+      long word = Words.get(bytes, at) ^ (ONES * '"');
+      long quotes = (word - ONES) & ~word & HIGH_BITS;
+      if (quotes == 0) {
+        at += Long.BYTES;
+        continue;
+      }
+      at += Long.numberOfTrailingZeros(quotes) >>> 3;
+      int slashes = at;
+      while (bytes[slashes - 1] == '\\') {
+        slashes--;
+      }
+      if (at < end && (at - slashes) % 2 == 0) {
+        return at + 1;
+      }
+      at++;
+    }
+    return NONE;
+  }
+
+  /** Takes digits, minus signs and points. */
+  private static int afterNumber(byte[] bytes, int start, int end) {
+    int at = start;
+    for (int run = Long.BYTES; run == Long.BYTES && at < end; at += run) {
+      long word = Words.get(bytes, at);
+      long others = ((word + ONES * (0x7f - '9')) | (word - ONES * '-') | word) & HIGH_BITS;
+      run = Long.numberOfTrailingZeros(others) >>> 3;
+    }
+    at = Math.min(at, end);
+    return at == start ? NONE : at;
+  }
+
+  private static int afterBoolean(byte[] bytes, int start, int end) {
+    long word = Words.get(bytes, start);
+    int length = (word & 0xffffffffL) == TRUE ? 4 : (word & 0xffffffffffL) == FALSE ? 5 : 0;
+    return length > 0 && start + length <= end ? start + length : NONE;
+  }
+}
