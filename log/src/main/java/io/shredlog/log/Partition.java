@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.consensus.Replica;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
@@ -29,6 +30,9 @@ public interface Partition {
 
   /** What planning under a policy needs. Refuses as unavailable until the keepers have answered. */
   StreamRules rules(PartitionState.AttachedPolicy policy);
+
+  /** The cluster's hasher of ids. Refuses as {@link #rules} does. */
+  PersonHasher hasher();
 
   /** The plug-in that was made for this replica. */
   PartitionHistory history();

@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import java.util.function.Predicate;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ public final class StoredEvents {
   private final Deque<StoredBatch> batches = new ArrayDeque<>();
   private final long end;
   private final int largestEventBytes;
+  private Predicate<String> types = _ -> true;
   private long next;
 
   /** The page's events from one offset up to another. See {@link LargeEvents} for the limit. */
@@ -25,6 +27,12 @@ public final class StoredEvents {
         batches.add(batch);
       }
     }
+  }
+
+  /** Lets {@link #decode} leave out sealed events of other entity types, where that saves work. */
+  public StoredEvents only(Predicate<String> types) {
+    this.types = types;
+    return this;
   }
 
   /** Whether there is something to {@link #decode}. */
@@ -46,7 +54,7 @@ public final class StoredEvents {
     long from = next;
     do {
       StoredBatch batch = batches.element();
-      next = into.readWindow(batch.bytes(), next, end, largestEventBytes);
+      next = batch.readWindow(into, next, end, largestEventBytes, types);
       if (next < Math.min(end, batch.endOffset())) {
         break;
       }

@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.log.Sealing;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
@@ -91,19 +93,22 @@ final class ChunkReader {
       StreamInfo stream, long offset, StoredPage page, int largestEventBytes) {
     Form expected = stream.newestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
     var batches = new ArrayList<ByteBuffer>();
+    var rest = new EventBatch();
+    var split = new BatchWriter(Compression.SPLIT);
+    var whole = new BatchWriter(Compression.ZSTD);
     long end = page.endOffset();
     for (StoredBatch batch : page.batches()) {
       if (batch.form() != expected) {
         throw changed(stream);
       }
-      if (batch.baseOffset() >= offset) {
+      // A restore puts batches in the partition's log, which holds no templated blocks.
+      boolean block = BlockBatch.isBlock(batch.bytes());
+      if (batch.baseOffset() >= offset && !block) {
         batches.add(batch.bytes().duplicate());
         continue;
       }
-      var rest = new EventBatch();
-      long next = rest.readWindow(batch.bytes(), offset, Long.MAX_VALUE, largestEventBytes);
-      ByteBuffer encoded = new BatchWriter(Compression.ZSTD).addAll(rest).buffer();
-      batches.add(encoded);
+      long next = batch.readWindow(rest.clear(), offset, Long.MAX_VALUE, largestEventBytes, _ -> true);
+      batches.add(ByteBuffer.wrap((block ? split : whole).clear().addAll(rest).toArray()));
       if (next < batch.endOffset()) {
         end = next;
         break;
@@ -120,37 +125,30 @@ final class ChunkReader {
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
     }
-    StreamRules rules = partition.rules(policy);
     List<Part> parts = partsOf(source);
     long end = source.position();
-    var people = new KeyBatch();
+    var sealing = new Sealing(env, keys, quarantines);
     for (Part part : parts) {
-      part.plan.scan(rules, part.events, part.form, people);
+      sealing.scan(partition, policy, part.events, part.form, part.plan);
       if (!part.plan.sealable()) {
         throw Refusal.conflict(
             "Stream '%s' has events that its policy can't attribute, so they can't be sealed. Amend the policy (see `shredlog policy check`), or leave it out with --skip-stream."
                 .formatted(stream.name()));
       }
     }
-    CompletableFuture<Void> declared =
-        parts.stream().anyMatch(part -> part.plan.usesQuarantineKey())
-            ? quarantines.declare(stream.id(), rules.quarantineKey())
-            : Futures.done();
-    return declared
-        .thenComposeAsync(
-            _ -> keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK), env.threads().bulk())
+    return sealing.findKeys(Keys.Urgency.BULK)
         .thenApplyAsync(
             _ -> {
               var batches = new BatchWriter(Compression.ZSTD);
               var sealed = new EventBatch();
               for (Part part : parts) {
-                part.plan.seal(env.entropy(), sealed.clear());
+                sealing.seal(part.plan, sealed.clear());
                 batches.addAll(sealed).endBatch();
               }
               return new Events(offset, end, batches.toArray());
             },
             env.threads().bulk())
-        .whenComplete((_, _) -> people.clear());
+        .whenComplete((_, _) -> sealing.clear());
   }
 
   private static List<Part> partsOf(StoredEvents source) {

@@ -1,5 +1,6 @@
 package io.shredlog.log.append;
 
+import io.shredlog.log.Sealing;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
@@ -53,8 +54,6 @@ final class Preparer {
   private static final int MAX_RECORD_ERRORS = 20;
   private static final int MIN_COMPRESSED_BYTES = 256;
   private static final long NO_TIMESTAMP = -1;
-  private static final String NO_LEASE =
-      "The key registry is unreachable, so nothing was written. Try again.";
   private static final Result FUTURE =
       Result.failed(
           Outcome.INVALID_TIMESTAMP,
@@ -74,23 +73,19 @@ final class Preparer {
 
   private final Env env;
   private final Keys keys;
-  private final Quarantines quarantines;
+  private final Sealing sealing;
   private final Pool<Draft> drafts;
-  private final KeyBatch people = new KeyBatch();
   private final EventBatch sealed = new EventBatch();
   private final BatchWriter forSealed = new BatchWriter(Compression.SPLIT);
   private final BatchWriter forPlaintext = new BatchWriter(Compression.ZSTD_TEXT);
   private final BatchWriter plain = new BatchWriter(Compression.NONE);
   private final List<Checked> checked = new ArrayList<>();
 
-  /** What must be done before sealing, once the whole request is known to be valid. */
-  private final List<Supplier<CompletableFuture<Void>>> declarations = new ArrayList<>();
-
   private long decodedBytes;
   private int roomBytes;
 
   Preparer(Env env, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
-    this.quarantines = quarantines;
+    this.sealing = new Sealing(env, keys, quarantines);
     this.env = env;
     this.keys = keys;
     this.drafts = drafts;
@@ -118,15 +113,15 @@ final class Preparer {
       release();
       return CompletableFuture.completedFuture(true);
     }
-    boolean sealing = false;
+    boolean seals = false;
     for (Checked batch : checked) {
       if (batch.policy() == null) {
         storePlaintext(batch);
       } else {
-        sealing = true;
+        seals = true;
       }
     }
-    CompletableFuture<Void> prepared = sealing ? resolveAndSeal() : Futures.done();
+    CompletableFuture<Void> prepared = seals ? resolveAndSeal() : Futures.done();
     return prepared
         .whenComplete((_, _) -> release())
         .thenApply(
@@ -149,10 +144,9 @@ final class Preparer {
   }
 
   private void release() {
-    people.clear();
+    sealing.clear();
     checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.heldBytes()));
     checked.clear();
-    declarations.clear();
   }
 
   /** False if the batch did not fit in the room. */
@@ -167,7 +161,7 @@ final class Preparer {
         batch.reject(fault);
       } else if (partition != null && partition.leads()) {
         if (!keys.leased()) {
-          batch.postpone(NO_LEASE);
+          batch.postpone(Sealing.NO_LEASE);
         } else if (partition.lacksMarker()) {
           batch.postpone("The partition is catching up with its stream's migration. Try again.");
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
@@ -256,8 +250,7 @@ final class Preparer {
     }
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
-      StreamRules rules = partition.rules(policy);
-      if (namesTooMany(batch.bytes, rules)) {
+      if (namesTooMany(batch.bytes, partition, policy)) {
         batch.reject(
             Result.failed(
                 Outcome.TOO_LARGE,
@@ -265,12 +258,9 @@ final class Preparer {
         return;
       }
       if (batch.offer().origin() instanceof Origin.Stretch) {
-        draft.plan.scan(rules, draft.events, Form.PRODUCED, people);
+        sealing.scan(partition, policy, draft.events, Form.PRODUCED, draft.plan);
       } else {
-        draft.plan.scanLive(rules, draft.events, people);
-      }
-      if (draft.plan.usesQuarantineKey()) {
-        declarations.add(() -> quarantines.declare(partition.streamId(), rules.quarantineKey()));
+        sealing.scanLive(partition, policy, draft.events, draft.plan);
       }
       if (!draft.plan.sealable()) {
         List<RecordError> errors =
@@ -292,15 +282,16 @@ final class Preparer {
   }
 
   /** Counts a window at a time, since planning the whole batch is what could use up the memory. */
-  private boolean namesTooMany(ByteBuffer batch, StreamRules rules) {
+  private boolean namesTooMany(ByteBuffer batch, LocalPartition partition, AttachedPolicy policy) {
     if (decodedBytes < (long) Integer.BYTES * MAX_PEOPLE) {
       return false;
     }
     var window = new Draft();
+    KeyBatch people = sealing.people();
     long next = BatchHeader.baseOffset(batch);
     while (next <= BatchHeader.lastOffset(batch) && people.size() <= MAX_PEOPLE) {
       next = window.events.clear().readWindow(batch, next, Long.MAX_VALUE, MAX_DECODED_BYTES);
-      window.plan.scan(rules, window.events, Form.PRODUCED, people);
+      window.plan.scan(partition.rules(policy), window.events, Form.PRODUCED, people);
     }
     return people.size() > MAX_PEOPLE;
   }
@@ -333,13 +324,7 @@ final class Preparer {
   }
 
   private CompletableFuture<Void> resolveAndSeal() {
-    CompletableFuture<KeyTicket> resolved =
-        Futures.all(declarations.stream().map(Supplier::get).toList())
-            .thenCompose(_ -> keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
-    CompletableFuture<Void> done =
-        resolved.isDone()
-            ? resolved.thenAccept(this::seal)
-            : resolved.thenAcceptAsync(this::seal, env.threads().live());
+    CompletableFuture<Void> done = sealing.findKeys(Keys.Urgency.LIVE).thenRun(this::seal);
     return done.exceptionally(
         error -> {
           if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -354,14 +339,7 @@ final class Preparer {
         });
   }
 
-  /**
-   * A stale ticket is no reason to seal again: that erasure ran beside this append, and destroys
-   * the key that the event is sealed under, just as if the event had come first.
-   */
-  private void seal(KeyTicket ticket) {
-    if (ticket.check() == KeyTicket.State.NO_LEASE) {
-      throw Refusal.unavailable(NO_LEASE);
-    }
+  private void seal() {
     for (Checked batch : checked) {
       if (batch.policy() != null) {
         seal(batch);
@@ -372,7 +350,7 @@ final class Preparer {
   private void seal(Checked checked) {
     Submission batch = checked.batch();
     Plan plan = checked.draft().plan;
-    int lateWrites = plan.seal(env.entropy(), sealed.clear());
+    int lateWrites = sealing.seal(plan, sealed.clear());
     if (sealed.sizeBytes() > MAX_DECODED_BYTES) {
       decodedBytes = sealed.sizeBytes();
       batch.reject(

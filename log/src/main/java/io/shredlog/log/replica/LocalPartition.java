@@ -1,5 +1,6 @@
 package io.shredlog.log.replica;
 
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -280,6 +281,11 @@ public final class LocalPartition implements Partition {
     return own.isPresent()
         ? bulk.compose(() -> read.apply(own.getAsInt()))
         : host.largeEvents.run(bulk, read);
+  }
+
+  @Override
+  public PersonHasher hasher() {
+    return host.keys.hasher();
   }
 
   @Override

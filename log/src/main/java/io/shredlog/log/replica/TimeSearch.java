@@ -1,5 +1,9 @@
 package io.shredlog.log.replica;
 
+import io.shredlog.records.BlockBatch;
+import io.shredlog.sealing.block.BlockReader;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.Partitions;
@@ -85,17 +89,27 @@ final class TimeSearch {
 
   private CompletableFuture<FoundOffset> within(StoredPage page, long start) {
     for (StoredBatch batch : page.batches()) {
-      if (BatchHeader.maxTimestamp(batch.bytes()) >= timestamp) {
-        try (var records = new RecordStream(batch.bytes())) {
-          while (records.next()) {
-            if (records.offset() >= start && records.timestamp() >= timestamp) {
-              return CompletableFuture.completedFuture(
-                  new FoundOffset(Outcome.OK, records.offset(), records.timestamp()));
-            }
-          }
-        }
+      FoundOffset found =
+          BatchHeader.maxTimestamp(batch.bytes()) < timestamp ? null : within(batch.bytes(), start);
+      if (found != null) {
+        return CompletableFuture.completedFuture(found);
       }
     }
     return from(page.endOffset());
+  }
+
+  private @Nullable FoundOffset within(ByteBuffer batch, long start) {
+    if (BlockBatch.isBlock(batch)) {
+      BlockReader.Stamp first = new BlockReader(batch, _ -> false).firstAt(timestamp, start);
+      return first == null ? null : new FoundOffset(Outcome.OK, first.offset(), first.timestamp());
+    }
+    try (var records = new RecordStream(batch)) {
+      while (records.next()) {
+        if (records.offset() >= start && records.timestamp() >= timestamp) {
+          return new FoundOffset(Outcome.OK, records.offset(), records.timestamp());
+        }
+      }
+    }
+    return null;
   }
 }

@@ -100,7 +100,7 @@ public final class DiskForecast {
     if (oldBytes == 0) {
       return CompletableFuture.completedFuture(needing(0L));
     }
-    var trial = new TrialSeal(node.env());
+    var trial = new TrialSeal(node);
     return Repeat.forEach(
             bulk,
             IntStream.range(0, SAMPLES).boxed().toList(),

@@ -1,5 +1,7 @@
 package io.shredlog.migration.backfill;
 
+import io.shredlog.log.Sealing;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LargeEvents;
@@ -41,9 +43,6 @@ public final class Sealer {
   /** Small enough to stay in a core's cache from decoding to scanning, and again from sealing. */
   static final int PART_BYTES = 128 << 10;
 
-  /** What a reader must decompress to get at one event. Smaller blocks compress less well. */
-  private static final int BLOCK_BYTES = 250 << 10;
-
   /** Making keys costs a round of Raft in every shard, however few they are. */
   private static final int STEP_BYTES = 7 << 20;
 
@@ -60,11 +59,11 @@ public final class Sealer {
 
   private record Part(EventBatch events, Plan plan) {}
 
-  private static final class Scratch {
+  private final class Scratch {
     final List<Part> parts = new ArrayList<>();
-    final KeyBatch people = new KeyBatch();
+    final Sealing sealing = new Sealing(env, keys, quarantines);
     final EventBatch spare = new EventBatch();
-    final BatchWriter batches = new BatchWriter(Compression.SPLIT);
+    final BlockEncoder blocks = new BlockEncoder();
 
     Part part(int number) {
       if (number == parts.size()) {
@@ -82,6 +81,7 @@ public final class Sealer {
   }
 
   private final Env env;
+  private final Metadata metadata;
   private final Keys keys;
   private final Syncs syncs;
   private final Quarantines quarantines;
@@ -92,6 +92,7 @@ public final class Sealer {
     this.syncs = syncs;
 
     this.env = node.env();
+    this.metadata = node.metadata();
     this.keys = keys;
     this.quarantines = new Quarantines(node.metadata(), keys);
   }
@@ -123,9 +124,8 @@ public final class Sealer {
     private final History history;
     private final Build build;
     private final int index;
-    private final int policyVersion;
+    private final AttachedPolicy policy;
     private final Scratch scratch;
-    private final StreamRules rules;
     private final OldEvents source;
     private final @Nullable RangeFilter filter;
     private final Draft draft;
@@ -148,9 +148,9 @@ public final class Sealer {
       this.history = history;
       this.build = build;
       this.index = index;
-      this.policyVersion = policy.version();
+      this.policy = policy;
       this.scratch = scratch;
-      this.rules = history.partition().rules(policy);
+      StreamRules rules = history.partition().rules(policy);
       this.source =
           new OldEvents(
               history.partition(),
@@ -162,9 +162,10 @@ public final class Sealer {
       this.filter = FILTERS.flatMap(factory -> factory.forRange(env.disk(), stream)).orElse(null);
       this.draft = history.shelf().draft(0);
       this.keyIds = history.shelf().draft(0);
-      this.writer = new RangeWriter(draft);
-      scratch.batches.clear();
-      scratch.people.clear();
+      int format = BlockEncoder.formatFor(metadata.image());
+      this.writer = new RangeWriter(draft, format);
+      scratch.blocks.begin(format, rules, writer::append);
+      scratch.sealing.clear();
     }
 
     CompletableFuture<Outcome> start() {
@@ -173,7 +174,7 @@ public final class Sealer {
           .thenApplyAsync(_ -> finish(), env.threads().disk())
           .whenCompleteAsync(
               (_, _) -> {
-                scratch.people.clear();
+                scratch.sealing.clear();
                 draft.close();
                 keyIds.close();
               },
@@ -188,15 +189,13 @@ public final class Sealer {
     }
 
     private boolean isFull() {
-      return bytes >= STEP_BYTES || parts == MAX_PARTS || scratch.people.size() >= MAX_PEOPLE;
+      return bytes >= STEP_BYTES || parts == MAX_PARTS || scratch.sealing.people().size() >= MAX_PEOPLE;
     }
 
     private void scanPart() {
       Part part = scratch.part(parts++);
       var form = source.decode(part.events.clear(), PART_BYTES);
-      part.plan
-          .assigning(history.partition()::assignedTo)
-          .scan(rules, part.events, form, scratch.people);
+      scratch.sealing.scan(history.partition(), policy, part.events, form, part.plan);
       record(part.plan.findings());
       blocked |= !part.plan.sealable();
       bytes += part.events.heldBytes();
@@ -207,29 +206,21 @@ public final class Sealer {
       return (blocked || parts == 0 ? Futures.done() : sealParts(scratch.parts.subList(0, parts)))
           .thenApply(
               _ -> {
-                scratch.people.clear();
+                scratch.sealing.clear();
                 scratch.trim();
                 parts = 0;
                 bytes = 0;
+                if (source.isSpent()) {
+                  scratch.blocks.flush();
+                }
                 return !source.isSpent();
               });
     }
 
     private CompletableFuture<Void> sealParts(List<Part> scanned) {
-      return declareQuarantine(scanned)
-          .thenCompose(_ -> keys.resolve(scratch.people, Keys.Need.CREATE, Keys.Urgency.BULK))
+      return scratch.sealing.findKeys(Keys.Urgency.BULK)
           .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), scanned, this::write))
-          .thenRun(
-              () -> {
-                flush();
-                KeyIdFile.append(keyIds, scratch.people);
-              });
-    }
-
-    private CompletableFuture<Void> declareQuarantine(List<Part> scanned) {
-      return scanned.stream().anyMatch(part -> part.plan.usesQuarantineKey())
-          ? quarantines.declare(history.streamId(), rules.quarantineKey())
-          : Futures.done();
+          .thenRun(() -> KeyIdFile.append(keyIds, scratch.sealing.people()));
     }
 
     private void record(List<Finding> found) {
@@ -242,27 +233,16 @@ public final class Sealer {
 
     private CompletableFuture<Void> write(Part part) {
       EventBatch sealed = scratch.spare.clear();
-      part.plan.seal(env.entropy(), sealed);
-      sealed = filter == null ? sealed : filter.apply(part.plan, sealed);
-      for (int event = 0; event < sealed.count(); event++) {
-        scratch.batches.add(sealed, event);
-        if (scratch.batches.openBytes() >= BLOCK_BYTES) {
-          flush();
-        }
-      }
+      scratch.sealing.seal(part.plan, sealed);
+      scratch.blocks.add(filter == null ? sealed : filter.apply(part.plan, sealed));
       return syncs.ifDue(draft);
-    }
-
-    private void flush() {
-      writer.append(scratch.batches.buffer());
-      scratch.batches.clear();
     }
 
     private Outcome finish() {
       if (blocked) {
         return new Outcome(null, findings);
       }
-      RangeRef file = writer.finish(build, index, policyVersion);
+      RangeRef file = writer.finish(build, index, policy.version());
       history.shelf().install(draft, file);
       KeyIdFile.end(keyIds);
       history.shelf().keepKeyIds(keyIds, file);

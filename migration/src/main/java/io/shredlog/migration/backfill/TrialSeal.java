@@ -1,5 +1,7 @@
 package io.shredlog.migration.backfill;
 
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.StoredPage;
@@ -28,12 +30,14 @@ final class TrialSeal {
   private static final int SAMPLE_DECODED_BYTES = 4 << 20;
 
   private final Env env;
+  private final Metadata metadata;
 
   private double growthSum;
   private int samples;
 
-  TrialSeal(Env env) {
-    this.env = env;
+  TrialSeal(NodeContext node) {
+    this.env = node.env();
+    this.metadata = node.metadata();
   }
 
   /** New bytes for each old byte, over the samples that had something to seal. */
@@ -59,7 +63,7 @@ final class TrialSeal {
     private final EventBatch spare = new EventBatch();
     private final KeyBatch people = new KeyBatch();
     private final Plan plan = new Plan();
-    private final BatchWriter writer = new BatchWriter(Compression.SPLIT);
+    private final BlockEncoder blocks = new BlockEncoder();
 
     private long seenBytes;
     private long sealedEvents;
@@ -79,11 +83,13 @@ final class TrialSeal {
               page.endOffset(),
               largestEventBytes);
       StreamRules rules = partition.rules(policy);
+      blocks.begin(BlockEncoder.formatFor(metadata.image()), rules, block -> sealedBytes += block.remaining());
       return Repeat.on(
               env.threads().bulk(),
               () -> source.hasBatch() ? seal(source, rules) : source.readMore())
           .thenRun(
               () -> {
+                blocks.flush();
                 if (sealedEvents > 0) {
                   growthSum += (double) sealedBytes * oldEvents / sealedEvents / oldBytes;
                   samples++;
@@ -104,9 +110,9 @@ final class TrialSeal {
         people.setLive(entry, throwaway, 0);
       }
       plan.seal(env.entropy(), spare.clear());
-      writer.clear();
+      blocks.add(spare);
       sealedEvents += spare.count();
-      sealedBytes += writer.addAll(spare).buffer().remaining() + (long) people.size() * KeyId.SIZE;
+      sealedBytes += (long) people.size() * KeyId.SIZE;
       return seenBytes < SAMPLE_DECODED_BYTES ? Repeat.AGAIN : Repeat.STOP;
     }
 

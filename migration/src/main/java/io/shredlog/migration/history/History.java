@@ -153,7 +153,7 @@ public final class History implements PartitionHistory {
     if (file == null) {
       throw Refusal.unavailable("That part of the new stream is not sealed yet. Try again.");
     }
-    return shelf().page(file, offset, maxBytes);
+    return shelf().page(file, offset, maxBytes, partition::hasher);
   }
 
   @Override

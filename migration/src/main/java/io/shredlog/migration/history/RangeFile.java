@@ -1,5 +1,7 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.sealing.PersonHasher;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.log.StoredBatch;
@@ -20,12 +22,16 @@ import java.util.zip.CRC32C;
  * nothing is returned that the log did not name. Anything else is a {@link DamagedException}.
  */
 public final class RangeFile implements AutoCloseable {
+  /** The format whose blocks are all split batches. */
+  public static final int SPLIT = 1;
+
+  /** The format whose blocks are templated, but for those of very large events. */
+  public static final int TEMPLATED = 2;
+
   static final int HEADER_BYTES = 8;
 
   /** An index entry: the offset after the block's last, its length, and its CRC-32C. */
   static final int ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
-
-  private static final int VERSION = 1;
 
   private final DiskFile file;
   private final RangeRef ref;
@@ -35,7 +41,9 @@ public final class RangeFile implements AutoCloseable {
     this.file = file;
     this.ref = ref;
     long room = ref.bytes() - HEADER_BYTES - Integer.BYTES;
-    require(file.size() == ref.bytes() && read(0, HEADER_BYTES).equals(header()));
+    require(file.size() == ref.bytes());
+    ByteBuffer header = read(0, HEADER_BYTES);
+    require(header.equals(header(SPLIT)) || header.equals(header(TEMPLATED)));
     long indexBytes =
         (long) read(ref.bytes() - Integer.BYTES, Integer.BYTES).getInt() * ENTRY_BYTES;
     require(indexBytes >= 0 && indexBytes <= room);
@@ -55,7 +63,7 @@ public final class RangeFile implements AutoCloseable {
   }
 
   /** The blocks from the one that holds an offset, up to about that many bytes. */
-  public StoredPage page(long offset, int maxBytes) {
+  public StoredPage page(long offset, int maxBytes, Supplier<PersonHasher> hasher) {
     int first = 0;
     long position = HEADER_BYTES;
     while (first < blocks() && endOffset(first) <= offset) {
@@ -72,7 +80,7 @@ public final class RangeFile implements AutoCloseable {
       ByteBuffer stored = content.slice(content.position(), length(block));
       content.position(content.position() + length(block));
       check(block, stored);
-      BatchHeader.split(stored).forEach(batch -> batches.add(new StoredBatch(batch, Form.SEALED)));
+      BatchHeader.split(stored).forEach(batch -> batches.add(new StoredBatch(batch, Form.SEALED, hasher)));
     }
     return new StoredPage(batches, end == blocks() ? ref.to() : endOffset(end - 1));
   }
@@ -96,8 +104,8 @@ public final class RangeFile implements AutoCloseable {
     file.close();
   }
 
-  static ByteBuffer header() {
-    return ByteBuffer.allocate(HEADER_BYTES).put("MRNG".getBytes(US_ASCII)).putInt(VERSION).flip();
+  static ByteBuffer header(int format) {
+    return ByteBuffer.allocate(HEADER_BYTES).put("MRNG".getBytes(US_ASCII)).putInt(format).flip();
   }
 
   static int checksum(ByteBuffer block) {

@@ -11,9 +11,10 @@ public final class RangeWriter {
   private long events;
   private long maxTimestamp = Long.MIN_VALUE;
 
-  public RangeWriter(Draft draft) {
+  /** Starts a file of one of {@link RangeFile}'s formats. */
+  public RangeWriter(Draft draft, int format) {
     this.draft = draft;
-    draft.append(RangeFile.header());
+    draft.append(RangeFile.header(format));
   }
 
   /** Appends sealed batches, whose offsets follow all before them, as one block each. */

@@ -1,5 +1,7 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.sealing.PersonHasher;
+import java.util.function.Supplier;
 import io.shredlog.log.StoredPage;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
@@ -121,8 +123,8 @@ public final class Shelf {
   }
 
   /** Some of a file's batches, or an unavailable refusal if it is missing or damaged. */
-  public StoredPage page(RangeRef ref, long offset, int maxBytes) {
-    return reading(ref, file -> file.page(offset, maxBytes));
+  public StoredPage page(RangeRef ref, long offset, int maxBytes, Supplier<PersonHasher> hasher) {
+    return reading(ref, file -> file.page(offset, maxBytes, hasher));
   }
 
   /** Checks a whole file, with the same refusal. */
