@@ -10,6 +10,7 @@ import io.shredlog.keeper.Thief;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Refusal;
@@ -17,7 +18,9 @@ import io.shredlog.runtime.Sha256;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.UnopenableException;
+import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.simulator.SimWorld;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,12 +47,15 @@ final class Burglar {
   private static final int MOST_IN_ENTRY = 8;
 
   private final SimWorld world;
+  private final PersonHasher hasher;
   private final Thief thief = new Thief();
   private final List<byte[]> files = new ArrayList<>();
   private final List<MemoryStore> backups = new ArrayList<>();
 
-  Burglar(SimWorld world) {
-    this.world = world;
+  /** It is given the hash key, without which a block's key ids could not even be read. */
+  Burglar(Site site) {
+    this.world = site.world;
+    this.hasher = site.hasher();
   }
 
   /** Takes every byte of every machine as it is now, the keepers' shares included. */
@@ -194,12 +200,18 @@ final class Burglar {
     return chunks;
   }
 
-  private static List<Event> eventsIn(byte[] file) {
+  private List<Event> eventsIn(byte[] file) {
     var events = new EventBatch();
     for (int at = 0; at + BatchHeader.SIZE <= file.length; at++) {
       if (file[at] == 0 && file[at + 16] == KAFKA_VERSION) {
         try {
-          events.read(ByteBuffer.wrap(file, at, file.length - at));
+          var batch = ByteBuffer.wrap(file, at, file.length - at);
+          BatchHeader.check(batch);
+          if (BlockBatch.isBlock(batch)) {
+            new BlockReader(batch, _ -> true).read(hasher, 0, Long.MAX_VALUE, events);
+          } else {
+            events.read(batch);
+          }
         } catch (BadBatchException _) {
           // Not a batch after all.
         }

@@ -73,7 +73,7 @@ class KeyRecoveryTest {
     site.awaitErasure("ben", ERASED);
 
     site.logNodes().forEach(node -> site.cluster.machine(node).replaceDisk(later.get(node - 1)));
-    assertThat(new Burglar(site.world).everyDisk().opens()).containsExactly("ADA");
+    assertThat(new Burglar(site).everyDisk().opens()).containsExactly("ADA");
   }
 
   @Test
@@ -143,7 +143,7 @@ class KeyRecoveryTest {
     site.visit(CROWD).erase("ada", ERASED);
     assertThat(site.read().stream().map(KeyRecoveryTest::fate)).startsWith("erased", "BEN");
     site.backUp(store);
-    assertThat(new Burglar(site.world).backup(store).everyDisk().opens())
+    assertThat(new Burglar(site).backup(store).everyDisk().opens())
         .contains("BEN", "P0")
         .doesNotContain("ADA");
   }

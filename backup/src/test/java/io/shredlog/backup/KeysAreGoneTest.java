@@ -29,7 +29,7 @@ class KeysAreGoneTest {
   @ValueSource(longs = {1, 2, 3})
   void everyDiskAfterAndEveryCopyBeforeOpenTheLivingAndNobodyErased(long seed) {
     Site site = populated(seed);
-    var burglar = new Burglar(site.world).everyDiskButTheShares().backup(store);
+    var burglar = new Burglar(site).everyDiskButTheShares().backup(store);
 
     for (String person : TO_ERASE) {
       site.erase(person, ERASED);
@@ -43,7 +43,7 @@ class KeysAreGoneTest {
   @Test
   void aKeeperThatWasDownDuringTheErasureIsNoHelp() {
     Site site = populated(4);
-    var burglar = new Burglar(site.world).everyDiskButTheShares().backup(store);
+    var burglar = new Burglar(site).everyDiskButTheShares().backup(store);
     site.cluster.machine(site.cluster.ids().getLast()).cutPower();
 
     TO_ERASE.forEach(person -> site.erase(person, ERASED));
@@ -64,13 +64,13 @@ class KeysAreGoneTest {
 
     assertThat(site.names()).filteredOn("null"::equals).hasSameSizeAs(TO_ERASE);
     assertThat(site.erasure(TO_ERASE.getFirst())).isEqualTo(ACCEPTED);
-    assertThat(new Burglar(site.world).everyDisk().opens()).hasSameElementsAs(namesOf(EVERYONE));
+    assertThat(new Burglar(site).everyDisk().opens()).hasSameElementsAs(namesOf(EVERYONE));
   }
 
   @Test
   void copiedSharesDefeatALaterErasureWhichIsWhyTheyAreNeverBackedUp() {
     Site site = populated(1);
-    var burglar = new Burglar(site.world).keepers(site).backup(store);
+    var burglar = new Burglar(site).keepers(site).backup(store);
 
     TO_ERASE.forEach(person -> site.erase(person, ERASED));
 
@@ -82,10 +82,10 @@ class KeysAreGoneTest {
     Site site = Site.owner(5, null).visit("ada", "ben");
     String id = site.backUp(store).backup().id();
     site.migrate(POLICY, Step.READERS, Step.RETIRE);
-    assertThat(new Burglar(site.world).backup(store).opens()).isEmpty();
-    assertThat(new Burglar(site.world).backup(store).keepers(site).opens())
-        .containsExactly("ADA", "BEN");
-    var burglar = new Burglar(site.world).backup(store).everyDiskButTheShares();
+    assertThat(new Burglar(site).everyDisk().opens()).as("in blocks").containsExactly("ADA", "BEN");
+    assertThat(new Burglar(site).backup(store).opens()).isEmpty();
+    assertThat(new Burglar(site).backup(store).keepers(site).opens()).containsExactly("ADA", "BEN");
+    var burglar = new Burglar(site).backup(store).everyDiskButTheShares();
 
     site.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
     site.erase("ada", ERASED);

@@ -56,6 +56,7 @@ import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.simulator.SimWorld;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -98,6 +99,7 @@ final class Site implements Admin, Host {
   final SimWorld world;
   final ClusterSettings settings;
   final SimCluster<Optional<Services>> cluster;
+  private Keys appendersKeys;
 
   /** Where the log ended at a takeover, which is the one place that may have a gap. */
   private long takenOverAt = -1;
@@ -180,6 +182,11 @@ final class Site implements Admin, Host {
 
   NodeContext node() {
     return cluster.context(logNodes().stream().filter(cluster::joined).findFirst().orElseThrow());
+  }
+
+  /** The hasher of ids, once something has been appended, even if every node is now down. */
+  PersonHasher hasher() {
+    return appendersKeys.hasher();
   }
 
   Services services(int node) {
@@ -356,6 +363,7 @@ final class Site implements Admin, Host {
     values.forEach(value -> events.add(Event.of(events.count(), null, value)));
     var bytes = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(events).toArray());
     var appender = services(leader()).partitions.appender();
+    appendersKeys = services(leader()).keys;
     return world
         .await(appender.append(List.of(new Appender.Batch(PARTITION, bytes))))
         .getFirst()

@@ -31,8 +31,7 @@ class TakeoverTest {
 
     heir.visit("ada", "ben", "dan").erase("cat", ERASED);
     assertThat(heir.names()).containsExactly("null", "BEN", "null", "null", "BEN", "DAN");
-    assertThat(new Burglar(old.world).everyDisk().backup(store).opens())
-        .containsExactly("BEN", "DAN");
+    assertThat(new Burglar(old).everyDisk().backup(store).opens()).containsExactly("BEN", "DAN");
   }
 
   @Test
@@ -59,12 +58,12 @@ class TakeoverTest {
     Site old = Site.owner(2, POLICY).visit("ada");
     old.backUp(store);
     old.visit("ben").loseLogNodes();
-    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN");
+    assertThat(new Burglar(old).everyDisk().opens()).containsExactly("ADA", "BEN");
 
     Site heir = old.attached().restore(store).takeOver(store, null).writeOffOldDisks();
     heir.visit("ben").erase("ben", ERASED);
 
-    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA");
+    assertThat(new Burglar(old).everyDisk().opens()).containsExactly("ADA");
   }
 
   @Test
@@ -98,9 +97,9 @@ class TakeoverTest {
     Site heir = old.attached().restore(store).takeOver(newer, old).writeOffOldDisks();
 
     assertThat(heir.names()).containsExactly("ADA");
-    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN", "CAT");
+    assertThat(new Burglar(old).everyDisk().opens()).containsExactly("ADA", "BEN", "CAT");
     heir.erase("cat", ERASED);
-    assertThat(new Burglar(old.world).everyDisk().opens()).containsExactly("ADA", "BEN");
+    assertThat(new Burglar(old).everyDisk().opens()).containsExactly("ADA", "BEN");
     old.cluster.startAll();
     old.sleep(Duration.ofSeconds(10));
     assertThat(old.tryVisit("ada")).isNotEqualTo(Outcome.OK);

@@ -54,8 +54,9 @@ public interface Keys {
   boolean keysWereLost();
 
   /**
-   * Gives every id in the batch its outcome, on the workers of that urgency if it must wait. The future is already complete if the cache knew
-   * everyone. Check the ticket after using the keys, just before the result leaves the node.
+   * Gives every id in the batch its outcome, on the workers of that urgency if it must wait. The
+   * future is already complete if the cache knew everyone. Check the ticket after using the keys,
+   * just before the result leaves the node.
    */
   CompletableFuture<KeyTicket> resolve(KeyBatch batch, Need need, Urgency urgency);
 

@@ -1,8 +1,8 @@
 package io.shredlog.log;
 
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.consensus.Replica;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,16 @@
 package io.shredlog.log;
 
-import io.shredlog.sealing.PersonHasher;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.records.EventBatch;
-import io.shredlog.records.BlockBatch;
-import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.block.BlockReader;
 import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One Kafka v2 batch as it is on disk, perhaps compressed. Its form comes from where it is stored,
@@ -18,8 +18,8 @@ import java.nio.ByteBuffer;
  *
  * @param bytes a heap buffer; the batch lies between its position and its limit, so read a
  *     duplicate
- * @param hasher for a batch of a range file, which may be a templated block: its key ids are
- *     hashed again from the clear ids
+ * @param hasher for a batch of a range file, which may be a templated block: its key ids are hashed
+ *     again from the clear ids
  */
 public record StoredBatch(ByteBuffer bytes, Form form, @Nullable Supplier<PersonHasher> hasher) {
   /** A batch that is not a templated block. */

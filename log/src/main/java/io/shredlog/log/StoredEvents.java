@@ -1,10 +1,10 @@
 package io.shredlog.log;
 
-import java.util.function.Predicate;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Predicate;
 
 /**
  * Decodes a stored page in bounded steps, which end inside a batch if it is large. Used by one

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.simulator.SimDisk;
 import java.nio.ByteBuffer;
 
@@ -12,6 +15,9 @@ import java.nio.ByteBuffer;
 final class DiskSearch {
   private static final int MAGIC_AT = 16;
   private static final int COUNT_AT = 57;
+
+  /** Only the key ids come out wrong. */
+  private static final PersonHasher ANY_HASHER = new PersonHasher(new byte[16]);
 
   private DiskSearch() {}
 
@@ -31,7 +37,13 @@ final class DiskSearch {
 
   private static String decoded(ByteBuffer batch) {
     try {
-      EventBatch events = new EventBatch().read(batch);
+      BatchHeader.check(batch);
+      var events = new EventBatch();
+      if (BlockBatch.isBlock(batch)) {
+        new BlockReader(batch, _ -> true).read(ANY_HASHER, 0, Long.MAX_VALUE, events);
+      } else {
+        events.read(batch);
+      }
       return new String(events.bytes(), 0, events.sizeBytes(), ISO_8859_1);
     } catch (BadBatchException notABatch) {
       return "";

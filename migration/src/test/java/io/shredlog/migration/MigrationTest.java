@@ -43,6 +43,7 @@ class MigrationTest {
     assertEquals(second, quayside.read("app", 1, 0));
     assertEquals(Orders.redacted(first), Orders.without(quayside.read("lake", 0, 0)));
     assertEquals(List.of(), quayside.disksShowing(Orders.SECRET));
+    assertEquals(LOG_NODES, quayside.disksShowing("\"city\":\"city-250-\""), "it sees into blocks");
     assertEquals(List.of(), quayside.copies());
     assertEquals(List.of(), quayside.alarms());
   }

@@ -1,8 +1,5 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.block.BlockReader;
-import io.shredlog.sealing.block.BlockWriter;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
 import io.shredlog.sealing.json.JsonText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -100,7 +100,7 @@ class SealingPropertiesTest {
       bench.erase(pick(random, PEOPLE));
     }
     var events = new ArrayList<Event>();
-    for (long offset = 0; offset < 150; offset += 1 + random.nextInt(8) / 7) {
+    for (long offset = 0; offset < 150; offset += 1L + random.nextInt(8) / 7) {
       Event event = wide ? wideEvent(random) : event(random);
       if (!events.isEmpty() && random.nextBoolean()) {
         event = events.get(random.nextInt(events.size()));
@@ -114,7 +114,7 @@ class SealingPropertiesTest {
     var writer = new BlockWriter().begin(bench.rules);
     IntStream.range(0, sealed.count()).forEach(event -> writer.add(sealed, event));
     long from = random.nextInt(50);
-    long to = 100 + random.nextInt(60);
+    long to = 100L + random.nextInt(60);
     Predicate<String> types = type -> ((type.hashCode() + seed) & 3) != 0;
     var read = new EventBatch();
     new BlockReader(writer.finish(), types).read(Workbench.HASHER, from, to, read);

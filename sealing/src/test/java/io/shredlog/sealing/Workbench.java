@@ -1,12 +1,13 @@
 package io.shredlog.sealing;
 
-import java.util.ArrayList;
-import io.shredlog.sealing.block.BlockReader;
-import io.shredlog.sealing.block.BlockWriter;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -1,27 +1,24 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.log.Sealing;
-import io.shredlog.records.BlockBatch;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState;
+import io.shredlog.log.Sealing;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.StoredEvents;
 import io.shredlog.log.StoredPage;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.records.BatchWriter;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Env;
-import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Plan;
-import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +104,8 @@ final class ChunkReader {
         batches.add(batch.bytes().duplicate());
         continue;
       }
-      long next = batch.readWindow(rest.clear(), offset, Long.MAX_VALUE, largestEventBytes, _ -> true);
+      long next =
+          batch.readWindow(rest.clear(), offset, Long.MAX_VALUE, largestEventBytes, _ -> true);
       batches.add(ByteBuffer.wrap((block ? split : whole).clear().addAll(rest).toArray()));
       if (next < batch.endOffset()) {
         end = next;
@@ -136,7 +134,8 @@ final class ChunkReader {
                 .formatted(stream.name()));
       }
     }
-    return sealing.findKeys(Keys.Urgency.BULK)
+    return sealing
+        .findKeys(Keys.Urgency.BULK)
         .thenApplyAsync(
             _ -> {
               var batches = new BatchWriter(Compression.ZSTD);

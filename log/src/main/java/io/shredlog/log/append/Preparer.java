@@ -1,8 +1,6 @@
 package io.shredlog.log.append;
 
-import io.shredlog.log.Sealing;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Appender;
 import io.shredlog.log.Appender.RecordError;
@@ -10,6 +8,7 @@ import io.shredlog.log.Appender.Result;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.PartitionState.AttachedPolicy;
+import io.shredlog.log.Sealing;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.log.replica.EventsEntry;
 import io.shredlog.log.replica.LocalPartition;
@@ -29,14 +28,12 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Plan;
-import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.shredlog.log.replica;
 
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -28,6 +27,7 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Release;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.storage.Layout;

@@ -1,9 +1,5 @@
 package io.shredlog.log.replica;
 
-import io.shredlog.records.BlockBatch;
-import io.shredlog.sealing.block.BlockReader;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.Partitions;
@@ -11,9 +7,13 @@ import io.shredlog.log.Partitions.FoundOffset;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.StoredPage;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.RecordStream;
 import io.shredlog.runtime.Workers;
+import io.shredlog.sealing.block.BlockReader;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first event at or after a time. Times need not rise, so it looks inside batches. */
 final class TimeSearch {

@@ -113,7 +113,8 @@ public final class KeyCheck {
       if (next[0] >= file.to()) {
         return false;
       }
-      StoredPage page = history.shelf().page(file, next[0], PAGE_BYTES, history.partition()::hasher);
+      StoredPage page =
+          history.shelf().page(file, next[0], PAGE_BYTES, history.partition()::hasher);
       var stored = new StoredEvents(page, next[0], file.to(), largestEventBytes);
       events.clear();
       if (stored.hasMore()) {

@@ -1,12 +1,12 @@
 package io.shredlog.migration.backfill;
 
-import io.shredlog.log.Sealing;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.LargeEvents;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.RangeFilter;
+import io.shredlog.log.Sealing;
 import io.shredlog.log.quarantine.Quarantines;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.history.Build;
@@ -16,15 +16,12 @@ import io.shredlog.migration.history.KeyIdFile;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
 import io.shredlog.migration.history.Syncs;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Pool;
 import io.shredlog.runtime.Repeat;
 import io.shredlog.sealing.Finding;
-import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.util.ArrayList;
@@ -189,7 +186,9 @@ public final class Sealer {
     }
 
     private boolean isFull() {
-      return bytes >= STEP_BYTES || parts == MAX_PARTS || scratch.sealing.people().size() >= MAX_PEOPLE;
+      return bytes >= STEP_BYTES
+          || parts == MAX_PARTS
+          || scratch.sealing.people().size() >= MAX_PEOPLE;
     }
 
     private void scanPart() {
@@ -218,7 +217,9 @@ public final class Sealer {
     }
 
     private CompletableFuture<Void> sealParts(List<Part> scanned) {
-      return scratch.sealing.findKeys(Keys.Urgency.BULK)
+      return scratch
+          .sealing
+          .findKeys(Keys.Urgency.BULK)
           .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), scanned, this::write))
           .thenRun(() -> KeyIdFile.append(keyIds, scratch.sealing.people()));
     }

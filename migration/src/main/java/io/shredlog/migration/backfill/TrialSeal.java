@@ -1,13 +1,11 @@
 package io.shredlog.migration.backfill;
 
-import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.log.Partition;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.log.StoredPage;
 import io.shredlog.records.BatchHeader;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Repeat;
@@ -83,7 +81,10 @@ final class TrialSeal {
               page.endOffset(),
               largestEventBytes);
       StreamRules rules = partition.rules(policy);
-      blocks.begin(BlockEncoder.formatFor(metadata.image()), rules, block -> sealedBytes += block.remaining());
+      blocks.begin(
+          BlockEncoder.formatFor(metadata.image()),
+          rules,
+          block -> sealedBytes += block.remaining());
       return Repeat.on(
               env.threads().bulk(),
               () -> source.hasBatch() ? seal(source, rules) : source.readMore())

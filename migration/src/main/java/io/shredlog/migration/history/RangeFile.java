@@ -1,7 +1,5 @@
 package io.shredlog.migration.history;
 
-import io.shredlog.sealing.PersonHasher;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.log.StoredBatch;
@@ -12,8 +10,10 @@ import io.shredlog.runtime.DiskFile;
 import io.shredlog.runtime.Sha256;
 import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.PersonHasher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -80,7 +80,8 @@ public final class RangeFile implements AutoCloseable {
       ByteBuffer stored = content.slice(content.position(), length(block));
       content.position(content.position() + length(block));
       check(block, stored);
-      BatchHeader.split(stored).forEach(batch -> batches.add(new StoredBatch(batch, Form.SEALED, hasher)));
+      BatchHeader.split(stored)
+          .forEach(batch -> batches.add(new StoredBatch(batch, Form.SEALED, hasher)));
     }
     return new StoredPage(batches, end == blocks() ? ref.to() : endOffset(end - 1));
   }

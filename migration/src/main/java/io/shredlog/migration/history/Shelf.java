@@ -1,7 +1,5 @@
 package io.shredlog.migration.history;
 
-import io.shredlog.sealing.PersonHasher;
-import java.util.function.Supplier;
 import io.shredlog.log.StoredPage;
 import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.DiskFile;
@@ -9,6 +7,7 @@ import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.StoredFormat.DamagedException;
+import io.shredlog.sealing.PersonHasher;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One replica's range files. A file has its name only once it is whole, checked and synced. Calls

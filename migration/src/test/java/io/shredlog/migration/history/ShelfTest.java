@@ -36,7 +36,8 @@ class ShelfTest {
     var shelf = new Shelf(watched(new SimWorld(1).machine(1).boot()), "ranges", lost::add);
     Draft draft = shelf.draft(0);
     RangeRef file =
-        new RangeWriter(draft, RangeFile.TEMPLATED).finish(Build.of(new Note.Planned(1, 0, List.of(0L, 5L))), 0, 1);
+        new RangeWriter(draft, RangeFile.TEMPLATED)
+            .finish(Build.of(new Note.Planned(1, 0, List.of(0L, 5L))), 0, 1);
     var sweeper = new Thread(() -> shelf.sweep(_ -> true, true));
     onFolderSync =
         () -> {

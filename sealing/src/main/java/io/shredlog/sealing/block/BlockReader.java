@@ -116,7 +116,8 @@ public final class BlockReader {
     columns.clear();
     columns.reserve((int) total + Words.SLACK);
     int length = cursor.varint(0, cursor.remaining());
-    BlockBatch.decompress(ByteBuffer.wrap(block, cursor.skip(length), length), columns, (int) total);
+    BlockBatch.decompress(
+        ByteBuffer.wrap(block, cursor.skip(length), length), columns, (int) total);
     for (int n = 0, at = 0; n < sizes.length; at += sizes[n++]) {
       Cursor column = sections[n % sections.length].column(Column.ALL.get(n / sections.length));
       if (n < compressed) {

@@ -56,7 +56,7 @@ public final class BlockWriter {
 
   /** Forgets any open block. The events to come were sealed under these rules. */
   public BlockWriter begin(StreamRules rules) {
-    prefixes = 
+    prefixes =
         rules.policy().compiled().declared().stream()
             .flatMap(entity -> entity.idPrefixes().stream())
             .map(ByteBuffer::wrap)
@@ -125,7 +125,9 @@ public final class BlockWriter {
     if (sectionCount == sections.size()) {
       sections.add(new Section());
     }
-    sections.get(sectionCount).reset(Arrays.copyOfRange(bytes, start, start + directory.typeLength));
+    sections
+        .get(sectionCount)
+        .reset(Arrays.copyOfRange(bytes, start, start + directory.typeLength));
     return sectionCount++ - 1;
   }
 
@@ -140,7 +142,8 @@ public final class BlockWriter {
     }
     Section spine = sections.getFirst();
     boolean newNonce = directory.envelopes > 0 && !nonce.isAt(bytes, directory.nonceStart);
-    spine.order.putVarint(type << MARK_BITS | (gap > 0 ? AFTER_GAP : 0) | (newNonce ? NEW_NONCE : 0));
+    spine.order.putVarint(
+        type << MARK_BITS | (gap > 0 ? AFTER_GAP : 0) | (newNonce ? NEW_NONCE : 0));
     spine.order.putVarint(directory.envelopes);
     if (gap > 0) {
       spine.sizes.putVarint(gap);

@@ -108,30 +108,26 @@ final class EventAssembler {
   }
 
   private int scalar(Piece piece, SectionReader from, byte[] out, int at) {
-    switch (piece.then) {
-      case Piece.STRING -> {
-        int length = from.sizes.varint(0, Integer.MAX_VALUE);
-        out[at] = '"';
-        scalars.add(at + 1, length);
-        int end = copy(from.text, length, out, at + 1);
-        out[end] = '"';
-        return end + 1;
-      }
-      case Piece.NUMBER -> {
-        return number(piece, from, out, at);
-      }
+    return switch (piece.then) {
+      case Piece.STRING -> string(from, out, at);
+      case Piece.NUMBER -> number(piece, from, out, at);
       case Piece.BOOLEAN -> {
         boolean yes = columns[from.sizes.skip(1)] != 0;
         Words.set(out, at, yes ? TRUE : FALSE);
-        return at + (yes ? 4 : 5);
+        yield at + (yes ? 4 : 5);
       }
-      case Piece.REST -> {
-        return copy(from.text, from.sizes.varint(0, Integer.MAX_VALUE), out, at);
-      }
-      default -> {
-        return at;
-      }
-    }
+      case Piece.REST -> copy(from.text, from.sizes.varint(0, Integer.MAX_VALUE), out, at);
+      default -> at;
+    };
+  }
+
+  private int string(SectionReader from, byte[] out, int at) {
+    int length = from.sizes.varint(0, Integer.MAX_VALUE);
+    out[at] = '"';
+    scalars.add(at + 1, length);
+    int end = copy(from.text, length, out, at + 1);
+    out[end] = '"';
+    return end + 1;
   }
 
   private int number(Piece piece, SectionReader from, byte[] out, int at) {

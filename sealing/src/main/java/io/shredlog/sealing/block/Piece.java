@@ -100,7 +100,7 @@ final class Piece {
         return false;
       }
     }
-    return (Words.get(value, at + n) & ~(-1L << Byte.SIZE * (length - n))) == Words.get(bytes, n);
+    return (Words.get(value, at + n) & ~(-1L << (Byte.SIZE * (length - n)))) == Words.get(bytes, n);
   }
 
   void copyTo(byte[] out, int at) {

@@ -1,9 +1,9 @@
 package io.shredlog.sealing.block;
 
+import io.shredlog.records.BadBatchException;
 import io.shredlog.records.Cursor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** Where a reader is in one entity type's columns. */
 final class SectionReader {
@@ -46,11 +46,14 @@ final class SectionReader {
 
   /** The piece after this one. The columns lie in the array. */
   Piece after(Piece before, byte[] columns) {
-    if (run > 0) {
-      run--;
-      return Objects.requireNonNull(before.next);
+    if (run <= 0) {
+      return turn(before, columns);
     }
-    return turn(before, columns);
+    if (before.next == null) {
+      throw BadBatchException.corrupt("no piece is expected");
+    }
+    run--;
+    return before.next;
   }
 
   private Piece turn(Piece before, byte[] columns) {

@@ -2,7 +2,6 @@ package io.shredlog.sealing.block;
 
 import io.shredlog.records.Bytes;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a sealed value into pieces and scalars, and deals them to its type's columns. It only
@@ -50,13 +49,7 @@ final class ValueCutter {
     hole = 0;
     Piece last = section.last;
     do {
-      Piece piece = last.next;
-      if (!fits(piece, bytes, at, end) || scalars.count() == MOST_SCALARS) {
-        piece = last.earlierNext;
-        if (!fits(piece, bytes, at, end) || scalars.count() == MOST_SCALARS) {
-          piece = section.intern(find(bytes, at, end, at == start, section));
-        }
-      }
+      Piece piece = pieceAfter(last, bytes, at, end, at == start, section);
       if (piece == last.next) {
         section.run++;
       } else {
@@ -70,10 +63,20 @@ final class ValueCutter {
     section.last = last;
   }
 
-  private boolean fits(@Nullable Piece piece, byte[] bytes, int at, int end) {
-    if (piece == null) {
-      return false;
+  private Piece pieceAfter(
+      Piece last, byte[] bytes, int at, int end, boolean first, Section section) {
+    if (scalars.count() < MOST_SCALARS) {
+      if (last.next != null && fits(last.next, bytes, at, end)) {
+        return last.next;
+      }
+      if (last.earlierNext != null && fits(last.earlierNext, bytes, at, end)) {
+        return last.earlierNext;
+      }
     }
+    return section.intern(find(bytes, at, end, first, section));
+  }
+
+  private boolean fits(Piece piece, byte[] bytes, int at, int end) {
     int after = at + piece.length;
     if (piece.then == Piece.NO_VALUE) {
       return end < at;
@@ -175,7 +178,8 @@ final class ValueCutter {
   }
 
   /** Times and counters start as the last one did, so only the rest is stored. */
-  private static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
+  private static void dealNumber(
+      Piece piece, byte[] bytes, int start, int length, Section section) {
     long low = Words.get(bytes, start);
     long high = Words.get(bytes, start + Long.BYTES);
     int shared =

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.simulator.SimMachine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +27,9 @@ final class Sightings {
   private static final int LENGTH_AT = 8;
   private static final int MAGIC_AT = 16;
   private static final char MAGIC = 2;
+
+  /** Only a block's key ids come out wrong. */
+  private static final PersonHasher ANY_HASHER = new PersonHasher(new byte[16]);
 
   /** A personal value: whose it is, and in which event. */
   record Secret(int person, int event) {}
@@ -51,7 +57,7 @@ final class Sightings {
             });
   }
 
-  private List<Secret> inFile(String file) {
+  List<Secret> inFile(String file) {
     List<Secret> secrets = inText(file);
     for (int magic = file.indexOf(MAGIC, MAGIC_AT);
         magic >= 0;
@@ -67,7 +73,14 @@ final class Sightings {
 
   private List<Secret> inBatch(String batch) {
     try {
-      EventBatch events = scratch.clear().read(ByteBuffer.wrap(batch.getBytes(ISO_8859_1)));
+      var bytes = ByteBuffer.wrap(batch.getBytes(ISO_8859_1));
+      BatchHeader.check(bytes);
+      EventBatch events = scratch.clear();
+      if (BlockBatch.isBlock(bytes)) {
+        new BlockReader(bytes, _ -> true).read(ANY_HASHER, 0, Long.MAX_VALUE, events);
+      } else {
+        events.read(bytes);
+      }
       return inText(new String(events.bytes(), 0, events.sizeBytes(), ISO_8859_1));
     } catch (BadBatchException _) {
       return List.of(); // It only looked like one.
