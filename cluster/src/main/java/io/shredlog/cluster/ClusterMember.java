@@ -5,6 +5,7 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.cluster.health.BrokenLinks;
 import io.shredlog.cluster.health.FitnessWatch;
 import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
@@ -209,6 +210,7 @@ public final class ClusterMember {
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var fitness = new FitnessWatch(env, setup.self().name(), groups, health);
     RoleReach.start(env, setup.self(), metadata, fitness);
+    fitness.watchFor(new BrokenLinks(env, groups, node -> NodeInfo.nameOf(metadata.image(), node)));
     var context =
         new NodeContext(
             env,

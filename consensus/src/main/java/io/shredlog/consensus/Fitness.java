@@ -11,5 +11,7 @@ public enum Fitness {
   DOUBTFUL,
 
   /** It hands what it leads to fit nodes, and campaigns only when they have failed to. */
+  SLOW,
+  /** The same, and it hands over to a slow node too, since it can't do a leader's work at all. */
   UNFIT
 }

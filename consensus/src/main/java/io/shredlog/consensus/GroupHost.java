@@ -4,8 +4,10 @@ import io.shredlog.consensus.host.Host;
 import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.RecentTimes;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -84,13 +86,22 @@ public interface GroupHost {
   /** Durably deletes the folder of a group that is not open. */
   CompletableFuture<Void> delete(GroupId id);
 
+  /** The other nodes that share a group with this one. */
+  Set<NodeId> peers();
+
+  /** How long the replicas have lately waited for their logs to be synced. */
+  RecentTimes syncTimes();
+
+  /** How long the disk lately took to sync, even with idle logs. Ask on the control loop. */
+  long idleSyncNanos();
+
   /** Says how well placed this node is to lead, from now on. It starts out fit. */
   void declare(Fitness fitness);
 
   /** Whether a node that shares a group with this one is fit to lead, as far as it has said. */
   boolean isFit(NodeId node);
 
-  /** Whether this node is unfit, unless so is every node that shares a group with it. */
+  /** Whether this node is slow or unfit, unless so is every node that shares a group with it. */
   boolean isUnfitAlone();
 
   /** Hands over what this node leads, closes every replica, and reports to the witnesses. */

@@ -22,6 +22,22 @@ class FitnessTest {
   }
 
   @Test
+  void slowNodeIsBetterThanAnUnfitOneAndNoBetterThanAnother() {
+    group.commit("a");
+    IntStream.rangeClosed(2, 3).forEach(node -> group.host(node).declare(Fitness.SLOW));
+    group.runSeconds(1);
+    group.host(1).declare(Fitness.SLOW);
+    group.runSeconds(5);
+    assertThat(group.replica(1).status().term()).isEqualTo(1);
+
+    group.host(2).declare(Fitness.UNFIT);
+    group.runSeconds(1);
+    group.host(1).declare(Fitness.UNFIT);
+    group.runSeconds(1);
+    assertThat(group.leader()).contains(3);
+  }
+
+  @Test
   void unfitNodeLeavesElectionsToOthers() {
     for (int seed = 0; seed < 50; seed++) {
       TestGroup other = TestGroup.founded(seed);

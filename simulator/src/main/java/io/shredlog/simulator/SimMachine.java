@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: a disk that lasts, a clock, and at most one running process. */
 public final class SimMachine {
+  private static final long QUOTA_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+
   private final SimWorld world;
   private final NodeId id;
   private SimDisk disk;
@@ -17,6 +19,7 @@ public final class SimMachine {
   private long clockThen;
   private long wallOffsetMillis = 1_800_000_000_000L;
   private long slowestDiskNanos = Duration.ofMillis(2).toNanos();
+  private long stolenNanos;
   private Predicate<Throwable> expectedHalts = _ -> false;
 
   SimMachine(SimWorld world, NodeId id) {
@@ -85,6 +88,11 @@ public final class SimMachine {
     slowestDiskNanos = slowest.toNanos();
   }
 
+  /** The process stands still for this long in every fifth of a second, as under a quota. */
+  public void stealCores(Duration stolen) {
+    stolenNanos = stolen.toNanos();
+  }
+
   /** From now on the clock counts this many seconds in a true one. */
   public void driftClock(double rate) {
     clockThen = nanos();
@@ -128,6 +136,11 @@ public final class SimMachine {
 
   long trueNanos(Duration onThisClock) {
     return (long) Math.ceil((double) onThisClock.toNanos() / clockRate) + 1;
+  }
+
+  /** The first true time from this one on at which the process has a core. */
+  long nextOnCore(long time) {
+    return time + Math.max(0, stolenNanos - time % QUOTA_PERIOD_NANOS);
   }
 
   long slowestDiskNanos() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimNetwork {
   private static final long LEAST_DELAY_NANOS = 100_000;
   private static final long JITTER_NANOS = 500_000;
+  private static final long RESEND_NANOS = 200_000_000;
 
   /** Lets a test lose or hold up chosen messages. */
   @FunctionalInterface
@@ -31,6 +32,8 @@ public final class SimNetwork {
     @Nullable Consumer<R> arriving(NodeId from, NodeId to, Q request);
   }
 
+  private record Slow(long delayNanos, double loss) {}
+
   private record Link(NodeId from, NodeId to) {}
 
   private record Wire(Link link, Method.Lane lane) {}
@@ -38,6 +41,7 @@ public final class SimNetwork {
   private final SimWorld world;
   private final Set<Link> cut = new HashSet<>();
   private final Set<NodeId> isolated = new HashSet<>();
+  private final Map<NodeId, Slow> slow = new HashMap<>();
   private final Map<Wire, Long> lastArrival = new HashMap<>();
   private final Map<String, Tap<byte[], byte[]>> taps = new HashMap<>();
   private Interceptor interceptor = (_, _, _, _) -> Duration.ZERO;
@@ -58,6 +62,14 @@ public final class SimNetwork {
     repeats = repeated;
     reordering = reordered;
     longestDetourNanos = Math.max(1, longestDetour.toNanos());
+  }
+
+  /**
+   * Delays all that a node sends, and loses a share of its packets. As over TCP, those arrive 200
+   * ms late, and hold up what follows on their connection.
+   */
+  public void slow(NodeId node, Duration delay, double lostPackets) {
+    slow.put(node, new Slow(delay.toNanos(), lostPackets));
   }
 
   /** Loses what one node sends to another, but not what comes back. */
@@ -102,6 +114,7 @@ public final class SimNetwork {
   public void heal() {
     cut.clear();
     isolated.clear();
+    slow.clear();
     intercept((_, _, _, _) -> Duration.ZERO);
     degrade(0, 0, 0, Duration.ZERO);
   }
@@ -151,6 +164,10 @@ public final class SimNetwork {
     messages++;
     bytes += frame.body().length;
     long due = world.nanos() + LEAST_DELAY_NANOS + world.random().nextLong(JITTER_NANOS);
+    Slow way = remote ? slow.get(link.from()) : null;
+    if (way != null) {
+      due += way.delayNanos() + (chance(way.loss()) ? RESEND_NANOS : 0);
+    }
     long arrival = lastArrival.merge(new Wire(link, lane), due, Math::max) + held.toNanos();
     // A repeated request is answered once: a refusal of the copy must not pass for the outcome.
     var answered = new boolean[1];

@@ -96,7 +96,7 @@ final class SimProcess implements Threads, Clock, Entropy {
   /** Runs a task of this process at a true time, or once it is resumed. */
   Timer at(long time, Runnable task) {
     var due = new Task(task);
-    world.at(time, due);
+    world.at(machine.nextOnCore(time), due);
     return due;
   }
 

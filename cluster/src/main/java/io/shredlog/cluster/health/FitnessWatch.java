@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /**
- * Judges whether this node is fit to lead, from the troubles that its services look out for. An
- * unfit node gives up what it leads to fit ones, and says why in an alarm. Thread-safe.
+ * Judges whether this node is fit to lead, from its speed and the troubles that its services look
+ * out for. An unfit node gives up what it leads to fit ones, and says why in an alarm. Thread-safe.
  */
 public final class FitnessWatch {
   /** Something that would make a node a bad leader. */
@@ -28,7 +29,7 @@ public final class FitnessWatch {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   /** By then the other nodes have said whether they have the same trouble. */
-  private static final long UNFIT_AFTER_NANOS = Duration.ofMillis(1500).toNanos();
+  static final long UNFIT_AFTER_NANOS = Duration.ofMillis(1500).toNanos();
 
   /** By then the other nodes have recovered too, if the trouble was everyone's. */
   private static final long FIT_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
@@ -41,39 +42,32 @@ public final class FitnessWatch {
   private final String name;
   private final GroupHost groups;
   private final Alarms alarms;
-  private final List<Trouble> troubles = new CopyOnWriteArrayList<>();
-  private boolean troubled;
-  private long sinceNanos;
+  private final Troubles disabling;
+  private final Troubles slowing;
 
   public FitnessWatch(Env env, String name, GroupHost groups, Alarms alarms) {
     this.env = env;
     this.name = name;
     this.groups = groups;
     this.alarms = alarms;
-    sinceNanos = env.clock().nanos() - FIT_AFTER_NANOS;
+    disabling = new Troubles(Fitness.UNFIT);
+    slowing = new Troubles(Fitness.SLOW);
+    slowing.watched.add(new Slowness(env, groups));
     env.threads().controlLoop().every(LOOK_EVERY, this::look);
   }
 
-  /** Looks out for a trouble from now on. */
+  /** Looks out from now on for a trouble that keeps a leader from its work. */
   public void watchFor(Trouble trouble) {
-    troubles.add(trouble);
+    disabling.watched.add(trouble);
   }
 
   private void look() {
-    List<String> reasons = troubles.stream().flatMap(one -> one.reason().stream()).toList();
-    long now = env.clock().nanos();
-    if (troubled == reasons.isEmpty()) {
-      troubled = !troubled;
-      sinceNanos = now;
-    }
-    long lasted = now - sinceNanos;
-    if (troubled) {
-      groups.declare(lasted >= UNFIT_AFTER_NANOS ? Fitness.UNFIT : Fitness.DOUBTFUL);
-    } else {
-      groups.declare(lasted >= FIT_AFTER_NANOS ? Fitness.FIT : Fitness.DOUBTFUL);
-    }
+    Fitness able = disabling.look();
+    Fitness quick = slowing.look();
+    groups.declare(able == Fitness.FIT ? quick : able);
+    List<String> reasons = Stream.concat(disabling.lasting(), slowing.lasting()).toList();
     // A trouble that every node has is not this one's fault.
-    if (lasted >= ALARM_AFTER_NANOS && groups.isUnfitAlone()) {
+    if (!reasons.isEmpty() && groups.isUnfitAlone()) {
       alarms.raise(alarm(reasons), ALARM_LASTS);
     }
   }
@@ -81,5 +75,37 @@ public final class FitnessWatch {
   private Alarm alarm(List<String> reasons) {
     String message = name + " leads only what no fit node can. " + String.join(" ", reasons);
     return Alarm.of("node-unfit", message).about(name);
+  }
+
+  /** Troubles that are equally grave, and how long the node has had one of them, or none. */
+  private final class Troubles {
+    final List<Trouble> watched = new CopyOnWriteArrayList<>();
+    private final Fitness verdict;
+    private List<String> reasons = List.of();
+    private long sinceNanos = env.clock().nanos() - FIT_AFTER_NANOS;
+
+    Troubles(Fitness verdict) {
+      this.verdict = verdict;
+    }
+
+    Fitness look() {
+      boolean wasWell = reasons.isEmpty();
+      reasons = watched.stream().flatMap(one -> one.reason().stream()).toList();
+      if (wasWell != reasons.isEmpty()) {
+        sinceNanos = env.clock().nanos();
+      }
+      if (reasons.isEmpty()) {
+        return lasted() >= FIT_AFTER_NANOS ? Fitness.FIT : Fitness.DOUBTFUL;
+      }
+      return lasted() >= UNFIT_AFTER_NANOS ? verdict : Fitness.DOUBTFUL;
+    }
+
+    Stream<String> lasting() {
+      return lasted() >= ALARM_AFTER_NANOS ? reasons.stream() : Stream.empty();
+    }
+
+    private long lasted() {
+      return env.clock().nanos() - sinceNanos;
+    }
   }
 }

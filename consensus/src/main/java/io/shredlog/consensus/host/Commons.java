@@ -1,5 +1,11 @@
 package io.shredlog.consensus.host;
 
+import io.shredlog.runtime.RecentTimes;
+
 /** What all of a node's replicas share. */
 record Commons(
-    Transport transport, SharedVotes votes, ElectionLimit elections, FitnessExchange fitness) {}
+    Transport transport,
+    SharedVotes votes,
+    ElectionLimit elections,
+    FitnessExchange fitness,
+    RecentTimes syncTimes) {}

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +91,8 @@ final class DiskCounter {
   private final CompletableFuture<Long> era = new CompletableFuture<>();
   private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
   private volatile Set<NodeId> longDead = Set.of();
+  private final long[] writeNanos = new long[5];
+  private int writesTimed;
   private Count stored;
   private CompletableFuture<Void> writes = Futures.done();
   private boolean counted;
@@ -145,6 +148,12 @@ final class DiskCounter {
 
   DiskId id() {
     return id;
+  }
+
+  /** What a sync took, at the median of the last few counts. Called on the control loop. */
+  long syncNanos() {
+    // A count syncs its file and then its folder.
+    return LongStream.of(writeNanos).sorted().toArray()[writeNanos.length / 2] / 2;
   }
 
   /** The era, once the disk is durably trusted, or known to be old. */
@@ -345,16 +354,21 @@ final class DiskCounter {
 
   /** Writes after any earlier write, and completes on the loop. */
   private CompletableFuture<Void> write(UnaryOperator<Count> change) {
-    writes =
-        writes
-            .handle((_, _) -> change.apply(stored))
-            .thenCompose(
-                next ->
-                    env.threads()
-                        .disk()
-                        .run(() -> COUNT.write(env.disk(), COUNT_PATH, next))
-                        .thenRunAsync(() -> stored = next, loop));
+    writes = writes.handle((_, _) -> change.apply(stored)).thenCompose(this::store);
     return writes;
+  }
+
+  private CompletableFuture<Void> store(Count next) {
+    long began = env.clock().nanos();
+    return env.threads()
+        .disk()
+        .run(() -> COUNT.write(env.disk(), COUNT_PATH, next))
+        .thenRunAsync(
+            () -> {
+              stored = next;
+              writeNanos[writesTimed++ % writeNanos.length] = env.clock().nanos() - began;
+            },
+            loop);
   }
 
   private long newEra() {

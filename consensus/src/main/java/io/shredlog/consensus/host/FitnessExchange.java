@@ -18,14 +18,16 @@ import java.util.function.Supplier;
  * so a well cluster sends nothing. Thread-safe.
  */
 final class FitnessExchange {
-  private static final Method<Nothing, Nothing> NOT_FIT =
-      Method.of("raft.not-fit", Method.Lane.CONTROL, Nothing.class, Nothing.class);
+  private static final Method<Fitness, Nothing> NOT_FIT =
+      Method.of("raft.not-fit", Method.Lane.CONTROL, Fitness.class, Nothing.class);
   private static final Duration TELL_EVERY = Duration.ofMillis(250);
   private static final long BELIEVED_NANOS = Duration.ofMillis(1200).toNanos();
 
+  private record Heard(Fitness fitness, long atNanos) {}
+
   private final Env env;
   private final Supplier<Collection<NodeId>> peers;
-  private final Map<NodeId, Long> heardAtNanos = new ConcurrentHashMap<>();
+  private final Map<NodeId, Heard> heard = new ConcurrentHashMap<>();
   private volatile Fitness own = Fitness.FIT;
   private volatile boolean hasFitPeer = true;
 
@@ -35,8 +37,8 @@ final class FitnessExchange {
     env.rpc()
         .serve(
             NOT_FIT,
-            (from, _) -> {
-              heardAtNanos.put(from, env.clock().nanos());
+            (from, fitness) -> {
+              heard.put(from, new Heard(fitness, env.clock().nanos()));
               return CompletableFuture.completedFuture(Nothing.NOTHING);
             });
     env.threads().controlLoop().every(TELL_EVERY, this::tell);
@@ -47,26 +49,42 @@ final class FitnessExchange {
   }
 
   boolean isFit(NodeId node) {
-    if (node.equals(env.self())) {
-      return own == Fitness.FIT;
-    }
-    Long heard = heardAtNanos.get(node);
-    return heard == null || env.clock().nanos() - heard > BELIEVED_NANOS;
+    return fitnessOf(node) == Fitness.FIT;
   }
 
-  /** Whether this node is unfit, and one of these voters is fit. */
-  boolean givesWayTo(List<NodeId> voters) {
-    return own == Fitness.UNFIT && voters.stream().anyMatch(this::isFit);
+  /** Whether this node should hand over, if it can. */
+  boolean givesWay() {
+    return own == Fitness.SLOW || own == Fitness.UNFIT;
+  }
+
+  /** Those of these voters to whom this node gives way: the fit ones, or else any that are slow. */
+  List<NodeId> betterAmong(List<NodeId> voters) {
+    Fitness mine = own;
+    List<NodeId> fit = givesWay() ? voters.stream().filter(this::isFit).toList() : List.of();
+    return fit.isEmpty() && mine == Fitness.UNFIT
+        ? voters.stream().filter(voter -> fitnessOf(voter) == Fitness.SLOW).toList()
+        : fit;
   }
 
   boolean isUnfitAlone() {
-    return own == Fitness.UNFIT && hasFitPeer;
+    return givesWay() && hasFitPeer;
+  }
+
+  private Fitness fitnessOf(NodeId node) {
+    if (node.equals(env.self())) {
+      return own;
+    }
+    Heard last = heard.get(node);
+    return last == null || env.clock().nanos() - last.atNanos() > BELIEVED_NANOS
+        ? Fitness.FIT
+        : last.fitness();
   }
 
   private void tell() {
-    if (own != Fitness.FIT) {
+    Fitness mine = own;
+    if (mine != Fitness.FIT) {
       Collection<NodeId> told = peers.get();
-      told.forEach(peer -> env.rpc().send(peer, NOT_FIT, Nothing.NOTHING));
+      told.forEach(peer -> env.rpc().send(peer, NOT_FIT, mine));
       hasFitPeer = told.isEmpty() || told.stream().anyMatch(this::isFit);
     }
   }

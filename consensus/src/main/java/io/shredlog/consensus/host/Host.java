@@ -11,6 +11,7 @@ import io.shredlog.runtime.DiskId;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.NodeId;
+import io.shredlog.runtime.RecentTimes;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
 import java.util.List;
@@ -49,7 +50,8 @@ public final class Host implements GroupHost {
             transport,
             new SharedVotes(env),
             new ElectionLimit(),
-            new FitnessExchange(env, this::peers));
+            new FitnessExchange(env, this::peers),
+            new RecentTimes(env.clock()));
     var witness = new Witness(env);
     counter =
         new DiskCounter(env, witnesses, outsiders, new FormerWitnessing(env, witness, upgrading));
@@ -172,7 +174,18 @@ public final class Host implements GroupHost {
     replicas.headMap(first).values().forEach(HostedReplica::tick);
   }
 
-  private Set<NodeId> peers() {
+  @Override
+  public long idleSyncNanos() {
+    return counter.syncNanos();
+  }
+
+  @Override
+  public RecentTimes syncTimes() {
+    return commons.syncTimes();
+  }
+
+  @Override
+  public Set<NodeId> peers() {
     var peers = new TreeSet<NodeId>();
     replicas.values().forEach(replica -> peers.addAll(replica.status().membership().all()));
     peers.remove(env.self());

@@ -289,7 +289,7 @@ final class HostedReplica<R> implements Replica<R> {
       return;
     }
     long now = env.clock().nanos();
-    List<NodeId> fit = leadership.successors().stream().filter(commons.fitness()::isFit).toList();
+    List<NodeId> fit = commons.fitness().betterAmong(leadership.successors());
     if (now >= handOverAtNanos && !fit.isEmpty() && takesTurn(false)) {
       handOverAtNanos = now + HAND_OVER_EVERY_NANOS;
       leadership.leader().transferTo(fit.get(env.entropy().nextInt(fit.size())));
@@ -297,7 +297,7 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   private boolean givesWay() {
-    return commons.fitness().givesWayTo(log.membership().voters());
+    return !commons.fitness().betterAmong(log.membership().voters()).isEmpty();
   }
 
   private boolean takesTurn(boolean again) {
@@ -480,8 +480,9 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public void sync(Runnable synced) {
+      long began = commons.syncTimes().begin();
       chores.await(
-          store.sync(env.threads().disk()),
+          store.sync(env.threads().disk()).whenComplete((_, _) -> commons.syncTimes().end(began)),
           synced,
           error -> {
             throw env.halt().now("The log of group " + id() + " can't be synced.", error);

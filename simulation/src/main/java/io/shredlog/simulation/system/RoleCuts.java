@@ -1,16 +1,12 @@
 package io.shredlog.simulation.system;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.consensus.GroupId;
-import io.shredlog.keeper.ErasureState;
-import io.shredlog.node.Node;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.simulator.SimWorld;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -53,56 +49,12 @@ final class RoleCuts {
     site.shun(victim.id());
     site.cutOff(victim.id(), from);
     world.runFor(SETTLING);
-    demandProgress(victim.name() + " is cut off from the role " + from);
+    cast.demandProgressWhile(victim.name() + " is cut off from the role " + from);
     if (from == Role.KEEPER && !victim.has(Role.KEEPER)) {
-      demandAlarmAbout(victim);
+      cast.demandAlarmAbout(victim);
     }
     site.coverage().reached(label(from));
     cast.recover();
-  }
-
-  private void demandProgress(String cut) {
-    Truth truth = cast.truth();
-    int events = truth.events();
-    int person = world.random().nextInt(Orders.peopleBy(events));
-    cast.eraser().erase(person);
-    site.demand(
-        "appends succeed while " + cut,
-        () -> cast.clients().haveAppended(events),
-        site::describeReplicas);
-    List<Integer> asked = List.copyOf(truth.erasures().keySet());
-    site.demand(
-        "keys are destroyed while " + cut,
-        () ->
-            asked.stream().allMatch(one -> truth.erasure(one).reached(ErasureState.KEY_DESTROYED)),
-        cast.eraser()::toString);
-    cast.clients().demandReadersCatchUp(() -> cut);
-  }
-
-  private void demandAlarmAbout(NodeInfo victim) {
-    var seen = new ArrayList<Alarm>();
-    Node other =
-        pick(
-            site.logNodes().stream()
-                .filter(n -> !n.context().self().id().equals(victim.id()))
-                .toList());
-    site.demand(
-        "the alarms name the node that is cut off, and no other",
-        () -> {
-          site.ask(other, node -> node.context().alarms().list())
-              .thenAccept(
-                  now -> {
-                    seen.clear();
-                    seen.addAll(now);
-                  });
-          return seen.stream()
-              .filter(
-                  alarm -> List.of("node-unfit", "node-down", "keeper-down").contains(alarm.kind()))
-              .map(Alarm::subject)
-              .toList()
-              .equals(List.of(victim.name()));
-        },
-        seen::toString);
   }
 
   private <T> T pick(List<T> choices) {

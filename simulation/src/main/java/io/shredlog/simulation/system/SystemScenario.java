@@ -83,6 +83,7 @@ public final class SystemScenario implements Nemesis.Target {
             Arrays.stream(Trap.values()).map(Trap::label),
             Blackouts.required(),
             RoleCuts.required(),
+            SlowMachines.required(),
             Stream.of(
                 Nemesis.OLD_DISK_OVERLAP,
                 Disasters.ONE_LONG_DEAD,
@@ -193,6 +194,7 @@ public final class SystemScenario implements Nemesis.Target {
     sometimes(5, registry::loseTheKeepers);
     sometimes(4, registry::strandLeaseHolder);
     sometimes(8, new RoleCuts(cast)::cutOffLeader);
+    sometimes(8, new SlowMachines(cast)::slowLeader);
     sometimes(60, registry::loseZone);
     sometimes(30, registry::deposeShardLeader);
     sometimes(40, registry::overtakeKeys);
