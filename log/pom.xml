@@ -6,6 +6,7 @@
   <description>Partitions: the append path and the read path.</description>
 
   <dependencies>
+    <dependency><groupId>io.airlift</groupId><artifactId>aircompressor-v3</artifactId><version>3.17</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-keys</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-simulator</artifactId><version>${project.version}</version><scope>test</scope></dependency>

@@ -18,15 +18,21 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
    * @param name the consumer, whose declaration and grants decide what it is served
    * @param takesEmptyBatches the client moves past a batch that has no records, as all do that use
    *     Fetch version 12. A filtered consumer's position then advances over unwanted events.
+   * @param codec what the client can surely read, if compressing for it pays
    */
-  public record Reader(String name, boolean takesEmptyBatches) {}
+  public record Reader(String name, boolean takesEmptyBatches, FetchCodec codec) {
+    /** A reader of uncompressed batches. */
+    public Reader(String name, boolean takesEmptyBatches) {
+      this(name, takesEmptyBatches, FetchCodec.NONE);
+    }
+  }
 
   /** Where to read one partition. */
   public record Want(PartitionId partition, long offset, int maxBytes) {}
 
   /**
-   * One partition's events, as whole uncompressed v2 batches. The first may start before the offset
-   * asked for. The buffers are shared: don't change their bytes.
+   * One partition's events, as whole v2 batches, uncompressed or in the reader's codec. The first
+   * may start before the offset asked for. The buffers are shared: don't change their bytes.
    *
    * @param stableOffset the high watermark or, for a reader that takes no empty batches and has
    *     nothing left to read, its own offset, from which it may be moved to the high watermark
@@ -50,6 +56,7 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
 
     /**
      * Whether what was released could still be, for a reply that a slow client has not yet read.
+     * Call it on the thread that released.
      */
     boolean stillValid();
   }

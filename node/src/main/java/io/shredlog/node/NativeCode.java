@@ -2,6 +2,7 @@ package io.shredlog.node;
 
 import com.github.luben.zstd.util.Native;
 import io.netty.handler.ssl.OpenSsl;
+import io.shredlog.log.FetchCodec;
 import io.shredlog.platform.PrivateFiles;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.cipher.Gcm;
@@ -23,6 +24,7 @@ public final class NativeCode {
       List.of(
           "ZstdTempFolder",
           "org.xerial.snappy.tempdir",
+          "aircompressor.tmpdir",
           "io.netty.native.workdir",
           "shredlog.native.folder");
 
@@ -35,6 +37,7 @@ public final class NativeCode {
     try {
       Native.load();
       Snappy.maxCompressedLength(0);
+      FetchCodec.load();
       Gcm.create();
       OpenSsl.isAvailable();
     } catch (LinkageError | SnappyError e) {

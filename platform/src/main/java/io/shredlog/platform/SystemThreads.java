@@ -31,6 +31,7 @@ public final class SystemThreads implements Threads {
   private final AtomicInteger loopsHandedOut = new AtomicInteger();
   private final Workers live;
   private final Workers serving;
+  private final Loop servingLoop = timedLoop(Urgency.ORDINARY.threads("fetch"));
   private final BulkPool bulkPool;
   private final Workers bulk;
   private final Workers disk;
@@ -97,6 +98,11 @@ public final class SystemThreads implements Threads {
   @Override
   public Workers live() {
     return live;
+  }
+
+  @Override
+  public Loop servingLoop() {
+    return servingLoop;
   }
 
   @Override

@@ -16,6 +16,14 @@ public final class FilteredBatches {
     return out.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(out));
   }
 
+  /** Corrects the header of an uncompressed batch whose records have since been compressed. */
+  public static ByteBuffer withCodec(byte[] batch, int codec) {
+    var out = ByteBuffer.wrap(batch);
+    out.putShort(
+        BatchHeader.ATTRIBUTES_AT, (short) (out.getShort(BatchHeader.ATTRIBUTES_AT) | codec));
+    return finish(batch, BatchHeader.count(out), BatchHeader.lastOffset(out) + 1);
+  }
+
   /**
    * Moves a reader that stalls or fails on an empty batch from one offset to another. Its only
    * record is blank and lies before the offset that was asked for, so every client drops it.

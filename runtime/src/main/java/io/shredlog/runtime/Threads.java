@@ -21,6 +21,11 @@ public interface Threads {
     return live();
   }
 
+  /** The loop that owns every fetch. Like {@link #serving}, it runs behind appends. */
+  default Loop servingLoop() {
+    return sharedLoop();
+  }
+
   /** For background computation and its file access. Runs at a lower priority. */
   Workers bulk();
 

@@ -14,6 +14,7 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.ReplyMemory;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.log.Fetch;
+import io.shredlog.log.FetchCodec;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.Partitions;
@@ -103,12 +104,17 @@ public final class FetchApi {
       return completedFuture(Reply.of(reply(data, List.of(), otherwise)));
     }
     boolean takesEmptyBatches = request.requestVersion() >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES;
+    // Batches with append times are cut up for each reader, so nothing compressed could be shared.
+    boolean recut =
+        wants.stream()
+            .anyMatch(want -> StreamInfo.require(image, want.partition().stream()).appendTime());
+    FetchCodec codec = recut ? FetchCodec.NONE : ClientCodecs.of(request.peer());
     int maxBytes =
         Math.clamp(
             data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes(request.consumer())));
     var fetch =
         new Fetch(
-            new Fetch.Reader(request.consumer(), takesEmptyBatches),
+            new Fetch.Reader(request.consumer(), takesEmptyBatches, codec),
             wants,
             Math.clamp(data.minBytes(), 0, maxBytes),
             maxBytes,

@@ -258,7 +258,7 @@ public final class OffsetBook {
         new Request<>(
             new RequestHeader(ApiKeys.OFFSET_COMMIT, COMMIT_VERSION, "shredlog", 0),
             new OffsetCommitRequest(data, COMMIT_VERSION),
-            new Peer(InetAddress.getLoopbackAddress(), null));
+            new Peer(InetAddress.getLoopbackAddress(), null, ""));
     return coordinator
         .kafka()
         .commitOffsets(request, data, NO_CACHING)

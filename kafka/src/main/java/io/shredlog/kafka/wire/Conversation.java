@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -38,6 +39,7 @@ final class Conversation {
   private final InetAddress address;
   private final @Nullable ScramLogin login;
   private @Nullable String clientId;
+  private String library = "";
 
   Conversation(List<Api<?>> served, InetAddress address, @Nullable Passwords passwords) {
     served.forEach(api -> apis.put(api.key(), api));
@@ -77,6 +79,10 @@ final class Conversation {
     ApiKeys key = header.apiKey();
     short version = header.apiVersion();
     if (key == ApiKeys.API_VERSIONS) {
+      if (version == API_VERSIONS_MAX) {
+        library =
+            ((ApiVersionsRequestData) Messages.decode(header, frame).data()).clientSoftwareName();
+      }
       return versions(header);
     }
     if ((key == ApiKeys.SASL_HANDSHAKE && version <= HANDSHAKE_MAX)
@@ -91,7 +97,7 @@ final class Conversation {
     if (!loggedIn()) {
       throw new BadRequestException(key + " came before login");
     }
-    var peer = new Peer(address, login == null ? null : login.proven());
+    var peer = new Peer(address, login == null ? null : login.proven(), library);
     var request = new Request<>(header, Messages.decode(header, frame), peer);
     return new Call(header, () -> api.handle(request));
   }

@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The other end of a connection.
  *
  * @param login who proved their password; null only on an open loopback cluster
+ * @param library the name that the client gave its software, or empty
  */
-public record Peer(InetAddress address, @Nullable Login login) {
+public record Peer(InetAddress address, @Nullable Login login, String library) {
   /**
    * A proven identity.
    *

@@ -1,96 +1,108 @@
 package io.shredlog.log.fetch;
 
-import io.shredlog.runtime.Env;
+import io.shredlog.runtime.Clock;
 import io.shredlog.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 
 /**
- * Shows new events to waiting fetches in beats. A few consumers hear of an event at once. Hundreds
- * would spend the node on tiny answers, so the more of them wait, the further apart the beats are.
+ * Shows new events to one lane's waiting fetches in beats. Between two beats they all read up to
+ * the same offsets, and so share pages. Only {@link #request} may be called from outside the loop.
  */
 final class Beats {
+  static final long LONGEST_NANOS = 100_000_000;
   private static final long SHORTEST_NANOS = 1_000_000;
-  private static final long LONGEST_NANOS = 100_000_000;
-
-  /** Each core serves one waiting fetch in this time. */
-  private static final long NANOS_PER_FETCH = 4_000_000;
-
-  /** A crowd that has left is forgotten by this share with each beat. */
-  private static final double FADING = 0.9;
-
   private static final int WAKES_A_TASK = 8;
 
-  private final Env env;
+  private final Clock clock;
   private final Loop loop;
-  private final IntSupplier pending;
-  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final IntToLongFunction gapNanos;
+  private final AtomicBoolean requested = new AtomicBoolean();
   private final Set<PendingFetch> waiting = new LinkedHashSet<>();
-  private final AtomicLong current = new AtomicLong();
-  private volatile long earliestNanos;
-  private double crowd;
+  private boolean scheduled;
+  private long current;
+  private long lastNanos;
+  private long earliestNanos;
 
-  Beats(Env env, Loop loop, IntSupplier pending) {
-    this.pending = pending;
-    this.env = env;
+  /** {@code gapNanos} is told at each beat how many it wakes, and gives the time to the next. */
+  Beats(Clock clock, Loop loop, IntToLongFunction gapNanos) {
+    this.clock = clock;
     this.loop = loop;
-    earliestNanos = env.clock().nanos();
+    this.gapNanos = gapNanos;
+    earliestNanos = clock.nanos();
+    lastNanos = earliestNanos;
   }
 
   long current() {
-    return current.get();
+    return current;
   }
 
   /** Something that a fetch may be waiting for has happened. */
   void request() {
-    if (!scheduled.get() && scheduled.compareAndSet(false, true)) {
-      loop.after(Duration.ofNanos(Math.max(0, earliestNanos - env.clock().nanos())), this::beat);
+    if (!requested.get() && requested.compareAndSet(false, true)) {
+      loop.execute(this::schedule);
     }
   }
 
-  /** Wakes the fetch at the first beat after the one that it has seen. */
-  synchronized void await(PendingFetch fetch, long seen) {
-    if (seen == current.get()) {
-      waiting.add(fetch);
-    } else {
-      env.threads().serving().execute(fetch::wake);
+  /** A lane in which nobody waits doesn't beat, so whoever comes to it makes up the missed beat. */
+  void catchUp() {
+    if (!scheduled && requested.get() && clock.nanos() >= earliestNanos) {
+      beat();
     }
   }
 
-  synchronized void forget(PendingFetch fetch) {
+  /** Wakes the fetch at the next beat. */
+  void await(PendingFetch fetch) {
+    waiting.add(fetch);
+    schedule();
+  }
+
+  void forget(PendingFetch fetch) {
     waiting.remove(fetch);
   }
 
-  private void beat() {
-    List<PendingFetch> woken;
-    synchronized (this) {
-      woken = List.copyOf(waiting);
-      waiting.clear();
-      crowd = Math.max(pending.getAsInt(), crowd * FADING);
-      long gap = (long) (Math.max(0, crowd - 1) * NANOS_PER_FETCH / env.threads().cores());
-      earliestNanos = env.clock().nanos() + Math.clamp(gap, SHORTEST_NANOS, LONGEST_NANOS);
-      scheduled.set(false);
-      current.incrementAndGet();
+  /** Puts the next beat off, though never past the longest gap. */
+  void delay(long nanos) {
+    earliestNanos = Math.min(earliestNanos + nanos, lastNanos + LONGEST_NANOS);
+  }
+
+  private void schedule() {
+    if (!scheduled && requested.get() && !waiting.isEmpty()) {
+      scheduled = true;
+      loop.after(Duration.ofNanos(Math.max(0, earliestNanos - clock.nanos())), this::due);
     }
+  }
+
+  private void due() {
+    scheduled = false;
+    catchUp();
+    schedule();
+  }
+
+  private void beat() {
+    List<PendingFetch> woken = List.copyOf(waiting);
+    waiting.clear();
+    requested.set(false);
+    current++;
+    lastNanos = clock.nanos();
+    earliestNanos =
+        lastNanos + Math.clamp(gapNanos.applyAsLong(woken.size()), SHORTEST_NANOS, LONGEST_NANOS);
     wake(woken, 0);
   }
 
-  /** One task at a time, so that pages and deadlines never queue behind a whole crowd. */
+  /** A few in each task, so that pages and deadlines never queue behind a whole crowd. */
   private void wake(List<PendingFetch> woken, int next) {
     if (next < woken.size()) {
-      env.threads()
-          .serving()
-          .execute(
-              () -> {
-                int end = Math.min(woken.size(), next + WAKES_A_TASK);
-                woken.subList(next, end).forEach(PendingFetch::wake);
-                wake(woken, end);
-              });
+      loop.execute(
+          () -> {
+            int end = Math.min(woken.size(), next + WAKES_A_TASK);
+            woken.subList(next, end).forEach(PendingFetch::wake);
+            wake(woken, end);
+          });
     }
   }
 }

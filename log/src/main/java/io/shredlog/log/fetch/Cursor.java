@@ -6,16 +6,12 @@ import io.shredlog.log.Fetch;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
-import io.shredlog.log.replica.Meter;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.records.FilteredBatches;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers one partition's part of a fetch. One thread at a time works on it. */
+/** Gathers one partition's part of a fetch. It belongs to the loop. */
 final class Cursor {
   private final Fetch.Want want;
   private final Feed feed;
@@ -34,7 +30,6 @@ final class Cursor {
   private Outcome outcome = Outcome.OK;
   private long next;
   private int bytes;
-  private int released;
 
   /** Whether the last gathering stopped for want of a page. */
   private boolean starved;
@@ -47,17 +42,30 @@ final class Cursor {
   /** Whether this replica has held its lease at some moment of the fetch. */
   private boolean vouched;
 
+  /** Whether the page that its lane shares has been tried, so that it needs one of its own. */
+  private boolean triedSharedPage;
+
+  private boolean quick;
   private long horizon;
   private @Nullable CompletableFuture<Page> load;
+  private long loadedFrom;
 
-  Cursor(Fetch.Want want, Feed feed, Consumers.View route, String consumer, long nanos) {
+  Cursor(
+      Fetch.Want want,
+      Feed feed,
+      Consumers.View route,
+      Fetch.Reader reader,
+      boolean quick,
+      long nanos) {
     this.want = want;
     this.feed = feed;
     this.route = route;
-    policies = feed.partition.state().policies().size();
+    PartitionState state = feed.partition.state();
+    policies = state.policies().size();
     types = policies == 0 ? List.of() : route.types();
-    progress = feed.audience.of(consumer);
-    firstOffset = progress.resume(want.offset(), types, policies, nanos);
+    progress = feed.audience.of(reader.name());
+    var wish = new Wish(view(state), reader.codec(), quick);
+    firstOffset = progress.resume(want.offset(), wish, policies, nanos);
     next = firstOffset;
   }
 
@@ -86,6 +94,10 @@ final class Cursor {
     return progress.sparse && !inHistory();
   }
 
+  boolean isModest() {
+    return progress.modest && !inHistory();
+  }
+
   boolean inHistory() {
     return feed.isHistory(next);
   }
@@ -96,7 +108,8 @@ final class Cursor {
   }
 
   /** Takes what the cache has, up to a number of bytes. */
-  void gather(long beat, int room, boolean firstInAnswer) {
+  void gather(boolean inQuickLane, long beat, int room, boolean firstInAnswer) {
+    quick = inQuickLane;
     starved = false;
     boolean serving = feed.partition.serves();
     PartitionState state = feed.partition.state();
@@ -108,7 +121,7 @@ final class Cursor {
     if (!serving || failed()) {
       return;
     }
-    horizon = feed.horizon(beat);
+    horizon = feed.horizon(quick).at(beat);
     int limit = (int) Math.min(want.maxBytes(), (long) bytes + room);
     vouched = true;
     while (!full && !resting && next < horizon) {
@@ -136,10 +149,11 @@ final class Cursor {
     Page page;
     if (loaded != null && loaded.isDone()) {
       load = null;
-      resting = loaded.isCompletedExceptionally();
-      page = resting ? null : loaded.resultNow();
+      boolean failed = loaded.isCompletedExceptionally();
+      resting = failed && loadedFrom == next;
+      page = failed || loaded.resultNow().endOffset <= next ? null : loaded.resultNow();
     } else {
-      page = loaded == null ? feed.cached(state, view(state), next) : null;
+      page = loaded == null ? feed.cached(state, view(state), quick, next) : null;
     }
     KeyTicket.State check = page == null ? KeyTicket.State.STALE : page.check();
     resting |= check == KeyTicket.State.NO_LEASE;
@@ -150,7 +164,12 @@ final class Cursor {
   CompletableFuture<Page> load() {
     if (load == null) {
       PartitionState state = feed.partition.state();
-      load = feed.load(state, view(state), next, horizon);
+      // One that comes from the other lane stands in the middle of this lane's page.
+      boolean joins = next == firstOffset && !triedSharedPage;
+      triedSharedPage = true;
+      loadedFrom =
+          joins ? Math.clamp(state.startOffset(), feed.horizon(quick).pageStart(next), next) : next;
+      load = feed.load(state, view(state), quick, loadedFrom, horizon);
     }
     return load;
   }
@@ -166,67 +185,28 @@ final class Cursor {
           last.thenCompose(
               before ->
                   before.endOffset < limit && feed.isHistory(before.endOffset)
-                      ? feed.load(state, view, before.endOffset, limit)
+                      ? feed.load(state, view, quick, before.endOffset, limit)
                       : CompletableFuture.completedFuture(before));
     }
   }
 
   private View view(PartitionState state) {
     int generation = Math.max(route.generation(), state.oldestGeneration());
-    return new View(generation, !route.stored(), route.quarantine());
+    return new View(generation, !route.stored(), route.quarantine(), types);
   }
 
-  /** From the newest marker on, one page serves both generations, so there the route tells. */
-  private Source sourceOf(Cut cut, PartitionState state) {
-    boolean shared = cut.afterLastEvent() > state.marker(state.generation());
-    return new Source(shared ? view(state).generation() : cut.generation(), route.stored());
-  }
-
-  boolean stillValid(boolean refusedNow) {
-    return released == 0
-        || (!refusedNow && isCurrent() && cuts.subList(0, released).stream().allMatch(Cut::valid));
-  }
-
-  /**
-   * Whether no policy has been attached since the gathering began. Only a leader with its lease can
-   * tell: a deposed one would send unmasked what its successor has begun to mask.
-   */
-  private boolean isCurrent() {
-    return feed.partition.serves() && feed.partition.state().policies().size() == policies;
-  }
-
-  /** The part that may be sent now, under the route that the consumer has now. */
-  Fetch.Part release(Consumers.Route routeNow, boolean takesEmptyBatches, Meter meter) {
-    PartitionState state = feed.partition.state();
-    if (!vouched && !feed.partition.serves()) {
-      // Its end offset may be behind what another leader has acknowledged.
-      outcome = Outcome.NOT_LEADER;
-    }
-    List<ByteBuffer> batches = new ArrayList<>();
-    long stableOffset = state.endOffset();
-    if (!failed() && route.equals(routeNow) && isCurrent()) {
-      long covered = want.offset();
-      long afterLastEvent = want.offset();
-      int valid = 0;
-      while (valid < cuts.size() && cuts.get(valid).valid()) {
-        Cut cut = cuts.get(valid++);
-        batches.add(cut.batch().duplicate());
-        meter.delivered(BatchHeader.count(cut.batch()));
-        progress.sentFrom(sourceOf(cut, state), feed.nanos());
-        covered = cut.endOffset();
-        afterLastEvent = cut.afterLastEvent();
-      }
-      long searched = valid == cuts.size() ? next : covered;
-      if (takesEmptyBatches && searched > covered) {
-        batches.add(FilteredBatches.empty(covered, searched));
-      } else if (batches.isEmpty() && searched == state.endOffset()) {
-        stableOffset = want.offset();
-      }
-      released = valid;
-      progress.sent(
-          cuts.subList(0, valid), new Progress.Unwanted(types, policies, afterLastEvent, searched));
-    }
-    return new Fetch.Part(
-        want.partition(), outcome, state.startOffset(), state.endOffset(), stableOffset, batches);
+  /** What it has gathered. */
+  Portion finish() {
+    return new Portion(
+        want,
+        feed.partition,
+        progress,
+        route,
+        policies,
+        types,
+        outcome,
+        vouched,
+        List.copyOf(cuts),
+        next);
   }
 }

@@ -1,14 +1,17 @@
 package io.shredlog.log.fetch;
 
 import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.FetchCodec;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one consumer gets of a page.
+ * What one consumer gets of a page. It never changes, so any thread may send it.
  *
- * @param batch one batch, or no bytes if the consumer wants none of the events
+ * @param batch one uncompressed batch, or no bytes if the consumer wants none of the events
+ * @param compressed that batch, and nothing else of the page, under each codec that was worth it
  * @param afterLastEvent the offset after the batch's last event
  * @param endOffset every wanted event before this offset is in the batch
  * @param counts how many events of each entity type it has
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Cut(
     ByteBuffer batch,
+    Map<FetchCodec, ByteBuffer> compressed,
     long afterLastEvent,
     long endOffset,
     Map<String, Integer> counts,
@@ -25,7 +29,19 @@ record Cut(
     return Page.check(ticket) == KeyTicket.State.VALID;
   }
 
+  /** Its size uncompressed, which is what a fetch's limits count. */
   int bytes() {
     return batch.remaining();
+  }
+
+  ByteBuffer batchFor(FetchCodec codec) {
+    return compressed.getOrDefault(codec, batch).duplicate();
+  }
+
+  Cut with(FetchCodec codec, ByteBuffer smaller) {
+    Map<FetchCodec, ByteBuffer> more = new EnumMap<>(FetchCodec.class);
+    more.putAll(compressed);
+    more.put(codec, smaller);
+    return new Cut(batch, more, afterLastEvent, endOffset, counts, generation, ticket);
   }
 }

@@ -2,25 +2,27 @@ package io.shredlog.log.fetch;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.FetchCodec;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
 import io.shredlog.log.replica.LocalPartition;
-import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.sealing.UnopenableException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One partition as its consumers read it: the pages that they share. Thread-safe. */
+/** One partition as its consumers read it: the pages that they share. It belongs to the loop. */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
@@ -34,52 +36,59 @@ final class Feed {
 
   private static final long TAIL_SLACK_OFFSETS = 1000;
 
-  /** Pages with the same form hold the same bytes, whichever view they were made for. */
-  private record Key(long form, long offset) {}
+  /**
+   * A run of pages. Those with the same form hold the same bytes, whichever view they were made
+   * for.
+   *
+   * @param quick the quick lane's small pages are kept from the crowd, which needs large ones
+   * @param only the entity types that the pages have; none means all
+   */
+  private record Series(long form, boolean quick, List<String> only) {}
+
+  private record Key(Series series, long offset) {}
 
   final LocalPartition partition;
   final Audience audience;
 
   private final FetchPath path;
-  private final ConcurrentNavigableMap<Key, Page> pages =
-      new ConcurrentSkipListMap<>(
-          Comparator.comparingLong(Key::form).thenComparingLong(Key::offset));
-  private final Map<Key, CompletableFuture<Page>> loading = new ConcurrentHashMap<>();
+  private final Map<Series, NavigableMap<Long, Page>> pages = new HashMap<>();
+  private final Map<Key, CompletableFuture<Page>> loading = new HashMap<>();
+  private final Horizon pacedHorizon;
+  private final Horizon quickHorizon;
 
   // What the last page suggests of the next.
-  private volatile long offsetBytes = 600;
-  private volatile long pageBytes = USUAL_PAGE_BYTES;
+  private long offsetBytes = 600;
+  private long pageBytes = USUAL_PAGE_BYTES;
 
   private final Deque<Long> recentEnds = new ArrayDeque<>();
-  private volatile long tailStart;
+  private long tailStart;
 
   /** Where the recent readers stand, in order. */
-  private volatile long[] readers = {};
+  private long[] readers = {};
 
-  private long horizonBeat = -1;
-  private long horizon;
+  /** How many readers of the tail have each wish. */
+  private Map<Wish, Integer> wishes = Map.of();
 
-  Feed(FetchPath path, LocalPartition partition) {
+  Feed(FetchPath path, LocalPartition partition, Audience audience) {
     this.path = path;
     this.partition = partition;
-    audience = new Audience();
-    noteEnd();
+    this.audience = audience;
+    pacedHorizon = new Horizon(() -> partition.state().endOffset());
+    quickHorizon = new Horizon(() -> partition.state().endOffset());
+    sweep();
   }
 
-  long nanos() {
-    return path.node.env().clock().nanos();
-  }
-
-  /** Called with each sweep. */
-  synchronized void noteEnd() {
+  void sweep() {
     recentEnds.addLast(partition.state().endOffset());
     long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
     tailStart = old - TAIL_SLACK_OFFSETS;
+    wishes = audience.wishesSince(path.nanos() - PageBudget.MAX_AGE_NANOS, tailStart);
+    pages.values().removeIf(Map::isEmpty);
   }
 
   void noteReaders() {
     if (!pages.isEmpty()) {
-      readers = audience.positionsSince(nanos() - PageBudget.MAX_AGE_NANOS);
+      readers = audience.positionsSince(path.nanos() - PageBudget.MAX_AGE_NANOS);
     }
   }
 
@@ -99,13 +108,8 @@ final class Feed {
     return offset < tailStart;
   }
 
-  /** How far fetches read during a beat. They all stop at the same offset, so they share pages. */
-  synchronized long horizon(long beat) {
-    if (beat > horizonBeat) {
-      horizonBeat = beat;
-      horizon = partition.state().endOffset();
-    }
-    return horizon;
+  Horizon horizon(boolean quick) {
+    return quick ? quickHorizon : pacedHorizon;
   }
 
   /** About how large a page will be that may cover this many offsets. */
@@ -113,71 +117,129 @@ final class Feed {
     return Math.min(Math.min(offsets, pageBytes) * offsetBytes, pageBytes);
   }
 
-  private static Key keyOf(PartitionState state, View view, long offset) {
+  private static long formOf(PartitionState state, View view, long offset) {
     // From a marker on, the old and the new stream are the same stored events.
     int generation = Math.max(view.generation(), state.generationAt(offset));
     long form = (long) state.policies().size() << 32 | (long) generation << 2;
     if (view.open() || generation == 0) {
       form |= view.quarantine() && generation > 0 ? 3 : 2;
     }
-    return new Key(form, offset);
+    return form;
+  }
+
+  /** Sealed history is seldom shared, and reading it can skip the types that aren't wanted. */
+  private Series seriesOf(PartitionState state, View view, boolean quick, long offset) {
+    boolean history = isHistory(offset);
+    List<String> only = history && view.generation() > 0 ? view.types() : List.of();
+    return new Series(formOf(state, view, offset), quick && !history, only);
   }
 
   /** A cached page that holds the offset and has not been overtaken by an erasure. */
-  @Nullable Page cached(PartitionState state, View view, long offset) {
-    Key key = keyOf(state, view, offset);
-    Map.Entry<Key, Page> floor = pages.floorEntry(key);
-    if (floor == null
-        || floor.getKey().form() != key.form()
-        || floor.getValue().endOffset <= offset) {
+  @Nullable Page cached(PartitionState state, View view, boolean quick, long offset) {
+    Series own = seriesOf(state, view, quick, offset);
+    Page page = cached(own, offset);
+    return page != null || (!own.quick() && own.only().isEmpty())
+        ? page
+        : cached(new Series(own.form(), false, List.of()), offset);
+  }
+
+  private @Nullable Page cached(Series series, long offset) {
+    NavigableMap<Long, Page> run = pages.get(series);
+    Map.Entry<Long, Page> floor = run == null ? null : run.floorEntry(offset);
+    if (floor == null || floor.getValue().endOffset <= offset) {
       return null;
     }
     if (floor.getValue().check() == KeyTicket.State.STALE) {
-      pages.remove(floor.getKey(), floor.getValue());
+      forget(series, floor.getValue());
       return null;
     }
     return floor.getValue();
   }
 
-  /** Makes the page that starts at an offset, or joins whoever is making it. */
-  CompletableFuture<Page> load(PartitionState state, View view, long offset, long limit) {
-    Key key = keyOf(state, view, offset);
-    var made = new CompletableFuture<Page>();
-    CompletableFuture<Page> running = loading.putIfAbsent(key, made);
+  private void forget(Series series, Page page) {
+    NavigableMap<Long, Page> run = pages.get(series);
+    if (run != null) {
+      run.remove(page.baseOffset, page);
+    }
+  }
+
+  /** Makes the page at an offset, or joins whoever is making it. It completes on the loop. */
+  CompletableFuture<Page> load(
+      PartitionState state, View view, boolean quick, long offset, long limit) {
+    var key = new Key(seriesOf(state, view, quick, offset), offset);
+    CompletableFuture<Page> running = loading.get(key);
     if (running != null) {
       return running;
     }
-    Page justMade = cached(state, view, offset);
-    Futures.forward(
-        justMade != null ? CompletableFuture.completedFuture(justMade) : make(view, key, limit),
-        made);
-    made.whenComplete((_, _) -> loading.remove(key, made));
+    Page known = cached(state, view, quick, offset);
+    if (known != null) {
+      return CompletableFuture.completedFuture(known);
+    }
+    var made = new CompletableFuture<Page>();
+    loading.put(key, made);
+    PageBudget budget = isHistory(offset) ? path.historyPages : path.tailPages;
+    path.loop.when(
+        make(state, view, key, limit, budget),
+        page -> {
+          loading.remove(key);
+          keep(key.series(), page, budget);
+          made.complete(page);
+        },
+        error -> {
+          loading.remove(key);
+          report(error);
+          made.completeExceptionally(error);
+        });
     return made;
   }
 
-  private CompletableFuture<Page> make(View view, Key key, long limit) {
-    Key next = pages.higherKey(key);
-    long end = next != null && next.form() == key.form() ? Math.min(next.offset(), limit) : limit;
-    PageBudget budget = isHistory(key.offset()) ? path.historyPages : path.tailPages;
-    return budget
-        .make(
-            expectedBytes(end - key.offset()),
-            () -> partition.read(view, key.offset(), end, PAGE_STORED_BYTES, budget.priority))
-        .thenApply(
-            read -> {
-              var page = new Page(read, view.generation());
-              pages.put(key, page);
-              offsetBytes = 1 + page.bytes() / (page.endOffset - page.baseOffset);
-              pageBytes = Math.max(USUAL_PAGE_BYTES, page.bytes());
-              budget.add(page, () -> isSpent(page), () -> pages.remove(key, page));
-              return page;
-            })
-        .whenComplete((_, error) -> report(error));
+  /** The workers that open a page also filter and compress it, so that the loop seldom has to. */
+  private CompletableFuture<Page> make(
+      PartitionState state, View view, Key key, long limit, PageBudget budget) {
+    NavigableMap<Long, Page> run = pages.get(key.series());
+    Long next = run == null ? null : run.higherKey(key.offset());
+    long end = next == null ? limit : Math.min(next, limit);
+    View read = view.only(key.series().only());
+    List<Page.Demand> demands = demands(state, view, key);
+    return budget.make(
+        expectedBytes(end - key.offset()),
+        () ->
+            partition
+                .read(read, key.offset(), end, PAGE_STORED_BYTES, budget.priority)
+                .thenApply(opened -> new Page(opened, view.generation(), demands)));
   }
 
-  private void report(@Nullable Throwable error) {
-    Throwable cause = error == null ? null : Futures.cause(error);
-    if (cause == null || cause instanceof Refusal) {
+  /** The copies that a page's readers will probably want, the most wanted first. */
+  private List<Page.Demand> demands(PartitionState state, View view, Key key) {
+    if (isHistory(key.offset())) {
+      return List.of(new Page.Demand(view.types(), FetchCodec.NONE, 1));
+    }
+    Map<Map.Entry<List<String>, FetchCodec>, Integer> counts = new LinkedHashMap<>();
+    wishes.forEach(
+        (wish, count) -> {
+          if (seriesOf(state, wish.view(), wish.quick(), key.offset()).equals(key.series())) {
+            counts.merge(Map.entry(wish.view().types(), wish.codec()), count, Integer::sum);
+          }
+        });
+    return counts.entrySet().stream()
+        .map(
+            each ->
+                new Page.Demand(each.getKey().getKey(), each.getKey().getValue(), each.getValue()))
+        .sorted(Comparator.comparingInt(Page.Demand::readers).reversed())
+        .toList();
+  }
+
+  private void keep(Series series, Page page, PageBudget budget) {
+    pages.computeIfAbsent(series, _ -> new TreeMap<>()).put(page.baseOffset, page);
+    if (series.only().isEmpty()) {
+      offsetBytes = 1 + page.bytes() / Math.max(1, page.endOffset - page.baseOffset);
+      pageBytes = Math.max(USUAL_PAGE_BYTES, page.bytes());
+    }
+    budget.add(page, () -> isSpent(page), () -> forget(series, page));
+  }
+
+  private void report(Throwable cause) {
+    if (cause instanceof Refusal) {
       return;
     }
     if (!(cause instanceof UnopenableException)) {

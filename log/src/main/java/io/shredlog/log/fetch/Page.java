@@ -1,6 +1,7 @@
 package io.shredlog.log.fetch;
 
 import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.FetchCodec;
 import io.shredlog.log.ViewPage;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.FilteredBatches;
@@ -10,18 +11,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stretch of a view, opened once for every consumer. Filtering copies records as they are
- * encoded, and consumers with the same filter share the copy. Thread-safe.
+ * encoded, and consumers with the same filter share the copy. A worker makes it, and then it
+ * belongs to the loop.
  */
 final class Page {
-  /** The filtered copies that a page keeps come to at most this many times its own size. */
-  static final int COPIES = 2;
+  /** So many readers will want these entity types, and can read this codec. */
+  record Demand(List<String> types, FetchCodec codec, int readers) {}
+
+  /**
+   * The filtered and compressed copies that a page keeps come to at most this many times its own
+   * size.
+   */
+  static final int COPIES = 3;
 
   final long baseOffset;
   final long endOffset;
@@ -38,11 +44,11 @@ final class Page {
 
   private final List<String> typeNames = new ArrayList<>();
   private final int[] types;
-  private final Map<List<String>, Cut> cuts = new ConcurrentHashMap<>();
-  private final AtomicInteger copiedBytes = new AtomicInteger();
-  private volatile boolean keepsCopies = true;
+  private final Map<List<String>, Cut> cuts = new HashMap<>();
+  private long copiedBytes;
+  private boolean keepsCopies = true;
 
-  Page(ViewPage page, int generation) {
+  Page(ViewPage page, int generation, List<Demand> demands) {
     this.generation = generation;
     baseOffset = page.baseOffset();
     endOffset = page.endOffset();
@@ -63,6 +69,26 @@ final class Page {
       offsets[event] = batchBase + ByteUtils.readVarint(records);
       types[event] = typeNumber(page.types().get(event));
     }
+    demands.forEach(this::prepare);
+  }
+
+  /** Each copy is compressed by itself, so its bytes and size tell nothing of other events. */
+  private void prepare(Demand demand) {
+    if (!hasRoomFor(1)) {
+      return;
+    }
+    Cut cut = cut(baseOffset, demand.types(), Integer.MAX_VALUE, true);
+    if (cuts.containsKey(demand.types()) && demand.codec().pays(demand.readers(), cut.bytes())) {
+      ByteBuffer smaller = demand.codec().compress(cut.batch());
+      if (smaller.remaining() < cut.bytes() && hasRoomFor(smaller.remaining())) {
+        copiedBytes += smaller.remaining();
+        cuts.put(demand.types(), cut.with(demand.codec(), smaller));
+      }
+    }
+  }
+
+  private boolean hasRoomFor(long copyBytes) {
+    return keepsCopies && copiedBytes + copyBytes <= (long) COPIES * batch.length;
   }
 
   private int typeNumber(String name) {
@@ -113,12 +139,12 @@ final class Page {
       return shared;
     }
     Cut cut = pick(from, wanted, maxBytes, atLeastOne);
-    boolean isCopy = cut.bytes() < batch.length;
-    if (keepsCopies
+    int copyBytes = cut.bytes() < batch.length ? cut.bytes() + BatchHeader.SIZE : 0;
+    if (shared == null
         && from <= baseOffset
         && cut.endOffset() == endOffset
-        && copiedBytes.addAndGet(isCopy ? cut.bytes() + BatchHeader.SIZE : 0)
-            <= (long) COPIES * batch.length) {
+        && hasRoomFor(copyBytes)) {
+      copiedBytes += copyBytes;
       cuts.put(wanted, cut);
     }
     return cut;
@@ -149,13 +175,13 @@ final class Page {
       }
     }
     if (count == 0) {
-      return new Cut(ByteBuffer.allocate(0), from, end, Map.of(), generation, ticket);
+      return new Cut(ByteBuffer.allocate(0), Map.of(), from, end, Map.of(), generation, ticket);
     }
     ByteBuffer picked =
         count == offsets.length
             ? ByteBuffer.wrap(batch)
             : FilteredBatches.finish(copy(first, last, takes, size), count, end);
-    return new Cut(picked, offsets[last] + 1, end, byName(counts), generation, ticket);
+    return new Cut(picked, Map.of(), offsets[last] + 1, end, byName(counts), generation, ticket);
   }
 
   private int sizeOf(int event) {

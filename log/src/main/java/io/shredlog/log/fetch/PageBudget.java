@@ -1,7 +1,6 @@
 package io.shredlog.log.fetch;
 
 import io.shredlog.keys.KeyTicket;
-import io.shredlog.log.ViewPage;
 import io.shredlog.log.replica.Priority;
 import io.shredlog.runtime.ByteBudget;
 import io.shredlog.runtime.Clock;
@@ -14,7 +13,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Bounds all partitions' pages of one priority: those being made, and those that are cached. */
+/**
+ * Bounds all partitions' pages of one priority: those being made, and those that are cached. It
+ * belongs to the loop.
+ */
 final class PageBudget {
   static final long MAX_AGE_NANOS = 3_000_000_000L;
   private static final int OVERHEAD_BYTES = 1024;
@@ -40,7 +42,7 @@ final class PageBudget {
     making = new ByteBudget(priority.workers(env.threads()), limitBytes / 4);
   }
 
-  CompletableFuture<ViewPage> make(long expectedBytes, Supplier<CompletableFuture<ViewPage>> read) {
+  CompletableFuture<Page> make(long expectedBytes, Supplier<CompletableFuture<Page>> read) {
     return making.run(expectedBytes, read);
   }
 
@@ -48,7 +50,7 @@ final class PageBudget {
    * Counts a cached page, and makes room. Copies go before pages do: filtering again costs a late
    * consumer little, but if each had to open events again, none would ever catch up.
    */
-  synchronized void add(Page page, BooleanSupplier spent, Runnable evict) {
+  void add(Page page, BooleanSupplier spent, Runnable evict) {
     held.addLast(new Held(page, clock.nanos(), spent, evict));
     bytes += weightOf(page);
     while (bytes > limitBytes && !held.isEmpty()) {
@@ -63,7 +65,7 @@ final class PageBudget {
     }
   }
 
-  synchronized boolean isEmpty() {
+  boolean isEmpty() {
     return held.isEmpty() && slim.isEmpty();
   }
 
@@ -81,7 +83,7 @@ final class PageBudget {
     drop(entry -> entry.spent().getAsBoolean());
   }
 
-  private synchronized void drop(Predicate<Held> unwanted) {
+  private void drop(Predicate<Held> unwanted) {
     for (Deque<Held> pages : List.of(slim, held)) {
       pages.removeIf(
           entry -> {

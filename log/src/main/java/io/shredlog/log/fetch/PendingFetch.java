@@ -1,14 +1,11 @@
 package io.shredlog.log.fetch;
 
 import io.shredlog.cluster.Consumers;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keys.Restoring;
 import io.shredlog.log.Fetch;
-import io.shredlog.log.Outcome;
 import io.shredlog.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One fetch, from arrival to answer. Each round gathers cached pages, and then answers, waits for
- * the pages that are lacking, or waits for the next beat.
+ * the pages that are lacking, or waits for the next beat. It belongs to the loop.
  */
-final class PendingFetch implements Fetch.Answer {
+final class PendingFetch {
   /** Longer waits would let a consumer outlast a change of its grants or route by too much. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
@@ -36,14 +33,19 @@ final class PendingFetch implements Fetch.Answer {
   /** Shared out between a fetch's partitions, so one that has many reads none ahead. */
   private static final int PAGES_AHEAD = 4;
 
-  final CompletableFuture<Fetch.Answer> answer = new CompletableFuture<>();
-
   private final FetchPath path;
+  private final CompletableFuture<Fetch.Answer> answer;
   private final Fetch fetch;
 
   /** One for each want; null where this node has no replica. */
   private final List<@Nullable Cursor> cursors = new ArrayList<>();
 
+  private final List<Timer> timers = new ArrayList<>(2);
+
+  private boolean quick;
+  private long firstBeat;
+  private boolean modest;
+  private boolean finished;
   private int maxBytes;
   private boolean loading;
   private int loadRounds;
@@ -51,32 +53,36 @@ final class PendingFetch implements Fetch.Answer {
   private boolean napped;
   private boolean retryDue;
 
-  PendingFetch(FetchPath path, Fetch fetch) {
+  PendingFetch(FetchPath path, Fetch fetch, CompletableFuture<Fetch.Answer> answer) {
+    this.answer = answer;
     this.path = path;
     this.fetch = fetch;
   }
 
-  synchronized void start() {
-    Map<String, Consumers.Route> routes = routes();
-    long now = path.node.env().clock().nanos();
+  void start() {
+    Map<String, Consumers.Route> routes = path.routes(fetch);
+    long now = path.nanos();
+    quick = path.lanes.enter(fetch);
     for (Fetch.Want want : fetch.wants()) {
       Feed feed = path.feed(want.partition());
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
-              ? new Cursor(want, feed, view, fetch.reader().name(), now)
+              ? new Cursor(want, feed, view, fetch.reader(), quick, now)
               : null);
     }
     if (cursors.contains(null)) {
       due = true;
     }
-    boolean naps = !due && mayNap();
-    maxBytes = Math.min(fetch.maxBytes(), naps ? path.roomAfterNap() : path.room());
-    if (naps) {
-      path.naps.after(fetch.maxWait(), this::endNap);
+    modest = cursors.stream().allMatch(cursor -> cursor != null && cursor.isModest());
+    maxBytes = Math.min(fetch.maxBytes(), path.room.enter(modest));
+    if (!due && mayNap()) {
+      after(fetch.maxWait(), this::endNap);
       return;
     }
+    beats().catchUp();
+    firstBeat = beats().current();
     round();
-    if (!answer.isDone()) {
+    if (!finished) {
       Duration wait = fetch.maxWait().compareTo(LONGEST_WAIT) < 0 ? fetch.maxWait() : LONGEST_WAIT;
       after(wait.isNegative() ? Duration.ZERO : wait, this::deadline);
     }
@@ -84,51 +90,51 @@ final class PendingFetch implements Fetch.Answer {
 
   /** In a crowd, a fetch that will most likely wait out its time does nothing until then. */
   private boolean mayNap() {
-    return path.crowded()
+    return !quick
+        && path.lanes.crowded()
         && fetch.maxWait().compareTo(LONGEST_NAP) <= 0
         && cursors.stream().allMatch(cursor -> cursor != null && cursor.mayNap());
   }
 
-  private synchronized void endNap() {
+  private void endNap() {
     napped = true;
+    beats().catchUp();
     round();
-    if (!answer.isDone()) {
+    if (!finished) {
       after(GRACE, this::finish);
     }
   }
 
-  private Map<String, Consumers.Route> routes() {
-    Map<String, Consumers.Route> routes = new HashMap<>();
-    for (Fetch.Want want : fetch.wants()) {
-      String name = want.partition().stream();
-      StreamInfo stream = routes.containsKey(name) ? null : path.replicas.stream(name);
-      if (stream != null) {
-        routes.put(name, path.node.consumers().route(fetch.reader().name(), stream));
-      }
-    }
-    return routes;
+  private Beats beats() {
+    return path.lanes.beats(quick);
   }
 
   private void after(Duration delay, Runnable task) {
-    Timer timer = path.loop.after(delay, () -> path.run(task));
-    answer.whenComplete((_, _) -> timer.cancel());
+    timers.add(
+        path.loop.after(
+            delay,
+            () -> {
+              if (!finished) {
+                task.run();
+              }
+            }));
   }
 
   /** Looks again after a beat. */
-  synchronized void wake() {
+  void wake() {
     if (!loading) {
       round();
     }
   }
 
-  private synchronized void loaded() {
+  private void loaded() {
     loading = false;
     round();
   }
 
-  private synchronized void deadline() {
+  private void deadline() {
     due = true;
-    if (loading && gather(path.beats.current()) == 0) {
+    if (loading && gather() == 0) {
       after(GRACE, this::finish);
     } else {
       finish();
@@ -136,11 +142,10 @@ final class PendingFetch implements Fetch.Answer {
   }
 
   private void round() {
-    if (answer.isDone()) {
+    if (finished) {
       return;
     }
-    long beat = path.beats.current();
-    long bytes = gather(beat);
+    long bytes = gather();
     boolean enough = bytes >= Math.min(fetch.minBytes(), maxBytes / 2);
     boolean mayLoad =
         loadRounds == 0 || (!due && (!enough || bytes == 0 || loadRounds < MAX_ROUNDS_WITH_EVENTS));
@@ -149,8 +154,13 @@ final class PendingFetch implements Fetch.Answer {
     }
     if (enough || due || napped) {
       finish();
+    } else if (!quick && beats().current() > firstBeat && path.lanes.promotes(fetch)) {
+      beats().forget(this);
+      quick = true;
+      beats().catchUp();
+      round();
     } else {
-      path.beats.await(this, beat);
+      beats().await(this);
       if (!retryDue && cursors.stream().anyMatch(cursor -> cursor != null && cursor.resting())) {
         retryDue = true;
         after(RETRY, this::retry);
@@ -158,13 +168,13 @@ final class PendingFetch implements Fetch.Answer {
     }
   }
 
-  private synchronized void retry() {
+  private void retry() {
     retryDue = false;
     cursors.stream().filter(Objects::nonNull).forEach(Cursor::rouse);
     wake();
   }
 
-  private long gather(long beat) {
+  private long gather() {
     if (Restoring.hidesEvents(path.node.metadata().image())) {
       return 0;
     }
@@ -175,7 +185,7 @@ final class PendingFetch implements Fetch.Answer {
     for (Cursor cursor : cursors) {
       if (cursor != null) {
         int before = cursor.bytes();
-        cursor.gather(beat, (int) Math.max(0, maxBytes - bytes), bytes == 0);
+        cursor.gather(quick, beats().current(), (int) Math.max(0, maxBytes - bytes), bytes == 0);
         bytes += cursor.bytes() - before;
         due |= cursor.failed();
       }
@@ -209,51 +219,30 @@ final class PendingFetch implements Fetch.Answer {
     loading = true;
     loadRounds += heaviest;
     CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new))
-        .whenComplete((_, _) -> path.run(this::loaded));
+        .whenComplete((_, _) -> path.loop.execute(this::loaded));
     return true;
   }
 
-  private synchronized void finish() {
-    if (answer.isDone()) {
-      return;
-    }
+  private void finish() {
+    finished = true;
+    timers.forEach(Timer::cancel);
     long bytes = 0;
     boolean caughtUp = true;
     for (Cursor cursor : cursors) {
       bytes += cursor == null ? 0 : cursor.bytes();
       caughtUp &= cursor != null && !cursor.starved();
     }
+    List<@Nullable Portion> portions = new ArrayList<>(cursors.size());
     for (Cursor cursor : cursors) {
+      portions.add(cursor == null ? null : cursor.finish());
       if (cursor != null) {
         cursor.progress.sparse = caughtUp && bytes < fetch.minBytes() * 3L / 4;
+        cursor.progress.modest = caughtUp && AnswerRoom.isModest(bytes);
       }
     }
-    answer.complete(this);
-  }
-
-  @Override
-  public synchronized boolean stillValid() {
-    boolean refused = routes().values().stream().anyMatch(Consumers.Refused.class::isInstance);
-    return cursors.stream().allMatch(cursor -> cursor == null || cursor.stillValid(refused));
-  }
-
-  @Override
-  public synchronized List<Fetch.Part> release() {
-    Map<String, Consumers.Route> routes = routes();
-    // Some clients drop the healthy partitions' events when one partition is refused.
-    boolean refused = routes.values().stream().anyMatch(Consumers.Refused.class::isInstance);
-    List<Fetch.Part> parts = new ArrayList<>(cursors.size());
-    for (int i = 0; i < cursors.size(); i++) {
-      Fetch.Want want = fetch.wants().get(i);
-      Cursor cursor = cursors.get(i);
-      Consumers.Route route = routes.get(want.partition().stream());
-      if (refused || cursor == null || route == null) {
-        Outcome outcome = refused ? Outcome.REFUSED : Outcome.NOT_LEADER;
-        parts.add(new Fetch.Part(want.partition(), outcome, -1, -1, -1, List.of()));
-      } else {
-        parts.add(cursor.release(route, fetch.reader().takesEmptyBatches(), path.replicas.meter));
-      }
-    }
-    return parts;
+    beats().forget(this);
+    path.lanes.leave(fetch, quick, bytes > 0);
+    path.room.leave(modest);
+    answer.complete(new GatheredAnswer(path, fetch, portions));
   }
 }

@@ -19,11 +19,12 @@ class PageBudgetTest {
     List<Page> pages = new ArrayList<>();
     List<Page> evicted = new ArrayList<>();
     for (int count = 1; count <= 12; count++) {
-      var page = new Page(new ViewPage(0, 1, ByteBuffer.allocate(100_000), List.of(), null), 1);
+      var page =
+          new Page(new ViewPage(0, 1, ByteBuffer.allocate(100_000), List.of(), null), 1, List.of());
       pages.add(page);
       budget.add(page, () -> true, () -> evicted.add(page));
       assertThat(evicted).isEqualTo(pages.subList(0, Math.max(0, count - 10)));
-      assertThat(pages.getFirst().keepsCopies()).isEqualTo(count <= 3);
+      assertThat(pages.getFirst().keepsCopies()).isEqualTo(count <= 2);
     }
     budget.dropSpent();
     assertThat(evicted).isEqualTo(pages);
