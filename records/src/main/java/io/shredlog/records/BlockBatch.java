@@ -7,17 +7,23 @@ import java.nio.ByteBuffer;
  * the sealing module knows what is inside, so {@link EventBatch} can't read one.
  */
 public final class BlockBatch {
-  /** For columns of numbers, which gain from entropy coding and little else. */
-  public static final ZstdCompressor NUMBERS =
-      new ZstdCompressor(zstd -> zstd.setLevel(1).setMinMatch(7).setHashLog(8));
+  /** For bytes that gain from entropy coding alone. It hardly looks for repeats. */
+  public static final ZstdCompressor LETTERS = tuned(7, 6);
 
-  /** For columns in which words recur. */
-  public static final ZstdCompressor TEXT =
-      new ZstdCompressor(zstd -> zstd.setLevel(1).setMinMatch(6).setHashLog(15));
+  /** For long repeats at short range. */
+  public static final ZstdCompressor RUNS = tuned(7, 12);
+
+  /** For text in which words recur. */
+  public static final ZstdCompressor WORDS = tuned(5, 16);
 
   private static final int CODEC = 6;
 
   private BlockBatch() {}
+
+  private static ZstdCompressor tuned(int leastMatch, int tableBits) {
+    return new ZstdCompressor(
+        zstd -> zstd.setLevel(1).setMinMatch(leastMatch).setHashLog(tableBits));
+  }
 
   public static boolean isBlock(ByteBuffer batch) {
     return BatchHeader.codec(batch) == CODEC;

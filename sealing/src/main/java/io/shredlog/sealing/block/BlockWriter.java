@@ -36,6 +36,7 @@ public final class BlockWriter {
   private final Directory directory = new Directory();
   private final ValueCutter cutter = new ValueCutter(directory);
   private final Nonce nonce = new Nonce();
+  private final TextCompressor text = new TextCompressor();
   private final Bytes frame = new Bytes();
   private final Bytes frames = new Bytes();
   private final Bytes block = new Bytes();
@@ -44,6 +45,7 @@ public final class BlockWriter {
   private final List<Section> sections = new ArrayList<>(List.of(new Section()));
   private int sectionCount;
 
+  private String policy = "";
   private List<byte[]> prefixes = List.of();
   private @Nullable OwnerFinder owners;
   private int count;
@@ -56,6 +58,10 @@ public final class BlockWriter {
 
   /** Forgets any open block. The events to come were sealed under these rules. */
   public BlockWriter begin(StreamRules rules) {
+    if (!policy.equals(rules.policy().text())) {
+      policy = rules.policy().text();
+      text.forget();
+    }
     prefixes =
         rules.policy().compiled().declared().stream()
             .flatMap(entity -> entity.idPrefixes().stream())
@@ -205,13 +211,14 @@ public final class BlockWriter {
 
   private void writeColumns(List<Section> used) {
     frames.clear();
-    for (Column.Frame alike : Column.FRAMES) {
+    for (List<Column> alike : Column.FRAMES) {
       frame.clear();
-      alike.columns().forEach(column -> gather(used, column, frame));
-      if (frame.size() > 0) {
-        alike.compressor().compress(frame, frames);
-      }
+      alike.forEach(column -> gather(used, column, frame));
+      BlockBatch.RUNS.compress(frame, frames);
     }
+    frame.clear();
+    gather(used, Column.TEXT, frame);
+    text.compress(frame, frames);
     block.putField(frames.array(), 0, frames.size());
     gather(used, Column.OPAQUE, block);
   }

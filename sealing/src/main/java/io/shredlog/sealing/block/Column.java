@@ -1,7 +1,5 @@
 package io.shredlog.sealing.block;
 
-import io.shredlog.records.BlockBatch;
-import io.shredlog.records.ZstdCompressor;
 import java.util.List;
 
 /**
@@ -25,15 +23,9 @@ enum Column {
   /** Ciphertexts and other key ids, which are not compressed. In the spine, nonces. */
   OPAQUE;
 
-  /** Neighbouring columns that are compressed together, since their bytes are alike. */
-  record Frame(ZstdCompressor compressor, List<Column> columns) {}
-
   static final List<Column> ALL = List.of(values());
 
-  static final List<Frame> FRAMES =
-      List.of(
-          new Frame(BlockBatch.TEXT, List.of(ORDER, PIECES, HEADERS, OWNERS)),
-          new Frame(BlockBatch.NUMBERS, List.of(SIZES)),
-          new Frame(BlockBatch.NUMBERS, List.of(DIGITS, KEYS)),
-          new Frame(BlockBatch.TEXT, List.of(TEXT)));
+  /** The columns before the text, in groups that are compressed together, being alike. */
+  static final List<List<Column>> FRAMES =
+      List.of(List.of(ORDER, PIECES, HEADERS, OWNERS), List.of(SIZES), List.of(DIGITS, KEYS));
 }

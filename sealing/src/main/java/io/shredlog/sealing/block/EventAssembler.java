@@ -79,6 +79,7 @@ final class EventAssembler {
     return ciphertext;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private int value(SectionReader from, byte[] out, int lengthAt) {
     int at = lengthAt + USUAL_LENGTH_BYTES;
     int place = at;
@@ -98,7 +99,9 @@ final class EventAssembler {
       piece.copyTo(out, at);
       at = scalar(piece, from, out, at + piece.length);
     } while (!piece.endsValue());
-    from.last = piece;
+    if (from.last != piece) {
+      from.last = piece;
+    }
     int end =
         piece.then == Piece.NO_VALUE
             ? Bytes.writeVarint(out, lengthAt, -1)

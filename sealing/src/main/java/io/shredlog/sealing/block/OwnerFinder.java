@@ -45,8 +45,8 @@ final class OwnerFinder {
 
   /** Writes the envelopes of the event that was just cut, all but their ciphertexts. */
   void write(byte[] bytes, Section section) {
-    if (!match(bytes) && learn(bytes)) {
-      match(bytes);
+    if (!match(bytes, section) && learn(bytes, section)) {
+      match(bytes, section);
     }
     int key = 0;
     int lastScalar = 0;
@@ -70,8 +70,8 @@ final class OwnerFinder {
   }
 
   /** Returns whether every key id was found. */
-  private boolean match(byte[] bytes) {
-    guess(bytes);
+  private boolean match(byte[] bytes, Section section) {
+    guess(bytes, section);
     if (found.length < directory.keyCount) {
       found = new long[2 * directory.keyCount];
     }
@@ -92,10 +92,10 @@ final class OwnerFinder {
     return all;
   }
 
-  private void guess(byte[] bytes) {
+  private void guess(byte[] bytes, Section section) {
     guessCount = 0;
     for (int scalar = 0; scalar < scalars.count(); scalar++) {
-      for (int left = cutter.before(scalar).idPrefixes; left != 0; left &= left - 1) {
+      for (int left = cutter.before(scalar, section).idPrefixes; left != 0; left &= left - 1) {
         int prefix = Integer.numberOfTrailingZeros(left);
         if (hash(bytes, scalar, prefix)) {
           if (3 * guessCount == guesses.length) {
@@ -110,10 +110,10 @@ final class OwnerFinder {
   }
 
   /** Tries the scalars of pieces that are still new. Returns whether any was a missing id. */
-  private boolean learn(byte[] bytes) {
+  private boolean learn(byte[] bytes, Section section) {
     boolean learnt = false;
     for (int scalar = 0; scalar < scalars.count(); scalar++) {
-      Piece piece = cutter.before(scalar);
+      Piece piece = cutter.before(scalar, section);
       if (piece.idTrials < MOST_TRIALS) {
         piece.idTrials++;
         for (int prefix = 0; prefix < prefixes.length; prefix++) {

@@ -2,13 +2,12 @@ package io.shredlog.sealing.block;
 
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Cursor;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A piece of a template: fixed bytes of a sealed value, the holes among them, and the kind of
  * scalar that follows. A value is a chain of pieces, so a list of any length, an optional member or
- * another order of members needs only a few more of them. Equal if their stored forms are.
+ * another order of members needs only a few more of them.
  */
 final class Piece {
   // What follows the fixed bytes.
@@ -39,6 +38,9 @@ final class Piece {
 
   /** Its place among its type's pieces in the block. */
   int number;
+
+  /** The next piece that the writer finds under the same hash. */
+  @Nullable Piece sameHash;
 
   /** The piece that followed it last time, and is expected to again. */
   @Nullable Piece next;
@@ -100,7 +102,7 @@ final class Piece {
         return false;
       }
     }
-    return (Words.get(value, at + n) & ~(-1L << (Byte.SIZE * (length - n)))) == Words.get(bytes, n);
+    return Words.getFirst(value, at + n, length - n) == Words.get(bytes, n);
   }
 
   void copyTo(byte[] out, int at) {
@@ -109,18 +111,5 @@ final class Piece {
 
   boolean endsValue() {
     return then >= END;
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return other instanceof Piece that
-        && then == that.then
-        && Arrays.equals(bytes, that.bytes)
-        && Arrays.equals(holes, that.holes);
-  }
-
-  @Override
-  public int hashCode() {
-    return 31 * (31 * Arrays.hashCode(bytes) + Arrays.hashCode(holes)) + then;
   }
 }

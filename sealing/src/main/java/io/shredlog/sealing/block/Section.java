@@ -1,13 +1,15 @@
 package io.shredlog.sealing.block;
 
 import io.shredlog.records.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One entity type's columns and pieces in the block being written. Kept for reuse. */
 final class Section {
+  private static final int HASH_BITS = 10;
+
   final Bytes order = new Bytes();
   final Bytes headers = new Bytes();
   final Bytes owners = new Bytes();
@@ -29,14 +31,16 @@ final class Section {
   int run;
 
   private final Bytes definitions = new Bytes();
-  private final Map<Piece, Piece> pieces = new HashMap<>();
+  private final @Nullable Piece[] byHash = new Piece[1 << HASH_BITS];
+  private final List<Piece> numbered = new ArrayList<>();
   private final List<Bytes> columns =
       List.of(order, definitions, headers, owners, sizes, digits, keys, text, opaque);
 
   void reset(byte[] type) {
     this.type = type;
     columns.forEach(Bytes::clear);
-    pieces.clear();
+    Arrays.fill(byHash, null);
+    numbered.clear();
     last = Piece.origin();
     key = Piece.origin();
     run = 0;
@@ -54,17 +58,24 @@ final class Section {
     return columns.stream().mapToLong(column -> column.array().length).sum();
   }
 
-  int pieceCount() {
-    return pieces.size();
+  Piece piece(int number) {
+    return numbered.get(number);
   }
 
-  /** The block's piece that equals this one, which is added if there is none. */
-  Piece intern(Piece piece) {
-    Piece known = pieces.putIfAbsent(piece, piece);
-    if (known != null) {
-      return known;
-    }
-    piece.number = pieces.size() - 1;
+  int pieceCount() {
+    return numbered.size();
+  }
+
+  /** The first of the pieces that may have this hash. */
+  @Nullable Piece withHash(long hash) {
+    return byHash[(int) (hash >>> -HASH_BITS)];
+  }
+
+  Piece define(Piece piece, long hash) {
+    piece.sameHash = withHash(hash);
+    byHash[(int) (hash >>> -HASH_BITS)] = piece;
+    piece.number = numbered.size();
+    numbered.add(piece);
     piece.write(definitions);
     return piece;
   }

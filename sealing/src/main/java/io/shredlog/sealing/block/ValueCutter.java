@@ -15,6 +15,9 @@ final class ValueCutter {
   /** Numbers share fewer leading bytes by chance, and saying so costs more than it saves. */
   private static final int LEAST_SHARED = 3;
 
+  /** After that many pieces of one hash, it is quicker to define another. */
+  private static final int MOST_TRIES = 16;
+
   private static final int NONE = -1;
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
@@ -24,7 +27,8 @@ final class ValueCutter {
   /** The last value's scalars, after its key. */
   final Scalars scalars = new Scalars();
 
-  private Piece[] before = new Piece[64];
+  // The number of the piece before each.
+  private int[] before = new int[64];
 
   private final Directory directory;
   private int hole;
@@ -36,9 +40,9 @@ final class ValueCutter {
     this.directory = directory;
   }
 
-  /** The piece before one of the value's scalars. */
-  Piece before(int scalar) {
-    return before[scalar];
+  /** The piece before one of the scalars. */
+  Piece before(int scalar, Section section) {
+    return scalar == Scalars.KEY ? section.key : section.piece(before[scalar]);
   }
 
   /** A length of -1 is a null. The array has slack after the value. */
@@ -47,6 +51,7 @@ final class ValueCutter {
     int end = start + length;
     int at = start;
     hole = 0;
+    section.text.reserve(length + Words.SLACK);
     Piece last = section.last;
     do {
       Piece piece = pieceAfter(last, bytes, at, end, at == start, section);
@@ -60,23 +65,26 @@ final class ValueCutter {
       at = scalarEnd;
       last = piece;
     } while (!last.endsValue());
-    section.last = last;
+    // Storing a reference costs a memory fence under some collectors.
+    if (section.last != last) {
+      section.last = last;
+    }
   }
 
   private Piece pieceAfter(
       Piece last, byte[] bytes, int at, int end, boolean first, Section section) {
     if (scalars.count() < MOST_SCALARS) {
-      if (last.next != null && fits(last.next, bytes, at, end)) {
+      if (last.next != null && fits(last.next, bytes, at, end, section.text)) {
         return last.next;
       }
-      if (last.earlierNext != null && fits(last.earlierNext, bytes, at, end)) {
+      if (last.earlierNext != null && fits(last.earlierNext, bytes, at, end, section.text)) {
         return last.earlierNext;
       }
     }
-    return section.intern(find(bytes, at, end, first, section));
+    return find(bytes, at, end, first, section);
   }
 
-  private boolean fits(Piece piece, byte[] bytes, int at, int end) {
+  private boolean fits(Piece piece, byte[] bytes, int at, int end, Bytes text) {
     int after = at + piece.length;
     if (piece.then == Piece.NO_VALUE) {
       return end < at;
@@ -86,7 +94,7 @@ final class ValueCutter {
     }
     scalarEnd =
         switch (piece.then) {
-          case Piece.STRING -> bytes[after] == '"' ? afterString(bytes, after, end) : NONE;
+          case Piece.STRING -> bytes[after] == '"' ? afterString(bytes, after, end, text) : NONE;
           case Piece.NUMBER -> afterNumber(bytes, after, end);
           case Piece.BOOLEAN -> afterBoolean(bytes, after, end);
           case Piece.END -> after == end && takesLastHole(piece) ? end : NONE;
@@ -114,46 +122,73 @@ final class ValueCutter {
   /** Reads the piece that starts here, with no guess to go by. */
   private Piece find(byte[] bytes, int start, int end, boolean first, Section section) {
     if (end < start) {
-      return piece(bytes, start, start, Piece.NO_VALUE, start);
+      return piece(bytes, start, start, Piece.NO_VALUE, start, section);
     }
     if (scalars.count() == MOST_SCALARS
         || section.pieceCount() >= MOST_PIECES
         || (first && directory.holeInts == 0 && !startsAsJson(bytes, start, end))) {
-      return piece(bytes, start, start, Piece.REST, end);
+      return piece(bytes, start, start, Piece.REST, end, section);
     }
     for (int at = start; at < end; ) {
       byte next = bytes[at];
       if (next == '"') {
-        int after = afterString(bytes, at, end);
+        int after = afterString(bytes, at, end, section.text);
         if (after == NONE) {
-          return piece(bytes, start, at, Piece.REST, end);
+          return piece(bytes, start, at, Piece.REST, end, section);
         }
         int colon = afterSpace(bytes, after, end);
         if (colon == end || bytes[colon] != ':') {
-          return piece(bytes, start, at, Piece.STRING, after);
+          return piece(bytes, start, at, Piece.STRING, after, section);
         }
         at = colon;
       } else if (next >= '-' && next <= '9') {
-        return piece(bytes, start, at, Piece.NUMBER, afterNumber(bytes, at, end));
+        return piece(bytes, start, at, Piece.NUMBER, afterNumber(bytes, at, end), section);
       } else if ((next == 't' || next == 'f') && afterBoolean(bytes, at, end) != NONE) {
-        return piece(bytes, start, at, Piece.BOOLEAN, afterBoolean(bytes, at, end));
+        return piece(bytes, start, at, Piece.BOOLEAN, afterBoolean(bytes, at, end), section);
       }
       at++;
     }
-    return piece(bytes, start, end, Piece.END, end);
+    return piece(bytes, start, end, Piece.END, end, section);
   }
 
-  private Piece piece(byte[] bytes, int start, int end, int then, int scalarEnd) {
+  /** The section's piece for these bytes and holes, which is defined if it is new. */
+  private Piece piece(byte[] bytes, int start, int end, int then, int scalarEnd, Section section) {
     this.scalarEnd = scalarEnd;
+    long hash = hash(bytes, start, end) + then;
     int last = hole;
-    while (last < directory.holeInts && (then >= Piece.END || directory.holes[last] < scalarEnd)) {
-      last += 2;
+    int[] holes = directory.holes;
+    for (; last < directory.holeInts && (then >= Piece.END || holes[last] < scalarEnd); last += 2) {
+      hash = mix(hash, (long) (holes[last] - start) << Integer.SIZE ^ holes[last + 1]);
     }
-    int[] holes = last == hole ? Piece.NO_HOLES : Arrays.copyOfRange(directory.holes, hole, last);
-    for (int n = 0; n < holes.length; n += 2) {
-      holes[n] -= start;
+    hash = mix(hash, 0);
+    Piece known = section.withHash(hash);
+    for (int tries = 0; known != null && tries < MOST_TRIES; known = known.sameHash, tries++) {
+      if (known.then == then
+          && known.length == end - start
+          && known.holes.length == last - hole
+          && known.isAt(bytes, start)
+          && hasHoles(known, start)) {
+        return known;
+      }
     }
-    return new Piece(bytes, start, end - start, then, holes);
+    int[] own = last == hole ? Piece.NO_HOLES : Arrays.copyOfRange(holes, hole, last);
+    for (int n = 0; n < own.length; n += 2) {
+      own[n] -= start;
+    }
+    return section.define(new Piece(bytes, start, end - start, then, own), hash);
+  }
+
+  private static long hash(byte[] bytes, int start, int end) {
+    long hash = 0;
+    int at = start;
+    for (; at + Long.BYTES <= end; at += Long.BYTES) {
+      hash = mix(hash, Words.get(bytes, at));
+    }
+    return mix(hash, Words.getFirst(bytes, at, end - at));
+  }
+
+  private static long mix(long hash, long word) {
+    return (Long.rotateLeft(hash, 29) ^ word) * 0x9e3779b97f4a7c15L;
   }
 
   private void deal(Piece piece, byte[] bytes, int start, Section section) {
@@ -161,7 +196,7 @@ final class ValueCutter {
     switch (piece.then) {
       case Piece.STRING -> {
         section.sizes.putVarint(length - 2L);
-        section.text.put(bytes, start + 1, length - 2);
+        section.text.setSize(section.text.size() + length - 2);
         note(piece, start + 1, length - 2);
       }
       case Piece.NUMBER -> {
@@ -206,7 +241,7 @@ final class ValueCutter {
     if (scalar == before.length) {
       before = Arrays.copyOf(before, 2 * scalar);
     }
-    before[scalar] = piece;
+    before[scalar] = piece.number;
     scalars.add(start, length);
   }
 
@@ -223,9 +258,14 @@ final class ValueCutter {
     return at;
   }
 
-  private static int afterString(byte[] bytes, int start, int end) {
+  /** Also copies the string's content to the room after the text, in case it is a scalar. */
+  private static int afterString(byte[] bytes, int start, int end, Bytes text) {
+    byte[] copy = text.array();
+    int shift = text.size() - (start + 1);
     for (int at = start + 1; at < end; ) {
-      long word = Words.get(bytes, at) ^ (ONES * '"');
+      long word = Words.get(bytes, at);
+      Words.set(copy, at + shift, word);
+      word ^= ONES * '"';
       long quotes = (word - ONES) & ~word & HIGH_BITS;
       if (quotes == 0) {
         at += Long.BYTES;

@@ -18,6 +18,11 @@ final class Words {
     return (long) LITTLE.get(bytes, at);
   }
 
+  /** Fewer than eight bytes, and zeros above them. */
+  static long getFirst(byte[] bytes, int at, int count) {
+    return get(bytes, at) & ~(-1L << (Byte.SIZE * count));
+  }
+
   static void set(byte[] bytes, int at, long word) {
     LITTLE.set(bytes, at, word);
   }
