@@ -62,6 +62,9 @@ public interface Ledger {
    */
   CompletableFuture<Boolean> renewFor(String holder, long position);
 
+  /** The position of the last tombstone. */
+  CompletableFuture<Long> end();
+
   /** Everyone through this position is {@code key-destroyed}. */
   CompletableFuture<Long> keyDestroyedThrough();
 

@@ -92,6 +92,23 @@ public final class ShardKeyring implements AutoCloseable {
     return false;
   }
 
+  /** Whether both keyrings give a slot's leaf, and the same one. */
+  public boolean sharesLeaf(ShardKeyring other, long slot) {
+    long leaf = Address.leafOf(shard, slot);
+    Page page = pageAbove(leaf);
+    Page otherPage = other.pageAbove(leaf);
+    while (page != null && otherPage != null) {
+      Cover leaves = page.leavesOf(leaf);
+      Cover others = otherPage.leavesOf(leaf);
+      boolean same =
+          leaves != null && others != null && leaves.sharesLeaf(others, branchTo(leaf, 0));
+      if (page.stillHas(leaf, leaves) && otherPage.stillHas(leaf, others)) {
+        return same;
+      }
+    }
+    return false;
+  }
+
   /** Forgets a slot's leaf, in this memory alone. Idempotent. */
   public void puncture(long slot) {
     long leaf = Address.leafOf(shard, slot);

@@ -4,7 +4,10 @@ import io.shredlog.keeper.KeyInspector;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A node's view of the key registry. Thread-safe.
@@ -66,6 +69,21 @@ public interface Keys {
    * still have a key until their erasure is {@code key-destroyed}.
    */
   CompletableFuture<byte[]> confirm(KeyBatch batch);
+
+  /**
+   * Begins to trace this node's bulk look-ups. The result, when asked, gives marks that stand for
+   * every key which they have had since, from a cache or not; or none, if it lost track.
+   */
+  Supplier<Optional<List<TableMark>>> trace();
+
+  /** Zeroes the keys that bulk look-ups have cached, and gives back their memory. */
+  void dropBulkKeys();
+
+  /**
+   * Has each shard's leader check all its rows, and whether it still has those of the marks. All
+   * who name the same occasion share one check, which begins after the first of them asks.
+   */
+  CompletableFuture<KeyProof> prove(String occasion, List<TableMark> marks);
 
   /** The same question as {@link #confirm}, for an operator who is waiting. */
   KeyInspector inspector();

@@ -73,7 +73,7 @@ public final class MigrationService {
     loop.execute(() -> crew = started);
     started.start();
     new Reconciler(node, loop, histories).start();
-    new Foreman(node, loop, histories).start();
+    new Foreman(node, loop, histories, jobs).start();
     new Patrol(node.env(), loop, histories, shipping, this::isRetiring).start();
     new Scrubber(node, loop, keys, histories).start();
     new EmptyCopies(node, loop, keys, histories).start();

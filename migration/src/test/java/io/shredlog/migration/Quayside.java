@@ -57,6 +57,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -77,6 +78,12 @@ final class Quayside {
 
   /** Changes what the key shards are heard to say when retirement asks them. */
   UnaryOperator<byte[]> hearsay = UnaryOperator.identity();
+
+  /** Whether audits can tell where their keys came from. Those of release 0.1.0 could not. */
+  boolean tracing = true;
+
+  /** Each log node's view of the key registry. */
+  final Map<NodeId, Keys> keys = new HashMap<>();
 
   /** Changes what every node's router decides. */
   UnaryOperator<Consumers.View> misrouting = UnaryOperator.identity();
@@ -102,6 +109,7 @@ final class Quayside {
       return Optional.empty();
     }
     Keys keys = KeyService.start(node);
+    this.keys.put(node.self().id(), keys);
     ErasureService.start(node, keys.inspector());
     MigrationService migration = MigrationService.create(node, withHearsay(keys));
     Partitions partitions =
@@ -141,9 +149,13 @@ final class Quayside {
   private Keys withHearsay(Keys keys) {
     InvocationHandler handler =
         (_, method, arguments) ->
-            method.getName().equals("confirm")
-                ? keys.confirm((KeyBatch) arguments[0]).thenApply(answers -> hearsay.apply(answers))
-                : method.invoke(keys, arguments);
+            switch (method.getName()) {
+              case "confirm" ->
+                  keys.confirm((KeyBatch) arguments[0])
+                      .thenApply(answers -> hearsay.apply(answers));
+              case "trace" -> tracing ? keys.trace() : (Supplier<Optional<?>>) Optional::empty;
+              default -> method.invoke(keys, arguments);
+            };
     return (Keys)
         Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);
   }

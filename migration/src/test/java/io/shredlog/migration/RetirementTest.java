@@ -38,6 +38,7 @@ class RetirementTest {
   @Test
   void aKeyThatOnlyCachesStillHaveStopsTheDeletion() {
     var quayside = new Quayside(51, 1);
+    quayside.tracing = false;
     quayside.append(0, Orders.history(0, 200, 50));
     quayside.readers(Orders.POLICY).writers().backfill().cutover();
     quayside.hearsay = answers -> all(answers, KeyInspector.NEVER_HAD_KEY);
@@ -51,6 +52,7 @@ class RetirementTest {
   @Test
   void anErasedPersonWhoseKeyStillUnwrapsRaisesAnAlarmAndDelaysTheDeletion() {
     var quayside = new Quayside(52, 1);
+    quayside.tracing = false;
     quayside.append(0, Orders.history(0, 200, 50));
     quayside
         .readers(Orders.POLICY)

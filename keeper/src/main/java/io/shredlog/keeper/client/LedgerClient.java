@@ -111,6 +111,11 @@ public final class LedgerClient implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Long> end() {
+    return progress().thenApply(LedgerQueries.Progress::end);
+  }
+
+  @Override
   public CompletableFuture<Long> keyDestroyedThrough() {
     return progress().thenApply(LedgerQueries.Progress::keyDestroyed);
   }

@@ -90,6 +90,23 @@ public final class Cover {
     return heightOfCover(index) >= 0;
   }
 
+  /** Whether both covers give a leaf, and the same one. Equal nodes above it save the hashes. */
+  public boolean sharesLeaf(Cover other, int index) {
+    int height = heightOfCover(index);
+    if (height >= 0 && other.has((WIDTH + index) >> height)) {
+      int at = offsetOf((WIDTH + index) >> height);
+      int otherAt = other.offsetOf((WIDTH + index) >> height);
+      return Arrays.equals(seeds, at, at + SEED_BYTES, other.seeds, otherAt, otherAt + SEED_BYTES);
+    }
+    byte[] both = new byte[2 * SEED_BYTES];
+    boolean same =
+        leaf(index, both, 0)
+            && other.leaf(index, both, SEED_BYTES)
+            && Arrays.equals(both, 0, SEED_BYTES, both, SEED_BYTES, both.length);
+    Crypto.wipe(both);
+    return same;
+  }
+
   /** Punctures a leaf, and gives its seed for the last time; null if it was already punctured. */
   public byte @Nullable [] take(int index) {
     int height = heightOfCover(index);

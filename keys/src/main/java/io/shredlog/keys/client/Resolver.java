@@ -4,13 +4,16 @@ import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keys.KeyProof;
 import io.shredlog.keys.KeyTables;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.keys.Keys;
+import io.shredlog.keys.TableMark;
 import io.shredlog.keys.client.ShardClient.Part;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.shard.Answers;
 import io.shredlog.keys.shard.HostedShards;
+import io.shredlog.keys.shard.Prover;
 import io.shredlog.keys.shard.Question;
 import io.shredlog.keys.table.KeyCache;
 import io.shredlog.keys.table.ReadAhead;
@@ -21,8 +24,10 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +45,8 @@ public final class Resolver implements Keys {
   private final Warmer warmer;
   private final LeasedCache liveCache;
   private final LeasedCache bulkCache;
+  private final KeySources sources;
+  private final Prover prover;
   private final CompletableFuture<PersonHasher> hasher;
   private final LongAdder cacheMisses = new LongAdder();
 
@@ -55,7 +62,9 @@ public final class Resolver implements Keys {
     this.warmer = new Warmer(node, this::warm);
     this.hasher = view.met().thenApply(identity -> new PersonHasher(identity.hashKey()));
     view.addKeyHolder(liveCache);
-    view.addKeyHolder(bulkCache);
+    this.sources = new KeySources(hosted, bulkCache, node.settings().keyShards());
+    this.prover = new Prover(node, view);
+    view.addKeyHolder(sources);
   }
 
   @Override
@@ -101,6 +110,21 @@ public final class Resolver implements Keys {
   public CompletableFuture<byte[]> confirm(KeyBatch batch) {
     long[] ids = idsOf(batch);
     return threads.bulk().compose(() -> inspect(ids, Urgency.BULK));
+  }
+
+  @Override
+  public Supplier<Optional<List<TableMark>>> trace() {
+    return sources.trace();
+  }
+
+  @Override
+  public void dropBulkKeys() {
+    sources.wipe();
+  }
+
+  @Override
+  public CompletableFuture<KeyProof> prove(String occasion, List<TableMark> marks) {
+    return prover.prove(occasion, marks);
   }
 
   @Override
@@ -213,7 +237,9 @@ public final class Resolver implements Keys {
         batch.secretKeys(),
         entry -> {
           batch.setLive(entry);
-          remember(batch, entry, cache, admission);
+          if (urgency == Urgency.LIVE) {
+            remember(batch, entry, cache, admission);
+          }
         });
   }
 
@@ -268,10 +294,11 @@ public final class Resolver implements Keys {
         throw Refusal.unavailable("Key shards are being recovered. Try again.");
       }
       for (Part part : parts) {
+        boolean keep = !cache.equals(bulkCache) || sources.note(part.answers().mark());
         for (int i = 0; i < part.indexes().length; i++) {
           int entry = part.indexes()[i];
           // An erasure may have overtaken the reply.
-          if (!markIfErased(batch, entry) && take(part.answers(), i, batch, entry)) {
+          if (!markIfErased(batch, entry) && take(part.answers(), i, batch, entry) && keep) {
             remember(batch, entry, cache.keys(), admission);
           }
         }

@@ -18,6 +18,7 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Release;
+import io.shredlog.runtime.Repeat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerView {
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
+  private static final Duration CATCH_UP = Duration.ofSeconds(5);
   private static final Duration TAKEOVER_POLL = Duration.ofMillis(500);
 
   private final Ledger ledger;
@@ -104,6 +106,19 @@ public final class LedgerView {
                           }
                         })
                     .thenApply(_ -> keyring));
+  }
+
+  /** Completes once this node has applied every tombstone that anyone had before the call. */
+  public CompletableFuture<Void> reachEnd() {
+    return ledger
+        .end()
+        .thenCompose(
+            end ->
+                Repeat.until(
+                    loop,
+                    CATCH_UP,
+                    () -> position >= end,
+                    "This node is behind the ledger. Try again."));
   }
 
   /** Completes once the keepers have first answered. */

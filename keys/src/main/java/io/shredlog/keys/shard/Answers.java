@@ -2,18 +2,21 @@ package io.shredlog.keys.shard;
 
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
+import io.shredlog.keys.TableMark;
 import io.shredlog.runtime.Codec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard says of each id in a {@link Question}: one byte and then, unless it was an
  * inspection, room for a key or a ledger position. The first byte of all is the size of each
- * answer.
+ * answer. Answers that may have keys end with the mark of their table, except from release 0.1.0.
  */
 public record Answers(byte[] bytes) {
   static final Codec<Answers> CODEC = Codec.of(Answers::bytes, Answers::new);
 
+  private static final int MARK_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
   private static final Verdict[] VERDICTS = Verdict.values();
 
   /** Ordinals are sent, so new verdicts go last. */
@@ -29,11 +32,13 @@ public record Answers(byte[] bytes) {
   }
 
   static Answers blank(Question question) {
-    return blank(question.size(), question.kind() == Question.Kind.INSPECT ? 1 : 1 + KEY_SIZE);
+    return question.kind() == Question.Kind.INSPECT
+        ? blank(question.size(), 1, 0)
+        : blank(question.size(), 1 + KEY_SIZE, MARK_BYTES);
   }
 
-  private static Answers blank(int count, int bytesEach) {
-    byte[] bytes = new byte[1 + count * bytesEach];
+  private static Answers blank(int count, int bytesEach, int markBytes) {
+    byte[] bytes = new byte[1 + count * bytesEach + markBytes];
     bytes[0] = (byte) bytesEach;
     return new Answers(bytes);
   }
@@ -51,9 +56,19 @@ public record Answers(byte[] bytes) {
     return ByteBuffer.wrap(bytes).getLong(keyAt(index));
   }
 
+  /** Stands for the rows that the keys came from. */
+  public @Nullable TableMark mark() {
+    var in = ByteBuffer.wrap(bytes).position(bytes.length - markBytes());
+    return in.hasRemaining()
+        ? new TableMark(in.getInt(), in.getLong(), in.getInt(), in.getLong())
+        : null;
+  }
+
   /** Takes some answers out, and zeroes them here. */
   public Answers take(int first, int count) {
-    Answers part = blank(count, bytes[0]);
+    int markBytes = markBytes();
+    Answers part = blank(count, bytes[0], markBytes);
+    System.arraycopy(bytes, bytes.length - markBytes, part.bytes, startOf(count), markBytes);
     System.arraycopy(bytes, startOf(first), part.bytes, startOf(0), count * bytes[0]);
     Arrays.fill(bytes, startOf(first), startOf(first + count), (byte) 0);
     return part;
@@ -71,6 +86,18 @@ public record Answers(byte[] bytes) {
   void setErased(int index, long position) {
     set(index, Verdict.ERASED);
     ByteBuffer.wrap(bytes).putLong(keyAt(index), position);
+  }
+
+  void setMark(TableMark mark) {
+    var out = ByteBuffer.wrap(bytes).position(bytes.length - markBytes());
+    if (out.hasRemaining()) {
+      out.putInt(mark.shard()).putLong(mark.copy()).putInt(mark.rows()).putLong(mark.chain());
+    }
+  }
+
+  // A mark is shorter than an answer with a key.
+  private int markBytes() {
+    return (bytes.length - 1) % bytes[0];
   }
 
   private int startOf(int index) {

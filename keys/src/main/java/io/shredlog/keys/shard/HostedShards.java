@@ -12,17 +12,22 @@ import io.shredlog.consensus.Replica;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.TableMark;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The key shard replicas on this node. Thread-safe. */
@@ -40,6 +45,7 @@ public final class HostedShards implements LeaseHolder.Sink {
   private final NodeContext node;
   private final LedgerView view;
   private final AtomicReferenceArray<ShardMachine> shards;
+  private final AtomicLong departures = new AtomicLong();
 
   public HostedShards(NodeContext node, LedgerView view) {
     this.node = node;
@@ -52,6 +58,7 @@ public final class HostedShards implements LeaseHolder.Sink {
     Env env = node.env();
     view.addKeyHolder(this);
     new Questions(node, view, this).serve();
+    new Prover(node, view).serve(this);
     node.hosting().register(GroupKind.KEY_SHARD, this::open);
     env.threads().controlLoop().every(TEND_EVERY, () -> forEach(this::tend));
     env.threads().controlLoop().every(WEIGH_EVERY, this::weigh);
@@ -81,6 +88,22 @@ public final class HostedShards implements LeaseHolder.Sink {
           }
           return found;
         });
+  }
+
+  /** Gives, later, marks for all that was unwrapped here meanwhile, unless the tables changed. */
+  public Supplier<Optional<List<TableMark>>> trace() {
+    long departed = departures.get();
+    List<ShardTable> before = tables();
+    return () ->
+        before.equals(tables()) && departed == departures.get()
+            ? Optional.of(before.stream().map(ShardTable::mark).toList())
+            : Optional.empty();
+  }
+
+  private List<ShardTable> tables() {
+    var tables = new ArrayList<ShardTable>();
+    forEach(shard -> tables.add(shard.table()));
+    return tables;
   }
 
   public boolean hosts(int shard) {
@@ -154,7 +177,11 @@ public final class HostedShards implements LeaseHolder.Sink {
   private Hosting.Hosted open(Placement placement, boolean foundedOnThisDisk) {
     var shard =
         new ShardMachine(
-            placement.number(), view, node.env().threads().disk(), node.env().clock().nanos());
+            placement.number(),
+            view,
+            node.env().threads().disk(),
+            node.env().entropy(),
+            node.env().clock().nanos());
     var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, shard);
     Replica<?> replica = node.groups().open(spec);
     replica.loop().execute(() -> shards.set(shard.number(), shard));
@@ -170,6 +197,7 @@ public final class HostedShards implements LeaseHolder.Sink {
             .loop()
             .compose(
                 () -> {
+                  departures.incrementAndGet();
                   shards.compareAndSet(shard.number(), shard, null);
                   shard.close();
                   return replica.delete();

@@ -104,6 +104,7 @@ final class Inquiry {
       answers.wipe();
       throw notReady();
     }
+    answers.setMark(table.mark());
     return answers;
   }
 

@@ -9,6 +9,7 @@ import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
+import io.shredlog.runtime.Entropy;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
@@ -29,6 +30,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private final int number;
   private final LedgerView view;
   private final Executor helper;
+  private final Entropy entropy;
   private final HeldKeyring keyring;
   private volatile Regulars regulars = new Regulars();
   private volatile ShardTable table = new ShardTable();
@@ -38,11 +40,13 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private long restUntilNanos;
   private @Nullable Timer feed;
 
-  ShardMachine(int number, LedgerView view, Executor helper, long nowNanos) {
+  ShardMachine(int number, LedgerView view, Executor helper, Entropy entropy, long nowNanos) {
     this.restUntilNanos = nowNanos;
     this.number = number;
     this.helper = helper;
+    this.entropy = entropy;
     table.prepareOn(helper);
+    table.name(number, entropy.nextLong());
     this.view = view;
     this.keyring = new HeldKeyring(number, view, () -> table);
   }
@@ -217,6 +221,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
       regulars = new Regulars();
     }
     next.prepareOn(helper);
+    next.name(number, entropy.nextLong());
     table = next;
     forgetSlotsDestroyedSince(epoch);
     keyring.recheck();

@@ -8,6 +8,8 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
+import io.shredlog.keys.TableMark;
+import io.shredlog.keys.table.IdHash;
 import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.keys.table.RowTable;
 import io.shredlog.runtime.Sha256;
@@ -47,10 +49,35 @@ public final class ShardTable {
   private volatile long nextSlot;
   private volatile long erasedThrough;
   private volatile long registry;
+  // Invariant: it covers every row that can be found.
+  private volatile TableMark mark = new TableMark(0, 0, 0, 0);
 
   /** The person's newest row, or {@link RowTable#ABSENT}. */
   public int find(long hi, long lo) {
     return rows.find(hi, lo);
+  }
+
+  /** Names this copy in its marks, before anyone reads it. */
+  void name(int shard, long copy) {
+    mark = new TableMark(shard, copy, mark.rows(), mark.chain());
+  }
+
+  /** Stands for every row that has been found so far. */
+  TableMark mark() {
+    return mark;
+  }
+
+  /** The chain of the rows below {@code to}, given that of the rows below {@code from}. */
+  long chain(long before, int from, int to) {
+    return chain(before, rows.copy(from, to - from), 0, (to - from) * ROW_BYTES);
+  }
+
+  private static long chain(long before, byte[] bytes, int offset, int length) {
+    long chain = before;
+    for (int at = offset; at < offset + length; at += Long.BYTES) {
+      chain = IdHash.of(chain, (long) LONGS.get(bytes, at));
+    }
+    return chain;
   }
 
   void prepareOn(Executor executor) {
@@ -222,6 +249,9 @@ public final class ShardTable {
     if (slot >= nextSlot) {
       nextSlot = slot + 1;
     }
+    TableMark last = mark;
+    long chain = chain(last.chain(), row, offset, ROW_BYTES);
+    mark = new TableMark(last.shard(), last.copy(), last.rows() + 1, chain);
     rows.append(row, offset);
   }
 }

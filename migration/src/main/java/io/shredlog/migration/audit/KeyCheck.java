@@ -3,30 +3,35 @@ package io.shredlog.migration.audit;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keys.KeyProof;
 import io.shredlog.keys.Keys;
+import io.shredlog.keys.TableMark;
 import io.shredlog.log.StoredEvents;
 import io.shredlog.log.StoredPage;
+import io.shredlog.migration.history.Build;
 import io.shredlog.migration.history.History;
-import io.shredlog.migration.history.KeyIdFile;
 import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
 import io.shredlog.records.EventBatch;
-import io.shredlog.runtime.DiskFile;
-import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Repeat;
-import io.shredlog.runtime.StoredFormat.DamagedException;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Asks the key shards, past all caches and with tombstones aside, about everyone in a range. Before
- * the plaintext goes, each living person must have a key, and no erased person may.
+ * Before the plaintext goes, each living person in a range must have a key, and no erased person
+ * may. The shards prove that for a whole partition, given the tables that its audits had their keys
+ * from. Failing that, they are asked about each person, past all caches and with tombstones aside.
  */
 public final class KeyCheck {
   private static final int IDS_PER_QUESTION = 16_384;
@@ -51,38 +56,69 @@ public final class KeyCheck {
     this.bulk = node.env().threads().bulk();
   }
 
+  /** The ranges that need no further check. It fails as {@link #everyKeyExists} does. */
+  public CompletableFuture<BitSet> provenRanges(History history, Build build) {
+    var traced = new BitSet();
+    IntStream.range(0, build.ranges().size())
+        .filter(index -> build.ranges().get(index).traced())
+        .forEach(traced::set);
+    return prove(history, build.keySources(), SETTLING_TRIES)
+        .thenApply(proof -> proof.holds() ? traced : new BitSet());
+  }
+
+  private CompletableFuture<KeyProof> prove(History history, List<TableMark> marks, int triesLeft) {
+    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    if (migration == null || migration.stage() != Stage.CHECKING) {
+      return CompletableFuture.failedFuture(Refusal.conflict("Retirement is not under way here."));
+    }
+    // The last entry was made no sooner than this attempt at retirement began.
+    String occasion = history.streamId() + "@" + migration.journal().getLast().epochMillis();
+    return keys.prove(occasion, marks)
+        .thenCompose(
+            proof ->
+                proof.lingering() == 0
+                    ? CompletableFuture.completedFuture(proof)
+                    : settle(history, triesLeft)
+                        .thenCompose(_ -> prove(history, marks, triesLeft - 1)));
+  }
+
   /**
    * Whether every living person in the file has a key. It raises an alarm, and fails as
    * unavailable, for as long as an erased person's key can be unwrapped.
    */
   public CompletableFuture<Boolean> everyKeyExists(History history, RangeRef file) {
+    return prove(history, List.of(), SETTLING_TRIES)
+        .thenCompose(
+            proof ->
+                proof.keyless().size() >= KeyProof.MOST_KEYLESS
+                    ? Repeat.STOP
+                    : everyKeyExists(history, file, proof.keyless()));
+  }
+
+  /** The replicas may still unwrap the {@code doomed} keys, but the keepers no longer can. */
+  private CompletableFuture<Boolean> everyKeyExists(
+      History history, RangeRef file, List<KeyId> doomed) {
     return history
         .partition()
         .largeEvents()
         .run(
             bulk,
             limit -> {
-              if (keys.keysWereLost()) {
-                return everyEnvelopeOpens(history, file, limit)
-                    .thenCompose(
-                        opens ->
-                            opens
-                                ? confirmAll(
-                                    history, envelopes(history, file, limit, new Opening()))
-                                : Repeat.STOP);
+              if (keys.keysWereLost() || wasTraced(history, file)) {
+                keys.dropBulkKeys();
+                return confirmAll(history, doomed, envelopes(history, file, limit, new Opening()))
+                    .thenComposeAsync(
+                        exist -> exist ? everyEnvelopeOpens(history, file, limit) : Repeat.STOP,
+                        bulk);
               }
-              DiskFile kept = history.shelf().openKeyIds(file).orElse(null);
-              if (kept == null) {
-                return confirmAll(history, envelopes(history, file, limit, new Opening()));
-              }
-              return confirmAll(history, new KeyIdFile(kept)::readInto)
-                  .whenComplete((_, _) -> kept.close())
-                  .exceptionallyCompose(
-                      error ->
-                          Futures.cause(error) instanceof DamagedException
-                              ? confirmAll(history, envelopes(history, file, limit, new Opening()))
-                              : CompletableFuture.failedFuture(error));
+              return confirmAll(history, doomed, envelopes(history, file, limit, new Opening()));
             });
+  }
+
+  /** A traced range is here only because its proof failed, so its keys may have been replaced. */
+  private static boolean wasTraced(History history, RangeRef file) {
+    Build build = history.build(file.generation());
+    return build == null || build.ranges().get(file.index()).traced();
   }
 
   /** Someone whose key was lost may have a new one by now, which opens nothing of theirs here. */
@@ -98,7 +134,12 @@ public final class KeyCheck {
                 opening.metLostKey() || !addPage.test(people.clear())
                     ? Repeat.STOP
                     : keys.resolve(people, Keys.Need.FIND, Keys.Urgency.BULK)
-                        .thenRunAsync(() -> opening.open(true, opened.clear()), bulk)
+                        .thenRunAsync(
+                            () -> {
+                              people.setKeysWereLost(true);
+                              opening.open(true, opened.clear());
+                            },
+                            bulk)
                         .thenApply(_ -> true))
         .whenComplete((_, _) -> people.clear())
         .thenApply(_ -> !opening.metLostKey());
@@ -126,7 +167,8 @@ public final class KeyCheck {
     };
   }
 
-  private CompletableFuture<Boolean> confirmAll(History history, Predicate<KeyBatch> addMore) {
+  private CompletableFuture<Boolean> confirmAll(
+      History history, List<KeyId> doomed, Predicate<KeyBatch> addMore) {
     var people = new KeyBatch();
     boolean[] sound = {true};
     return Repeat.on(
@@ -138,7 +180,8 @@ public final class KeyCheck {
                 more = addMore.test(people);
               }
               boolean again = more;
-              return confirm(history, people, SETTLING_TRIES)
+              boolean safe = doomed.stream().allMatch(id -> people.indexOf(id.hi(), id.lo()) < 0);
+              return (safe ? confirm(history, people, SETTLING_TRIES) : Repeat.STOP)
                   .thenApply(
                       exist -> {
                         sound[0] = exist;
@@ -180,8 +223,12 @@ public final class KeyCheck {
   }
 
   private CompletableFuture<Boolean> confirmLater(History history, KeyBatch erased, int triesLeft) {
+    return settle(history, triesLeft).thenCompose(_ -> confirm(history, erased, triesLeft - 1));
+  }
+
+  private CompletableFuture<?> settle(History history, int triesLeft) {
     if (triesLeft > 0) {
-      return loop.sleep(SETTLING).thenCompose(_ -> confirm(history, erased, triesLeft - 1));
+      return loop.sleep(SETTLING);
     }
     String message =
         "An erased person's key can still be unwrapped, so retirement waits. Check that the key shards can reach the keepers.";

@@ -12,7 +12,6 @@ import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.history.Build;
 import io.shredlog.migration.history.Draft;
 import io.shredlog.migration.history.History;
-import io.shredlog.migration.history.KeyIdFile;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
 import io.shredlog.migration.history.Syncs;
@@ -126,7 +125,6 @@ public final class Sealer {
     private final OldEvents source;
     private final @Nullable RangeFilter filter;
     private final Draft draft;
-    private final Draft keyIds;
     private final RangeWriter writer;
     private List<FindingGroup> findings = List.of();
     private boolean blocked;
@@ -158,7 +156,6 @@ public final class Sealer {
       String stream = history.partition().id().stream();
       this.filter = FILTERS.flatMap(factory -> factory.forRange(env.disk(), stream)).orElse(null);
       this.draft = history.shelf().draft(0);
-      this.keyIds = history.shelf().draft(0);
       int format = BlockEncoder.formatFor(metadata.image());
       this.writer = new RangeWriter(draft, format);
       scratch.blocks.begin(format, rules, writer::append);
@@ -173,7 +170,6 @@ public final class Sealer {
               (_, _) -> {
                 scratch.sealing.clear();
                 draft.close();
-                keyIds.close();
               },
               env.threads().disk());
     }
@@ -220,8 +216,7 @@ public final class Sealer {
       return scratch
           .sealing
           .findKeys(Keys.Urgency.BULK)
-          .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), scanned, this::write))
-          .thenRun(() -> KeyIdFile.append(keyIds, scratch.sealing.people()));
+          .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), scanned, this::write));
     }
 
     private void record(List<Finding> found) {
@@ -245,8 +240,6 @@ public final class Sealer {
       }
       RangeRef file = writer.finish(build, index, policy.version());
       history.shelf().install(draft, file);
-      KeyIdFile.end(keyIds);
-      history.shelf().keepKeyIds(keyIds, file);
       return new Outcome(file, findings);
     }
   }

@@ -1,6 +1,7 @@
 package io.shredlog.migration.history;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.shredlog.keys.TableMark;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  * @param round rises when an operator has ranges redone; work from other rounds is ignored
  * @param bounds the first offset of each range, and then the marker
  * @param tallies the sum over the verified ranges
+ * @param keySources stand for every key in the ranges that are {@link Range#traced}
  */
 public record Build(
     int generation,
@@ -26,7 +28,13 @@ public record Build(
     List<Long> bounds,
     List<Range> ranges,
     List<TypeTally> tallies,
-    Tail tail) {
+    Tail tail,
+    List<TableMark> keySources) {
+
+  /** Release 0.1.0 stored no key sources. */
+  public Build {
+    keySources = Objects.requireNonNullElse(keySources, List.of());
+  }
 
   /** What has been opened of the events from the marker on. */
   public record Tail(long verifiedTo, List<Opened> tallies) {
@@ -46,7 +54,8 @@ public record Build(
         plan.bounds(),
         Collections.nCopies(plan.bounds().size() - 1, Range.UNSEALED),
         List.of(),
-        new Tail(plan.bounds().getLast(), List.of()));
+        new Tail(plan.bounds().getLast(), List.of()),
+        List.of());
   }
 
   public long start() {
@@ -128,7 +137,13 @@ public record Build(
             ? Collections.nCopies(ranges.size(), Range.UNSEALED)
             : ranges.stream().map(r -> r.mismatches().isEmpty() ? r : r.reopened()).toList();
     return new Build(
-        generation, next.round(), bounds, kept, next.discardAll() ? List.of() : tallies, tail);
+        generation,
+        next.round(),
+        bounds,
+        kept,
+        next.discardAll() ? List.of() : tallies,
+        tail,
+        next.discardAll() ? List.of() : keySources);
   }
 
   private Build seal(Note.Sealed note) {
@@ -152,8 +167,9 @@ public record Build(
       return this;
     }
     boolean counts = note.mismatches().isEmpty() && !range.tallied();
-    return with(
-        note.index(), range.audited(note.mismatches()), counts ? note.tallies() : List.of());
+    Range audited = range.audited(note.mismatches(), note.keySources() != null);
+    return with(note.index(), audited, counts ? note.tallies() : List.of())
+        .keyedBy(Objects.requireNonNullElse(note.keySources(), List.of()));
   }
 
   private Build auditTail(Note.TailAudited note) {
@@ -162,13 +178,18 @@ public record Build(
     }
     var opened = Stream.concat(tail.tallies().stream(), note.tallies().stream()).toList();
     var next = new Tail(note.to(), Opened.sum(opened));
-    return new Build(generation, round, bounds, ranges, tallies, next);
+    return new Build(generation, round, bounds, ranges, tallies, next, keySources);
   }
 
   private Build with(int index, Range range, List<TypeTally> added) {
     var changed = new ArrayList<>(ranges);
     changed.set(index, range);
-    return new Build(generation, round, bounds, changed, sum(tallies, added), tail);
+    return new Build(generation, round, bounds, changed, sum(tallies, added), tail, keySources);
+  }
+
+  private Build keyedBy(List<TableMark> sources) {
+    return new Build(
+        generation, round, bounds, ranges, tallies, tail, TableMark.union(keySources, sources));
   }
 
   private static List<TypeTally> sum(List<TypeTally> some, List<TypeTally> more) {

@@ -81,8 +81,7 @@ public final class History implements PartitionHistory {
   /** Deletes the files that the log has passed by. Blocks on the disk. */
   public void sweep() {
     PartitionState state = partition.state();
-    boolean migrating = state.oldestGeneration() < state.generation();
-    shelf().sweep(name -> isUnneeded(name, state), migrating || builds.isEmpty());
+    shelf().sweep(name -> isUnneeded(name, state));
   }
 
   private boolean isUnneeded(RangeRef.Name name, PartitionState state) {

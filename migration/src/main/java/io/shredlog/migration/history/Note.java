@@ -1,6 +1,7 @@
 package io.shredlog.migration.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.keys.TableMark;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Opened;
@@ -9,6 +10,7 @@ import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.StoredFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry of a partition's log that changes its history. Applying one twice, or too late, changes
@@ -46,9 +48,18 @@ public sealed interface Note {
       int generation, int round, int index, int policyVersion, List<FindingGroup> findings)
       implements Note {}
 
-  /** The auditor's verdict on a range. A mismatch stands whatever is said before or after. */
+  /**
+   * The auditor's verdict on a range. A mismatch stands whatever is said before or after.
+   *
+   * @param keySources stand for every key that opened the range, if the auditor could tell
+   */
   record Audited(
-      int generation, int round, int index, List<TypeTally> tallies, List<Mismatch> mismatches)
+      int generation,
+      int round,
+      int index,
+      List<TypeTally> tallies,
+      List<Mismatch> mismatches,
+      @Nullable List<TableMark> keySources)
       implements Note {}
 
   /** What the auditor opened of offsets from the marker on. */

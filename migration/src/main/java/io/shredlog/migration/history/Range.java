@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param file set once a majority of replicas hold the sealed events
  * @param blockedAtVersion the latest policy version that could not attribute it all, or 0
  * @param tallied whether its events are in {@link Build#tallies}; this outlives a resealing
+ * @param traced whether {@link Build#keySources} stand for all its keys
  */
 public record Range(
     @Nullable RangeRef file,
@@ -20,9 +21,10 @@ public record Range(
     List<FindingGroup> findings,
     boolean verified,
     boolean tallied,
-    List<Mismatch> mismatches) {
+    List<Mismatch> mismatches,
+    boolean traced) {
 
-  static final Range UNSEALED = new Range(null, null, 0, List.of(), false, false, List.of());
+  static final Range UNSEALED = new Range(null, null, 0, List.of(), false, false, List.of(), false);
 
   /** Whether sealing it under that policy version could succeed. */
   public boolean awaitsSealing(int policyVersion) {
@@ -34,19 +36,26 @@ public record Range(
   }
 
   Range sealed(RangeRef newFile, NodeId by, List<FindingGroup> quarantined) {
-    return new Range(newFile, by, 0, quarantined, false, tallied, List.of());
+    return new Range(newFile, by, 0, quarantined, false, tallied, List.of(), false);
   }
 
   Range blocked(int policyVersion, List<FindingGroup> found) {
-    return new Range(null, null, policyVersion, found, false, tallied, List.of());
+    return new Range(null, null, policyVersion, found, false, tallied, List.of(), false);
   }
 
-  Range audited(List<Mismatch> found) {
+  Range audited(List<Mismatch> found, boolean withSources) {
     return new Range(
-        file, sealedBy, 0, findings, found.isEmpty(), tallied || found.isEmpty(), found);
+        file,
+        sealedBy,
+        0,
+        findings,
+        found.isEmpty(),
+        tallied || found.isEmpty(),
+        found,
+        found.isEmpty() && (traced || withSources));
   }
 
   Range reopened() {
-    return new Range(null, null, 0, List.of(), false, tallied, List.of());
+    return new Range(null, null, 0, List.of(), false, tallied, List.of(), false);
   }
 }

@@ -27,7 +27,9 @@ import java.util.function.Supplier;
  * block on the disk, except {@link #has} and {@link #nanosSinceReadBack}. Thread-safe.
  */
 public final class Shelf {
+  /** Release 0.1.0 kept such a file beside each range. */
   private static final String KEY_IDS = ".ids";
+
   private static final long NEVER = Long.MIN_VALUE;
 
   // Twice what the log keeps free, so that the backfill stops well before appends must.
@@ -96,17 +98,6 @@ public final class Shelf {
     }
   }
 
-  /** Keeps a range's key ids beside it. They can be worked out again, so they are not synced. */
-  public void keepKeyIds(Draft draft, RangeRef ref) {
-    draft.keepAs(path(ref.fileName() + KEY_IDS));
-  }
-
-  /** What {@link #keepKeyIds} kept, if it is here. It may be cut short or damaged. */
-  public Optional<DiskFile> openKeyIds(RangeRef ref) {
-    String path = path(ref.fileName() + KEY_IDS);
-    return disk.exists(path) ? Optional.of(disk.open(path)) : Optional.empty();
-  }
-
   /** Gives up the cache of a file that will not be read soon. It is as large as history. */
   void evict(RangeRef ref) {
     disk.evict(path(ref.fileName()));
@@ -149,7 +140,7 @@ public final class Shelf {
   }
 
   /** Learns which files are here, and deletes dead drafts and the files that nobody needs. */
-  synchronized void sweep(Predicate<RangeRef.Name> unneeded, boolean keyIdsNeeded) {
+  synchronized void sweep(Predicate<RangeRef.Name> unneeded) {
     List<String> listed = disk.list(folder);
     var present = new HashSet<>(listed);
     if (!listed.isEmpty() && readBackAt.isEmpty()) {
@@ -166,7 +157,7 @@ public final class Shelf {
       boolean keep =
           name == null
               ? fileName.startsWith(draftPrefix)
-              : !unneeded.test(name) && (keyIdsNeeded || !fileName.endsWith(KEY_IDS));
+              : !unneeded.test(name) && !fileName.endsWith(KEY_IDS);
       if (!keep) {
         readBackAt.remove(fileName);
         damaged.remove(fileName);
@@ -179,7 +170,7 @@ public final class Shelf {
 
   /** Durably deletes every file of the generations before this one. */
   public void deleteBefore(int generation) {
-    sweep(name -> name.generation() < generation, true);
+    sweep(name -> name.generation() < generation);
     if (disk.exists(folder)) {
       disk.syncFolder(folder);
     }

@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replica does what next, for one round of one partition, while this node leads. */
@@ -48,6 +51,7 @@ final class Desk {
   private final BitSet keysConfirmed = new BitSet();
   private long tailDueAtNanos;
   private @Nullable Long checkingSince;
+  private @Nullable CompletableFuture<BitSet> proof;
 
   Desk(Build build, long nanos) {
     this.generation = build.generation();
@@ -155,9 +159,28 @@ final class Desk {
     if (migration.stage() != Stage.CHECKING) {
       keysConfirmed.clear();
       checkingSince = null;
+      proof = null;
     } else if (checkingSince == null) {
       checkingSince = nanos;
     }
+  }
+
+  /** Asks for a proof once in each attempt, and confirms the ranges that it gives. */
+  void prove(Supplier<CompletableFuture<BitSet>> prover) {
+    if (checkingSince != null && (proof == null || proof.isCompletedExceptionally())) {
+      proof = prover.get();
+    }
+    if (proof != null && proof.state() == Future.State.SUCCESS) {
+      keysConfirmed.or(proof.resultNow());
+    }
+  }
+
+  /** Only a range that the proof has left out is asked about person by person. */
+  private boolean isLeftOutOfProof(Range range, int index) {
+    return !range.traced()
+        || (proof != null
+            && proof.state() == Future.State.SUCCESS
+            && !proof.resultNow().get(index));
   }
 
   int rangesUnconfirmed(Build build) {
@@ -212,6 +235,7 @@ final class Desk {
       long heard = Math.max(checkingSince, lastHeard.getOrDefault(range.sealedBy(), openedAtNanos));
       if (range.verified()
           && !keysConfirmed.get(index)
+          && isLeftOutOfProof(range, index)
           && isFree(worker, Task.Kind.CONFIRM_KEYS, index)
           && (worker.equals(range.sealedBy())
               || facts.nanos - heard > SEALER_PATIENCE.toNanos()

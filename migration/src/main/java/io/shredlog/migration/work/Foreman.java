@@ -41,9 +41,11 @@ public final class Foreman {
   private final NodeContext node;
   private final Loop loop;
   private final Histories histories;
+  private final Jobs jobs;
   private final Map<GroupId, Desk> desks = new HashMap<>();
 
-  public Foreman(NodeContext node, Loop loop, Histories histories) {
+  public Foreman(NodeContext node, Loop loop, Histories histories, Jobs jobs) {
+    this.jobs = jobs;
     this.node = node;
     this.loop = loop;
     this.histories = histories;
@@ -161,6 +163,7 @@ public final class Foreman {
     Migration migration = Migration.find(node.metadata().image(), history.streamId());
     if (migration != null) {
       desk.observe(migration, now());
+      desk.prove(() -> jobs.proveKeys(history, build));
     }
     // A range that an amendment may yet attribute has no findings until it has been tried again.
     var settled = build.ranges().stream().filter(r -> !r.awaitsSealing(policyVersion)).toList();

@@ -3,6 +3,7 @@ package io.shredlog.migration.work;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
+import io.shredlog.keys.TableMark;
 import io.shredlog.log.PartitionId;
 import io.shredlog.log.PartitionState.AttachedPolicy;
 import io.shredlog.migration.api.Mismatch;
@@ -23,10 +24,12 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Repeat;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Does a task on this replica, and gives the note that records its result. */
 public final class Jobs {
@@ -42,12 +45,14 @@ public final class Jobs {
   private final Shipping shipping;
   private final Sealer sealer;
   private final Auditor auditor;
+  private final Keys keys;
   private final KeyCheck keyCheck;
 
   public Jobs(
       NodeContext node, Loop loop, Keys keys, Shipping shipping, Syncs syncs, int mostAtOnce) {
     this.node = node;
     this.loop = loop;
+    this.keys = keys;
     this.shipping = shipping;
     this.sealer = new Sealer(node, keys, syncs, mostAtOnce);
     var ledgerEnd = new LedgerEnd(node, loop, keys);
@@ -65,6 +70,11 @@ public final class Jobs {
                   case AUDIT_TAIL -> auditTail(history, task).thenApply(Optional::of);
                   case CONFIRM_KEYS -> confirmKeys(history, task);
                 });
+  }
+
+  /** The ranges of a build whose keys the shards can vouch for all at once. */
+  CompletableFuture<BitSet> proveKeys(History history, Build build) {
+    return keyCheck.provenRanges(history, build);
   }
 
   /** Lets go of the buffers, for there is no migration now. */
@@ -147,6 +157,7 @@ public final class Jobs {
   }
 
   private CompletableFuture<Note> audit(History history, Task task) {
+    Supplier<Optional<List<TableMark>>> keySources = keys.trace();
     return shipping
         .obtain(history, file(history, task))
         .thenCompose(
@@ -158,7 +169,8 @@ public final class Jobs {
                     task.round(),
                     task.index(),
                     verdict.tallies(),
-                    verdict.mismatches()));
+                    verdict.mismatches(),
+                    keySources.get().orElse(null)));
   }
 
   private CompletableFuture<Note> auditTail(History history, Task task) {
@@ -196,7 +208,8 @@ public final class Jobs {
             file.events(),
             Mismatch.Cause.NO_KEY);
     Note failed =
-        new Note.Audited(task.generation(), task.round(), task.index(), List.of(), List.of(lost));
+        new Note.Audited(
+            task.generation(), task.round(), task.index(), List.of(), List.of(lost), null);
     return shipping
         .obtain(history, file)
         .thenCompose(_ -> keyCheck.everyKeyExists(history, file))

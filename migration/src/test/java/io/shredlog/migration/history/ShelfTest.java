@@ -38,7 +38,7 @@ class ShelfTest {
     RangeRef file =
         new RangeWriter(draft, RangeFile.TEMPLATED)
             .finish(Build.of(new Note.Planned(1, 0, List.of(0L, 5L))), 0, 1);
-    var sweeper = new Thread(() -> shelf.sweep(_ -> true, true));
+    var sweeper = new Thread(() -> shelf.sweep(_ -> true));
     onFolderSync =
         () -> {
           onFolderSync = () -> {};
@@ -50,7 +50,7 @@ class ShelfTest {
 
     shelf.install(draft, file);
     sweeper.join();
-    shelf.sweep(_ -> true, true);
+    shelf.sweep(_ -> true);
 
     assertEquals(List.of(), lost);
   }

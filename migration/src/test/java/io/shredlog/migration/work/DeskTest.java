@@ -70,7 +70,7 @@ class DeskTest {
     assertNull(claim(A, 32));
 
     for (int index = 0; index < 2; index++) {
-      build = build.apply(new Note.Audited(1, 0, index, List.of(), List.of()));
+      build = build.apply(new Note.Audited(1, 0, index, List.of(), List.of(), null));
     }
     assertEquals("SEAL 2", what(claim(A, 33)));
   }
