@@ -78,13 +78,17 @@ final class WideCommand implements Callable<Integer> {
     String label = name.toLowerCase(Locale.ROOT);
     run.say(
         "%-28s %,11d in %6.2f s, %,10.0f a second; servers %6.1f CPU-s, %,6d MB"
-            .formatted(
-                label,
-                figure.events(),
-                figure.seconds(),
-                figure.events() / figure.seconds(),
-                figure.cpuSeconds(),
-                figure.peakMb()));
+                .formatted(
+                    label,
+                    figure.events(),
+                    figure.seconds(),
+                    figure.events() / figure.seconds(),
+                    figure.cpuSeconds(),
+                    figure.peakMb())
+            + (figure.historyBytes() == 0
+                ? ""
+                : "; %,.1f bytes an event"
+                    .formatted((double) figure.historyBytes() / figure.events())));
     report.with(label, figure);
   }
 }

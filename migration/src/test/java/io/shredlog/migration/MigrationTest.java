@@ -9,6 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keys.KeyTicket;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.View;
+import io.shredlog.log.ViewPage;
 import io.shredlog.migration.api.MigrationReport;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -16,6 +21,7 @@ import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +52,32 @@ class MigrationTest {
     assertEquals(LOG_NODES, quayside.disksShowing("\"city\":\"city-250-\""), "it sees into blocks");
     assertEquals(List.of(), quayside.copies());
     assertEquals(List.of(), quayside.alarms());
+  }
+
+  @Test
+  void aReadOfOneTypeNeedsNoKeyOfTheOthers() {
+    var quayside = new Quayside(3, 1);
+    var refunds = new ArrayList<>(quayside.append(0, Orders.history(0, 300, 1000)));
+    quayside.readers(Orders.POLICY).writers();
+    refunds.addAll(quayside.append(0, Orders.history(300, 100, 1000)));
+    refunds.removeIf(event -> !event.valueText().contains("refund"));
+    quayside.backfill().cutover().retire();
+    Partition partition =
+        quayside.partitions(quayside.leader(0)).find(new PartitionId(STREAM, 0)).orElseThrow();
+    var view = new View(1, true, false).only(List.of("refund"));
+
+    ViewPage history = quayside.world.await(partition.read(view, 0, 400, 1 << 20));
+    ViewPage live = quayside.world.await(partition.read(view, 300, 400, 1 << 20));
+    var read =
+        new EventBatch().readAll(history.batch().duplicate()).readAll(live.batch().duplicate());
+    assertEquals(refunds, read.events());
+    assertEquals(List.of(300L, 400L), List.of(history.endOffset(), live.endOffset()));
+
+    quayside.erase(ErasureState.ERASED, "1", "301");
+    assertEquals(KeyTicket.State.VALID, history.ticket().check());
+    assertEquals(KeyTicket.State.VALID, live.ticket().check());
+    quayside.erase(ErasureState.ERASED, "57");
+    assertEquals(KeyTicket.State.STALE, history.ticket().check());
   }
 
   @Test

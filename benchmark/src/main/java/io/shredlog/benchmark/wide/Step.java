@@ -24,6 +24,10 @@ public enum Step {
   /** An erasure that must wait for plaintext history to be rewritten. */
   SCRUB,
   MIGRATE,
+  /** Reads what was migrated. */
+  READ_HISTORY,
+  /** Reads one event in a hundred of it. */
+  FILTER_HISTORY,
   /** One command that does next to nothing. */
   COMMAND
 }

@@ -15,6 +15,7 @@ import io.shredlog.benchmark.wide.Topic.Reading;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,14 +25,17 @@ import java.util.function.BiConsumer;
 public final class Trial {
   private static final long PEOPLE_APART = 100_000_000;
   private static final long DISK_BYTES_PER_BYTE = 7;
+  private static final String FILTERED = "filtered";
 
   /**
    * What a step took.
    *
    * @param cpuSeconds the servers' only
    * @param peakMb the largest resident size of one server
+   * @param historyBytes what one copy takes of the sealed history that the step wrote
    */
-  public record Figure(long events, double seconds, double cpuSeconds, long peakMb) {}
+  public record Figure(
+      long events, double seconds, double cpuSeconds, long peakMb, long historyBytes) {}
 
   private final LocalCluster cluster;
   private final Shredlog shredlog;
@@ -71,7 +75,7 @@ public final class Trial {
     if (wantsAny(Step.APPEND, Step.ERASE_LIST)) {
       sealedStream();
     }
-    if (wantsAny(Step.LOAD, Step.MIGRATE)) {
+    if (wantsAny(Step.LOAD, Step.FILTER_HISTORY)) {
       plaintextStream();
     }
     if (steps.contains(Step.COMMAND)) {
@@ -84,7 +88,7 @@ public final class Trial {
     var admin = new Admin(Site.of(cluster), stream);
     admin.createSealedStream(shape.partitions, History.POLICY);
     admin.declare(Reading.OPEN.consumer(), false, List.of());
-    admin.declare("filtered", false, List.of(History.RARE));
+    admin.declare(FILTERED, false, List.of(History.RARE));
     admin.declare(Library.CONSUMER, true, List.of());
     Topic topic = topic(stream, 2L * number);
     History history = topic.history();
@@ -92,8 +96,7 @@ public final class Trial {
 
     time(Step.APPEND, events, topic::append);
     time(Step.READ, events, () -> topic.read(Reading.OPEN));
-    var filtered = new Reading("filtered", history::isRare, Map.of(), records -> records);
-    optional(Step.FILTERED, () -> topic.read(filtered));
+    optional(Step.FILTERED, () -> readRare(topic));
     optional(Step.REPLAY, () -> Topic.together(10, _ -> topic.read(Reading.OPEN)));
     optional(Step.LIBRARY, () -> Library.readInBatches(topic, profile));
     optional(Step.DESERIALIZER, () -> Library.readThroughDeserializer(topic, profile));
@@ -120,6 +123,10 @@ public final class Trial {
     shredlog.run("stream", "delete", stream, "--yes");
   }
 
+  private static void readRare(Topic topic) {
+    topic.read(new Reading(FILTERED, topic.history()::isRare, Map.of(), records -> records));
+  }
+
   private void backUpAndRestore(Topic topic) {
     Path backup = cluster.scratch().resolve("backup-" + number);
     time(Step.BACKUP, events, () -> shredlog.run("backup", "create", backup));
@@ -134,7 +141,7 @@ public final class Trial {
                 .sum();
         long peakMb = meter.read().peakProcessBytes() >> 20;
         figures.accept(
-            Step.RESTORE, new Figure(events, Time.secondsSince(start), cpuSeconds, peakMb));
+            Step.RESTORE, new Figure(events, Time.secondsSince(start), cpuSeconds, peakMb, 0));
         var restored = new Connection(drill.bootstrap(), topic.connection().stream());
         new Topic(restored, topic.history(), false).read(Reading.OPEN);
       }
@@ -164,19 +171,24 @@ public final class Trial {
           var report = shredlog.json("policy", "check", stream, "--policy", policy);
           expect(events, report.required("events").asLong() - report.required("drifted").asLong());
         });
-    if (wantsAny(Step.SCRUB, Step.MIGRATE)) {
+    if (wantsAny(Step.SCRUB, Step.FILTER_HISTORY)) {
       admin.readers(History.POLICY);
       admin.writers();
     }
     if (steps.contains(Step.SCRUB)) {
       erase(Step.SCRUB, topic, 0);
     }
-    if (steps.contains(Step.MIGRATE)) {
+    if (wantsAny(Step.MIGRATE, Step.FILTER_HISTORY)) {
       time(
           Step.MIGRATE,
           events,
           () -> shredlog.run("migrate", "run", stream, "--policy", policy, "--yes"));
-      (steps.contains(Step.SCRUB) ? topic.afterErasure() : topic).read(Reading.OPEN);
+      Topic migrated = steps.contains(Step.SCRUB) ? topic.afterErasure() : topic;
+      time(Step.READ_HISTORY, events, () -> migrated.read(Reading.OPEN));
+      if (steps.contains(Step.FILTER_HISTORY)) {
+        admin.declare(FILTERED, false, List.of(History.RARE));
+        time(Step.FILTER_HISTORY, events, () -> readRare(migrated));
+      }
     }
     shredlog.run("stream", "delete", stream, "--yes");
   }
@@ -207,14 +219,29 @@ public final class Trial {
   }
 
   private void time(Step step, long count, Runnable work) {
+    Set<String> earlier = step == Step.MIGRATE ? rangeFiles().keySet() : Set.of();
     try (var meter = new Meter(cluster.servers())) {
       long start = Time.now();
       work.run();
       double seconds = Time.secondsSince(start);
       Usage usage = meter.read();
+      Map<String, Long> written = step == Step.MIGRATE ? rangeFiles() : new HashMap<>();
+      written.keySet().removeAll(earlier);
+      long bytes = written.values().stream().mapToLong(Long::longValue).sum();
       figures.accept(
-          step, new Figure(count, seconds, usage.cpuSeconds(), usage.peakProcessBytes() >> 20));
+          step,
+          new Figure(count, seconds, usage.cpuSeconds(), usage.peakProcessBytes() >> 20, bytes));
     }
+  }
+
+  /** Their sizes by name. A name includes a digest, and is the same on every replica. */
+  private Map<String, Long> rangeFiles() {
+    var sizes = new HashMap<String, Long>();
+    Folders.files(cluster.folder()).stream()
+        .filter(file -> file.toString().endsWith(".range"))
+        .forEach(
+            file -> sizes.merge(file.getFileName().toString(), file.toFile().length(), Math::max));
+    return sizes;
   }
 
   private static void expect(long expected, long found) {

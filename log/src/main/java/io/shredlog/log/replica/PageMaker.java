@@ -17,10 +17,13 @@ import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,8 +125,27 @@ final class PageMaker {
     var source =
         new StoredEvents(stored, order.offset(), order.endOffset(), order.largestEventBytes());
     long bytes = Math.min(MAX_GROWTH * order.maxBytes(), MAX_DECODED_BYTES);
+    // A newer policy may give an event another type than it was sealed with.
+    List<String> types = order.mask() == null ? order.view().types() : List.of();
+    if (!types.isEmpty()) {
+      source.only(types::contains);
+    }
     form = source.hasMore() ? source.decode(events, bytes) : Form.PRODUCED;
     endOffset = source.position();
+    if (form == Form.SEALED && !types.isEmpty()) {
+      keepOnly(types);
+    }
+  }
+
+  /** Blocks leave other types out by themselves. For other batches this still spares the keys. */
+  private void keepOnly(List<String> types) {
+    EventBatch events = page.events();
+    IntPredicate wanted = event -> types.contains(storedType(event));
+    if (!IntStream.range(0, events.count()).allMatch(wanted)) {
+      EventBatch kept = page.spare();
+      IntStream.range(0, events.count()).filter(wanted).forEach(event -> kept.add(events, event));
+      page.swap();
+    }
   }
 
   private CompletableFuture<Void> open(Order order, KeyTicket ticket) {
