@@ -1,23 +1,21 @@
 package io.shredlog.platform;
 
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import java.util.concurrent.locks.LockSupport;
 
 /** A paced loop that also serves sockets, so that a message needs no other thread on its way. */
-final class RaftLoop extends SingleThreadIoEventLoop {
+final class RaftLoop extends TurnLoop {
   private final Pace pace;
   private long turnStartNanos = System.nanoTime();
 
   RaftLoop(int cores) {
-    super(null, Urgency.PROMPT.threads("raft"), NioIoHandler.newFactory());
+    super("raft");
     pace = new Pace(cores);
   }
 
   @Override
-  protected int runIo() {
+  int beginTurn() {
     LockSupport.parkNanos(pace.restNanos(System.nanoTime() - turnStartNanos));
-    int handled = super.runIo();
+    int handled = readSockets();
     turnStartNanos = System.nanoTime();
     return handled;
   }

@@ -40,7 +40,18 @@ public final class SystemThreads implements Threads {
     this.cores = cores;
     this.halt = halt;
     raftThread = new RaftLoop(cores);
-    raft = new ThreadLoop(raftThread);
+    raft =
+        new ThreadLoop(raftThread) {
+          @Override
+          public void executeLast(Runnable task) {
+            raftThread.executeLast(() -> runGuarded(task));
+          }
+
+          @Override
+          public void executeTogether(Runnable task) {
+            raftThread.executeTogether(() -> runGuarded(task));
+          }
+        };
     control = timedLoop(Urgency.PROMPT.threads("control"));
     ThreadFactory loops = Urgency.PROMPT.threads("loop");
     shared =
@@ -101,8 +112,17 @@ public final class SystemThreads implements Threads {
   }
 
   @Override
+
   public Loop servingLoop() {
     return servingLoop;
+  }
+
+  @Override
+  public Workers nearby() {
+    return TurnLoop.current() instanceof IntakeLoop intake
+        ? guarded(task -> intake.work(task, live))
+        : live;
+
   }
 
   @Override
@@ -130,7 +150,7 @@ public final class SystemThreads implements Threads {
     return cores;
   }
 
-  private final class ThreadLoop implements Loop {
+  private class ThreadLoop implements Loop {
     private final ScheduledExecutorService thread;
 
     ThreadLoop(ScheduledExecutorService thread) {

@@ -24,11 +24,17 @@ public final class ByteBudget {
 
   /** Starts the task on the workers once there is room, and holds the room until it has ended. */
   public <T> CompletableFuture<T> run(long bytes, Supplier<CompletableFuture<T>> task) {
+    return run(bytes, workers, task);
+  }
+
+  /** The same, but a task that needn't wait starts on other workers. */
+  public <T> CompletableFuture<T> run(
+      long bytes, Workers atOnce, Supplier<CompletableFuture<T>> task) {
     var admitted = new CompletableFuture<Void>();
-    CompletableFuture<T> result =
-        admitted.thenComposeAsync(_ -> task.get(), workers).whenComplete((_, _) -> release(bytes));
     enqueue(new Waiting(bytes, admitted));
-    return result;
+    return admitted
+        .thenComposeAsync(_ -> task.get(), admitted.isDone() ? atOnce : workers)
+        .whenComplete((_, _) -> release(bytes));
   }
 
   private synchronized void enqueue(Waiting task) {

@@ -13,6 +13,19 @@ public interface Loop extends Workers {
   /** Runs the task once, no sooner than the delay. */
   Timer after(Duration delay, Runnable task);
 
+  /** Runs the task after those that are queued and, if it can, after any that they queue. */
+  default void executeLast(Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Runs the task soon. The caller's thread may first gather more such tasks, which keep their
+   * order. Any other task may pass them.
+   */
+  default void executeTogether(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task again and again, with the period between runs. */
   default Timer every(Duration period, Runnable task) {
     var cancelled = new AtomicBoolean();

@@ -15,6 +15,14 @@ public interface Threads {
   Workers live();
 
   /**
+   * For such computation when it is too short to be worth waking a thread. It may run within the
+   * call, if that is made on a producer's own thread.
+   */
+  default Workers nearby() {
+    return live();
+  }
+
+  /**
    * For answering consumers at the tail. It comes in bursts, which appends must not queue behind.
    */
   default Workers serving() {

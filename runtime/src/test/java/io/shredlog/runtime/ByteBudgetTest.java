@@ -28,4 +28,19 @@ class ByteBudgetTest {
     started.get(2).complete(null);
     assertThat(started).hasSize(4);
   }
+
+  @Test
+  void aTaskThatStartsOnItsCallersThreadTakesRoomAndOneThatMustWaitDoesNotStartThere() {
+    List<Runnable> queued = new ArrayList<>();
+    var budget = new ByteBudget(queued::add, 10);
+    var first = new CompletableFuture<String>();
+    budget.run(6, Runnable::run, () -> first);
+    var second = budget.run(6, Runnable::run, () -> CompletableFuture.completedFuture("second"));
+    assertThat(queued).isEmpty();
+
+    first.complete("first");
+    assertThat(second).isNotDone();
+    queued.getFirst().run();
+    assertThat(second).isCompletedWithValue("second");
+  }
 }

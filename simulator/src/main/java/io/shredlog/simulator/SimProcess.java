@@ -137,6 +137,11 @@ final class SimProcess implements Threads, Clock, Entropy {
   }
 
   @Override
+  public Workers nearby() {
+    return world.random().nextBoolean() ? Runnable::run : live();
+  }
+
+  @Override
   public Workers bulk() {
     return task -> at(soon(BULK_JITTER_NANOS), task);
   }
@@ -173,11 +178,18 @@ final class SimProcess implements Threads, Clock, Entropy {
 
   private final class SimLoop implements Loop {
     private long lastStart;
+    private long lastGathered;
 
     @Override
     public void execute(Runnable task) {
       lastStart = Math.max(lastStart, soon(LOOP_JITTER_NANOS));
       at(lastStart, task);
+    }
+
+    @Override
+    public void executeTogether(Runnable task) {
+      lastGathered = Math.max(lastGathered, soon(LOOP_JITTER_NANOS));
+      at(lastGathered, () -> execute(task));
     }
 
     @Override

@@ -318,7 +318,7 @@ final class HostedReplica<R> implements Replica<R> {
     leadership.hold(proposal);
     if (!appendQueued) {
       appendQueued = true;
-      chores.post(() -> appendQueued = false);
+      loop.executeLast(() -> chores.run(() -> appendQueued = false));
     }
   }
 

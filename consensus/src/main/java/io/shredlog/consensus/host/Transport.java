@@ -102,7 +102,7 @@ final class Transport {
         flush();
       } else if (!flushQueued && !addressed.message().canWait()) {
         flushQueued = true;
-        loop.execute(
+        loop.executeLast(
             () -> {
               flushQueued = false;
               flush();

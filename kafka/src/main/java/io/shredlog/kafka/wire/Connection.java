@@ -8,10 +8,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
+import io.shredlog.platform.IntakeLoop;
 import io.shredlog.runtime.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -254,6 +256,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!last.overlaps() && (turns.size() > 1 || leaving != null)) {
       return false;
     }
+    IntakeLoop.countRequest();
     last.reply = last.call.start().get();
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
@@ -266,6 +269,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (leaving != null || turn == null || turn.reply == null || !turn.reply.isDone()) {
       return false;
     }
+    if (answerProduces()) {
+      return true;
+    }
     switch (turn.reply.join()) {
       case Reply.Plain(ApiMessage message) -> send(encode(turn, message), () -> true);
       case Reply.Perishable reply -> send(encode(turn, reply.message().get()), reply.valid());
@@ -277,12 +283,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
       case Reply.Silence _ -> {}
       case Reply.HangUp _ -> close();
     }
+    end(turn);
+    return true;
+  }
+
+  /** Sends, in one write, the replies to Produce requests that are first in line and ready. */
+  private boolean answerProduces() {
+    List<ByteBuf> chunks = new ArrayList<>();
+    for (Turn turn = turns.peekFirst();
+        turn != null
+            && turn.overlaps()
+            && turn.reply != null
+            && turn.reply.state() == CompletableFuture.State.SUCCESS
+            && turn.reply.resultNow() instanceof Reply.Plain(ApiMessage message);
+        turn = turns.peekFirst()) {
+      chunks.addAll(encode(turn, message));
+      end(turn);
+    }
+    if (!chunks.isEmpty()) {
+      send(chunks, () -> true);
+    }
+    return !chunks.isEmpty();
+  }
+
+  private void end(Turn turn) {
     if (turns.remove(turn)) {
       turnBytes -= turn.bytes;
       turn.claim.close();
     }
     quietSinceNanos = System.nanoTime();
-    return true;
   }
 
   private ChannelFuture write(List<ByteBuf> frame) {

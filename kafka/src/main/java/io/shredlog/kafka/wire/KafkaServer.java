@@ -10,6 +10,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.shredlog.platform.IntakeLoop;
 import io.shredlog.platform.Urgency;
 import io.shredlog.runtime.Refusal;
 import java.net.InetSocketAddress;
@@ -61,7 +62,7 @@ public final class KafkaServer implements AutoCloseable {
     this.commons = new Commons(limits);
     int cores = Runtime.getRuntime().availableProcessors();
     this.threads = Urgency.ORDINARY.socketThreads("kafka", Math.clamp(cores / 2, 1, 8));
-    this.producerThreads = Urgency.PROMPT.socketThreads("produce", Math.clamp(cores / 4, 1, 4));
+    this.producerThreads = IntakeLoop.group(Math.clamp(cores / 4, 1, 4));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)

@@ -103,7 +103,7 @@ public final class Resolver implements Keys {
           fill(batch, parts, cache, epoch);
           return ticket;
         },
-        urgency == Urgency.LIVE ? threads.live() : threads.bulk());
+        urgency == Urgency.LIVE ? threads.nearby() : threads.bulk());
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One kind of look-up, on its way to one shard. A few questions are in flight at once, and whatever
  * arrives meanwhile shares the next, so batches grow with the load and an idle shard adds no wait.
- * Thread-safe, and it hands nothing to another thread.
+ * Thread-safe.
  */
 final class ShardQueue {
   private static final int MAX_IN_FLIGHT = 4;
@@ -62,7 +62,12 @@ final class ShardQueue {
     if (!enqueue(ask)) {
       return CompletableFuture.failedFuture(unreachable());
     }
-    sendWaiting();
+    if (method.equals(Question.LIVE)) {
+      // It leaves from the Raft loop anyway, so a whole round of requests can share a question.
+      env.threads().raftLoop().executeTogether(this::sendWaiting);
+    } else {
+      sendWaiting();
+    }
     return ask.answers;
   }
 

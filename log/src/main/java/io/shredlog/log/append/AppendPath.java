@@ -73,6 +73,7 @@ public final class AppendPath {
     return memory
         .run(
             room,
+            room == LEAST_ROOM_BYTES ? env.threads().nearby() : env.threads().live(),
             () -> {
               Preparer preparer = preparers.take();
               return preparer

@@ -100,7 +100,7 @@ final class OrderedAppender implements Appender {
         offers.add(CompletableFuture.completedFuture(true));
       } else {
         var settled = new CompletableFuture<Boolean>();
-        partition.replica().loop().execute(() -> settled.complete(offer(batch, partition)));
+        partition.replica().loop().executeTogether(() -> settled.complete(offer(batch, partition)));
         offers.add(settled);
       }
     }

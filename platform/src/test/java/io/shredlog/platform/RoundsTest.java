@@ -1,0 +1,41 @@
+package io.shredlog.platform;
+
+import static io.shredlog.platform.Rounds.PERIOD_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RoundsTest {
+  private static final long START = 1_000_000 * PERIOD_NANOS;
+
+  private final Rounds rounds = new Rounds();
+
+  private long read(int requests, long epochNanos) {
+    for (int i = 0; i < requests; i++) {
+      rounds.countRequest();
+    }
+    return rounds.waitNanos(epochNanos);
+  }
+
+  @Test
+  void oneRequestARoundNeverWaits() {
+    for (int round = 0; round < 1000; round++) {
+      assertThat(read(1, START + round * PERIOD_NANOS)).isZero();
+    }
+  }
+
+  @Test
+  void aBusyThreadWaitsForTheNextMultipleOfThePeriodUntilItHasBeenIdle() {
+    for (int round = 0; round < 100; round++) {
+      read(10, START + round * PERIOD_NANOS);
+    }
+    assertThat(read(10, START + 100 * PERIOD_NANOS + 1234)).isEqualTo(PERIOD_NANOS - 1234);
+    assertThat(read(1, START + 150 * PERIOD_NANOS)).isZero();
+  }
+
+  @Test
+  void aClockThatIsSetBackCostsOnePeriodAtMost() {
+    read(1000, START);
+    assertThat(read(1000, START / 2)).isBetween(0L, PERIOD_NANOS);
+  }
+}
