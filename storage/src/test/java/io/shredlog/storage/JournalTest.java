@@ -206,7 +206,7 @@ class JournalTest {
             resume.join();
           }
         };
-    var node = new Node(beforeEachRename(machine.boot(), pause));
+    var node = new Node(beforeEachReplace(machine.boot(), pause));
     for (String text : List.of("first", "early")) {
       node.append(0, text);
       world.await(node.sync());
@@ -228,10 +228,10 @@ class JournalTest {
     assertThat(journalFilesWith("late")).isEmpty();
   }
 
-  private static Env beforeEachRename(Env env, Runnable action) {
+  private static Env beforeEachReplace(Env env, Runnable action) {
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("rename")) {
+          if (method.getName().equals("replace")) {
             action.run();
           }
           return method.invoke(env.disk(), arguments);
