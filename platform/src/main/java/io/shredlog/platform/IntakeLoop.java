@@ -86,7 +86,7 @@ public final class IntakeLoop extends TurnLoop {
       }
       return 0;
     }
-    int handled = readSockets();
+    int handled = super.beginTurn();
     if (handled > 0) {
       long epochNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
       readAtNanos = System.nanoTime() + rounds.waitNanos(epochNanos);

@@ -24,7 +24,7 @@ public final class SystemThreads implements Threads {
 
   private final int cores;
   private final Env.Halt halt;
-  private final RaftLoop raftThread;
+  private final TurnLoop raftThread;
   private final Loop raft;
   private final Loop control;
   private final List<Loop> shared;
@@ -39,7 +39,7 @@ public final class SystemThreads implements Threads {
   public SystemThreads(int cores, Env.Halt halt) {
     this.cores = cores;
     this.halt = halt;
-    raftThread = new RaftLoop(cores);
+    raftThread = new TurnLoop("raft");
     raft =
         new ThreadLoop(raftThread) {
           @Override
@@ -112,7 +112,6 @@ public final class SystemThreads implements Threads {
   }
 
   @Override
-
   public Loop servingLoop() {
     return servingLoop;
   }
@@ -122,7 +121,6 @@ public final class SystemThreads implements Threads {
     return TurnLoop.current() instanceof IntakeLoop intake
         ? guarded(task -> intake.work(task, live))
         : live;
-
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A loop that works in turns: it reads its sockets, runs its tasks, and only then sends on what
  * they made. So one packet, sync or wake-up serves everything in a turn.
  */
-abstract class TurnLoop extends SingleThreadIoEventLoop {
+class TurnLoop extends SingleThreadIoEventLoop {
   private static final FastThreadLocal<TurnLoop> CURRENT = new FastThreadLocal<>();
 
   // Tasks that keep making more must not hold the end of a turn back for long.
@@ -28,7 +28,13 @@ abstract class TurnLoop extends SingleThreadIoEventLoop {
   private final Map<TurnLoop, List<Runnable>> forOthers = new LinkedHashMap<>();
 
   TurnLoop(String name) {
-    super(null, Urgency.PROMPT.threads(name), NioIoHandler.newFactory(), Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), TASK_MILLIS);
+    super(
+        null,
+        Urgency.PROMPT.threads(name),
+        NioIoHandler.newFactory(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_MILLIS);
   }
 
   /** The loop that the caller runs on, if any. */
@@ -90,11 +96,8 @@ abstract class TurnLoop extends SingleThreadIoEventLoop {
     return beginTurn();
   }
 
-  /** Waits for as long as it should, and then may {@link #readSockets}. */
-  abstract int beginTurn();
-
-  /** Waits until a socket or a task is ready, and gives how many sockets were. */
-  final int readSockets() {
+  /** Waits until a socket or a task is ready, and gives how many sockets were read. */
+  int beginTurn() {
     return super.runIo();
   }
 }

@@ -70,7 +70,9 @@ public final class Journal {
     var request = new Request(log, patch, new CompletableFuture<>());
     if (enqueue(request)) {
       // The writer starts after the tasks that the loop has queued, which may add to its write.
-      env.threads().raftLoop().executeLast(() -> env.threads().disk().execute(this::writeUntilIdle));
+      env.threads()
+          .raftLoop()
+          .executeLast(() -> env.threads().disk().execute(this::writeUntilIdle));
     }
     return request.durable();
   }
