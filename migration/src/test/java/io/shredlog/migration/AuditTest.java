@@ -14,6 +14,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Step;
 import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.records.Event;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Differences between the streams are reported, and nothing else is. */
@@ -44,7 +46,7 @@ class AuditTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"drop", "change", "repeat", "reorder", "corrupt"})
+  @ValueSource(strings = {"drop", "change", "repeat", "reorder", "corrupt", "expose", "miskey"})
   void aFaultInOneRareEventIsReportedWithinAMinuteAndBlocksCutover(String fault) {
     var quayside = new Quayside(11, 1).declare("app", Reads.OPEN);
     List<Event> events = quayside.append(0, Orders.history(100, 200, 30));
@@ -84,6 +86,20 @@ class AuditTest {
     var first = quayside.call(MigrationRoutes.REPORT, ORDERS).mismatches().getFirst();
     assertEquals(
         List.of(57L, 3L, 2L), List.of(first.firstOffset(), first.oldCount(), first.newCount()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"expose, IN_THE_CLEAR", "miskey, WRONG_KEY"})
+  void aWrongSealThatOpensToTheRightBytesIsNamed(String fault, Mismatch.Cause cause) {
+    var quayside = new Quayside(20, 1);
+    quayside.append(0, Orders.history(0, 100, 30));
+    plant(quayside, STREAM + " " + fault + " refund");
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    quayside.awaitStatus(status -> status.mismatches() > 0);
+
+    assertEquals(
+        List.of(new Mismatch(0, "refund", 57, 1, 1, cause)),
+        quayside.call(MigrationRoutes.REPORT, ORDERS).mismatches());
   }
 
   @Test

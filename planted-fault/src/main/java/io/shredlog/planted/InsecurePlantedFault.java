@@ -36,7 +36,11 @@ public final class InsecurePlantedFault implements RangeFilter {
     /** It changes places with the next of its type, if that is close by. */
     REORDER,
     /** A bit of its value is flipped. */
-    CORRUPT
+    CORRUPT,
+    /** Its personal values are stored in the clear. It must be about living people. */
+    EXPOSE,
+    /** One living person's values in it are sealed under another's key. */
+    MISKEY
   }
 
   private final Kind kind;
@@ -71,9 +75,12 @@ public final class InsecurePlantedFault implements RangeFilter {
   @Override
   public EventBatch apply(Plan plan, EventBatch sealed) {
     int[] ofType =
-        IntStream.range(0, sealed.count()).filter(e -> plan.type(e).equals(entityType)).toArray();
+        IntStream.range(0, planted ? 0 : sealed.count())
+            .filter(e -> plan.type(e).equals(entityType))
+            .filter(e -> (kind != Kind.EXPOSE && kind != Kind.MISKEY) || WrongSeals.fit(plan, e))
+            .toArray();
     boolean needsTwo = kind == Kind.REORDER || (kind == Kind.REPEAT && earlier == null);
-    if (planted || ofType.length == 0) {
+    if (ofType.length == 0) {
       return sealed;
     }
     if (needsTwo && ofType.length == 1) {
@@ -82,10 +89,10 @@ public final class InsecurePlantedFault implements RangeFilter {
     }
     planted = true;
     LOG.warn("Planting a fault near offset {}, because {} exists", sealed.offset(ofType[0]), FILE);
-    return EventBatch.of(spoil(sealed.events(), ofType[0], ofType[needsTwo ? 1 : 0]));
+    return EventBatch.of(spoil(plan, sealed.events(), ofType[0], ofType[needsTwo ? 1 : 0]));
   }
 
-  private List<Event> spoil(List<Event> sound, int at, int nextOfType) {
+  private List<Event> spoil(Plan plan, List<Event> sound, int at, int nextOfType) {
     var events = new ArrayList<>(sound);
     Event victim = events.get(at);
     Event next = events.get(nextOfType);
@@ -100,6 +107,8 @@ public final class InsecurePlantedFault implements RangeFilter {
         events.set(at, moved(next, victim.offset(), next.timestamp()));
         events.set(nextOfType, moved(victim, next.offset(), victim.timestamp()));
       }
+      case EXPOSE -> events.set(at, WrongSeals.inTheClear(plan, at));
+      case MISKEY -> events.set(at, WrongSeals.underAnotherKey(plan, at));
       case CORRUPT -> {
         byte[] value = victim.value();
         if (value != null && value.length > 0) {

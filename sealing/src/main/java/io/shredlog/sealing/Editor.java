@@ -4,7 +4,6 @@ import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Holes.Kind;
 import io.shredlog.sealing.json.JsonDocument;
-import io.shredlog.sealing.json.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -63,11 +62,7 @@ final class Editor {
     return switch (holes.kind(hole)) {
       case KEY, VALUE, HEADER_VALUE -> fill(0, -1);
       case JSON_VALUE, KEY_JSON_VALUE -> fill(0, NULL.length);
-      case JSON_NAME, KEY_JSON_NAME -> {
-        String quote = "\\".repeat((1 << holes.nesting(hole)) - 1) + '"';
-        yield fill(quote + Names.placeholder(holes.position(hole)) + quote);
-      }
-      case HEADER_NAME -> fill(Names.placeholder(holes.position(hole)));
+      case JSON_NAME, KEY_JSON_NAME, HEADER_NAME -> fill(holes.placeholder(hole));
     };
   }
 
@@ -83,6 +78,11 @@ final class Editor {
     edits.set(edit, FILL_START, start);
     edits.set(edit, FILL_LENGTH, length);
     return length;
+  }
+
+  /** The length of what replaces the nth hole of the event, or a negative number if it is kept. */
+  int fillLength(int nth) {
+    return edits.get(nth, FILL_LENGTH);
   }
 
   /** Says that the hole just dealt with is an erased person's. */

@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.Names;
+
 /**
  * The personal spans of some events, in the order of each event's body. A hole's span is its
  * original bytes in plaintext, and its placeholder in the stored form.
@@ -112,6 +114,12 @@ final class Holes {
   /** How many strings the hole is inside. Known only in plaintext. */
   int nesting(int hole) {
     return rows.get(hole, POSITION) >>> POSITION_BITS;
+  }
+
+  /** What stands for a name in the stored form. It is ASCII, and known only in plaintext. */
+  String placeholder(int hole) {
+    String quote = kind(hole).isJson() ? "\\".repeat((1 << nesting(hole)) - 1) + '"' : "";
+    return quote + Names.placeholder(position(hole)) + quote;
   }
 
   int owner(int hole) {

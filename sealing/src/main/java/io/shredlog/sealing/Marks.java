@@ -61,6 +61,22 @@ final class Marks {
     return count;
   }
 
+  /**
+   * Whether a sealed event has a header that starts like ours, is not, and is dropped on opening.
+   */
+  static boolean hasStray(EventBatch sealed, int event) {
+    int last = sealed.headerCount(event) - 1;
+    for (int header = last - 1; header >= 0 && isReserved(sealed, event, header); header--) {
+      if (!sealed.headerIs(event, header, ERASED)
+          && !sealed.headerIs(event, header, LOST)
+          && !sealed.headerIs(event, header, TYPE)
+          && !sealed.headerIs(event, header, QUARANTINED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The position of one of our headers, or -1. */
   static int find(EventBatch events, int event, int producerHeaders, byte[] name) {
     for (int header = producerHeaders; header < events.headerCount(event); header++) {

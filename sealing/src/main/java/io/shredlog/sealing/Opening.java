@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens sealed events: {@link #collect}, look the keys up, then {@link #open}. It needs no policy.
@@ -43,8 +44,11 @@ public final class Opening {
   private final BitSet quarantined = new BitSet();
 
   private final Cursor cursor = new Cursor();
-  private final Holes holes = new Holes();
-  private final Editor editor = new Editor(holes);
+
+  /** Those of the event last unsealed. Each one's owner is its envelope. */
+  final Holes holes = new Holes();
+
+  final Editor editor = new Editor(holes);
   private final EnvelopeCipher cipher = new EnvelopeCipher();
   private final Map<String, String> typesSeen = new LinkedHashMap<>();
   private NameTable<String> typeTable = new NameTable<>(typesSeen);
@@ -57,6 +61,11 @@ public final class Opening {
 
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
+    collect(sealed, keys, null);
+  }
+
+  /** With a set, notes there the events that are not in the stored form, and goes on. */
+  void collect(EventBatch sealed, KeyBatch keys, @Nullable BitSet unreadable) {
     this.events = sealed;
     this.keys = keys;
     starts.truncate(0);
@@ -65,12 +74,15 @@ public final class Opening {
     types.clear();
     quarantined.clear();
     for (int event = 0; event < sealed.count(); event++) {
-      types.add(typeOf(sealed, event));
       starts.set(starts.add(), FIRST_ENVELOPE, envelopes.size());
       try {
-        collectEnvelopes();
-      } catch (BadBatchException e) {
-        throw damaged(sealed, event);
+        types.add(collectEvent(event));
+      } catch (UnopenableException e) {
+        if (unreadable == null) {
+          throw e;
+        }
+        unreadable.set(event);
+        types.add(Policy.UNKNOWN_TYPE);
       }
       starts.set(event, NONCE_START, cursor.position());
       starts.set(event, FORMAT, format);
@@ -86,6 +98,19 @@ public final class Opening {
       long lo = (long) EnvelopeCipher.LONG.get(sealed.bytes(), id + Long.BYTES);
       keyEntries.set(row, 0, keys.add(hi, lo));
     }
+  }
+
+  private String collectEvent(int event) {
+    String type = typeOf(events, event);
+    int firstKey = keyEntries.size();
+    try {
+      collectEnvelopes();
+    } catch (BadBatchException e) {
+      envelopes.truncate(starts.get(event, FIRST_ENVELOPE));
+      keyEntries.truncate(firstKey);
+      throw damaged(events, event);
+    }
+    return type;
   }
 
   /** Leaves in each key's row where its id lies. */
@@ -117,6 +142,16 @@ public final class Opening {
       }
     }
     return owners;
+  }
+
+  int keyCount(int envelope) {
+    return envelopes.get(envelope, KEY_COUNT);
+  }
+
+  /** Whether an envelope's nth key is that person's. */
+  boolean hasKey(int envelope, int nth, long hi, long lo) {
+    int entry = keyEntries.get(envelopes.get(envelope, FIRST_KEY) + nth, 0);
+    return keys.hi(entry) == hi && keys.lo(entry) == lo;
   }
 
   /** A sealed event's entity type, with no need to collect. */
@@ -179,11 +214,10 @@ public final class Opening {
     int lost = 0;
     lostEnvelopes = 0;
     for (int event = 0; event < types.size(); event++) {
-      try {
-        openEvent(event, quarantined.get(event) && !mayReadQuarantine, out);
-      } catch (BadBatchException e) {
-        throw damaged(events, event);
-      }
+      boolean withhold = quarantined.get(event) && !mayReadQuarantine;
+      unseal(event, withhold);
+      write(event, withhold, out.beginEvent());
+      out.endEvent(events.offset(event), events.timestamp(event));
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
@@ -194,7 +228,16 @@ public final class Opening {
     return lostEnvelopes > 0;
   }
 
-  private void openEvent(int event, boolean withhold, EventBatch out) {
+  /** Decrypts one event, and leaves in the editor what fills each of its holes. */
+  void unseal(int event, boolean withhold) {
+    try {
+      unsealEnvelopes(event, withhold);
+    } catch (BadBatchException e) {
+      throw damaged(events, event);
+    }
+  }
+
+  private void unsealEnvelopes(int event, boolean withhold) {
     holes.clear();
     editor.begin(events, event, Form.SEALED, 0);
     int first = starts.get(event, FIRST_ENVELOPE);
@@ -213,16 +256,17 @@ public final class Opening {
         != events.bodyStart(event) + events.bodyLength(event)) {
       throw damaged(events, event);
     }
+  }
+
+  /** Writes the body of the event just unsealed. */
+  void write(int event, boolean withhold, Bytes body) {
     boolean withheld = withhold && !editor.erasedAny();
-    Bytes body = out.beginEvent();
     editor.write(type(event), withheld ? 1 : 0, body);
     if (withheld) {
       Editor.putHeader(Marks.QUARANTINED, "true", body);
     }
-    out.endEvent(events.offset(event), events.timestamp(event));
   }
 
-  /** Each hole's owner is its envelope. */
   private void readHoles(int event, int firstEnvelope, int count) {
     int kinds = Kind.countIn(starts.get(event, FORMAT));
     int keyPlace = events.keyStart(event);

@@ -38,6 +38,7 @@ public final class Plan {
   private final BitSet refused = new BitSet();
   private final BitSet underQuarantineKey = new BitSet();
   private final BitSet nameless = new BitSet();
+  private final BitSet damaged = new BitSet();
 
   // In these events someone has a former id, so everyone has two rows, and is sealed under both.
   private final BitSet paired = new BitSet();
@@ -46,7 +47,7 @@ public final class Plan {
   private final IntRows keyEntries = new IntRows(1);
   private long[] people = new long[64];
 
-  private final Holes holes = new Holes();
+  final Holes holes = new Holes();
   private final Editor editor = new Editor(holes);
   private final EnvelopeWriter envelopes = new EnvelopeWriter(holes);
   private @Nullable Attribution attribution;
@@ -54,8 +55,10 @@ public final class Plan {
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
   private LongFunction<List<KeyId>> assigned = _ -> List.of();
-  private int editedFrom;
-  private int editedTo;
+
+  // The holes of the event last visited.
+  int editedFrom;
+  int editedTo;
 
   /**
    * From now on, an event that would be sealed under the quarantine key is instead the people's
@@ -97,6 +100,7 @@ public final class Plan {
     holesDropped.clear();
     underQuarantineKey.clear();
     nameless.clear();
+    damaged.clear();
     paired.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
@@ -137,6 +141,7 @@ public final class Plan {
           new Finding(event, events.offset(event), type, found.reason, found.reasonPath, kept));
       refused.set(event, !kept);
       nameless.set(event, named.size() == 0);
+      damaged.set(event, found.reason.isDamage() || found.mayHideSomeone);
       if (kept && (named.size() == 0 || found.mayHideSomeone)) {
         List<KeyId> owners = assigned.apply(events.offset(event));
         owners.forEach(named::add);
@@ -180,8 +185,13 @@ public final class Plan {
     }
   }
 
-  /** Starts the editor on the event, and sets the range of its holes. */
   private void beginEditing(int event) {
+    visit(event);
+    editor.begin(events, event, form, editedFrom);
+  }
+
+  /** Sets the range of the event's holes. */
+  private void visit(int event) {
     editedFrom = firstHole(event);
     editedTo = firstHole(event + 1);
     if (holesDropped.get(event)) {
@@ -191,7 +201,6 @@ public final class Plan {
       attribution.release();
       editedTo = holes.size();
     }
-    editor.begin(events, event, form, editedFrom);
   }
 
   private void addPerson(long hi, long lo) {
@@ -207,6 +216,16 @@ public final class Plan {
   private void needKey(int row) {
     boolean gone = people[2 * row] == Cast.GONE.hi() && people[2 * row + 1] == Cast.GONE.lo();
     keyEntries.set(row, 0, gone ? GONE_ENTRY : ENTRY_DUE);
+  }
+
+  /** The rules of the last scan. */
+  public StreamRules rules() {
+    return Objects.requireNonNull(attribution).rules();
+  }
+
+  /** The keys of the last scan. */
+  public KeyBatch keys() {
+    return keys;
   }
 
   /** The event's entity type. */
@@ -360,20 +379,61 @@ public final class Plan {
         out.add(events, event);
         continue;
       }
-      beginEditing(event);
-      for (int hole = editedFrom; hole < editedTo; hole++) {
-        if (masks && isErased(event, hole)) {
-          editor.blank();
-          editor.markErased();
-        } else {
-          editor.keep();
-        }
-      }
-      editor.write(type(event), 0, out.beginEvent());
+      writeMasked(event, masks, out.beginEvent());
       out.endEvent(events.offset(event), events.timestamp(event));
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
+  }
+
+  /** Visits one event. If {@link #mask} would change it, writes that body and returns true. */
+  boolean maskIfNeeded(int event, Bytes body) {
+    boolean masks = anyErased(event, false);
+    if (masks || hasHeaderToRename(event)) {
+      writeMasked(event, masks, body);
+      return true;
+    }
+    visit(event);
+    return false;
+  }
+
+  private void writeMasked(int event, boolean masks, Bytes body) {
+    beginEditing(event);
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      if (masks && isErased(event, hole)) {
+        editor.blank();
+        editor.markErased();
+      } else {
+        editor.keep();
+      }
+    }
+    editor.write(type(event), 0, body);
+  }
+
+  /** The events last scanned. */
+  EventBatch events() {
+    return events;
+  }
+
+  boolean isUnderQuarantineKey(int event) {
+    return underQuarantineKey.get(event);
+  }
+
+  /** Whether an envelope's keys are exactly those that a hole of this owner is sealed under. */
+  boolean areKeysOf(int event, int owner, Opening opening, int envelope) {
+    int first = firstPerson(event) + rowsAPerson(event) * Math.max(owner, 0);
+    int count = owner == Holes.EVERYONE ? firstPerson(event + 1) - first : rowsAPerson(event);
+    boolean same = count == opening.keyCount(envelope);
+    for (int key = 0; same && key < count; key++) {
+      same =
+          opening.hasKey(envelope, key, people[2 * (first + key)], people[2 * (first + key) + 1]);
+    }
+    return same;
+  }
+
+  /** Whether release 0.1.0 may have found fewer of the event's people, or fewer of their ids. */
+  boolean wasReadDifferently(int event) {
+    return paired.get(event) || damaged.get(event);
   }
 
   private boolean hasHeaderToRename(int event) {
@@ -383,6 +443,10 @@ public final class Plan {
       }
     }
     return false;
+  }
+
+  boolean anyErased(int event) {
+    return anyErased(event, false);
   }
 
   /** Also checks that the look-up has settled everyone who owns anything in the event. */
@@ -401,7 +465,7 @@ public final class Plan {
   }
 
   /** For an event in which someone is erased, so that what is everyone's goes too. */
-  private boolean isErased(int event, int hole) {
+  boolean isErased(int event, int hole) {
     int owner = holes.owner(hole);
     int rows = rowsAPerson(event);
     int row = firstPerson(event) + rows * owner;

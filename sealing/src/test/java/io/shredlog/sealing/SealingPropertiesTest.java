@@ -26,7 +26,7 @@ import net.jqwik.api.ShrinkingMode;
 class SealingPropertiesTest {
   private static final Pattern SCALAR = Pattern.compile("(?<=: )(\"[^\"]*\"|[\\w.]+)");
   private static final String[] NAMES = {"a", "b", "c"};
-  private static final String[] PEOPLE = {"1", "2", "3", "a", "b", "k:1", "k:2", "k:a"};
+  static final String[] PEOPLE = {"1", "2", "3", "a", "b", "k:1", "k:2", "k:a"};
 
   @Property(tries = 3000, seed = "1", shrinking = ShrinkingMode.OFF)
   void sealingMaskingAndOpeningAgreeUnderAnyErasures(@ForAll long seed) {
@@ -128,7 +128,7 @@ class SealingPropertiesTest {
                 .toList());
   }
 
-  private static String widePolicy(Random random) {
+  static String widePolicy(Random random) {
     while (true) {
       String text =
           Pattern.compile("\"\\$[^\"]*\"")
@@ -154,7 +154,7 @@ class SealingPropertiesTest {
     };
   }
 
-  private static Event wideEvent(Random random) {
+  static Event wideEvent(Random random) {
     Event event = event(random);
     String value = event.valueText();
     if (value != null && value.startsWith("{\"")) {
@@ -212,7 +212,7 @@ class SealingPropertiesTest {
     assertThat(show(actual)).as(context).isEqualTo(show(expected));
   }
 
-  private static String show(Event event) {
+  static String show(Event event) {
     return event.keyText()
         + " | "
         + event.valueText()
@@ -242,7 +242,7 @@ class SealingPropertiesTest {
     return new Event(event.offset(), event.timestamp(), event.key(), event.value(), headers);
   }
 
-  private static String policy(Random random) {
+  static String policy(Random random) {
     while (true) {
       var text = new StringBuilder("unattributed: quarantine\nnot_ids: [guest]\n");
       text.append(random.nextBoolean() ? "type: $.t" : "type: header:t").append("\nentities:\n");
@@ -286,7 +286,7 @@ class SealingPropertiesTest {
     return path + (path.toString().endsWith("*") && random.nextInt(3) == 0 ? "~" : "");
   }
 
-  private static Event event(Random random) {
+  static Event event(Random random) {
     String type = pick(random, "x", "x", "x", "x", "y", "z");
     var members = members(random, 2);
     members.add(random.nextInt(members.size() + 1), "\"t\":\"" + type + '"');

@@ -13,7 +13,8 @@ import java.util.List;
 /** Makes the backfill get one entity type wrong, and checks that the cluster notices by itself. */
 public final class PlantedMismatch {
   /** The ways in which a node can be told to spoil a range. */
-  public static final List<String> KINDS = List.of("drop", "change", "repeat", "reorder");
+  public static final List<String> KINDS =
+      List.of("drop", "change", "repeat", "reorder", "expose", "miskey");
 
   private static final Duration PROMISED = Duration.ofSeconds(60);
 

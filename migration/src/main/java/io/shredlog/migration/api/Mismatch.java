@@ -14,13 +14,22 @@ public record Mismatch(
     EXTRA("is only in the new stream"),
     CHANGED("differs between the streams"),
     UNOPENABLE("does not open"),
-    NO_KEY("starts a range that needs a key which the registry does not have");
+    NO_KEY("starts a range that needs a key which the registry does not have"),
+    IN_THE_CLEAR("has a personal value in the clear in the new stream"),
+    WRONG_KEY("has a value that is sealed under other keys than the policy gives it");
 
     private final String text;
 
     Cause(String text) {
       this.text = text;
     }
+  }
+
+  /** The same difference, with a cause that a node of release 0.1.0 can read. */
+  public Mismatch forFirstRelease() {
+    return cause == Cause.IN_THE_CLEAR || cause == Cause.WRONG_KEY
+        ? new Mismatch(partition, entityType, firstOffset, oldCount, newCount, Cause.CHANGED)
+        : this;
   }
 
   /** One sentence for an operator. */

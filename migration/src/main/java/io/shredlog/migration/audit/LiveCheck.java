@@ -1,7 +1,5 @@
 package io.shredlog.migration.audit;
 
-import io.shredlog.log.EventPage;
-import io.shredlog.log.View;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Repeat;
@@ -9,14 +7,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Opens and counts events from the marker on. Its steps run one after another. */
+/**
+ * Decrypts and counts events from the marker on. Their values are not put back in place, since
+ * nobody reads them. Its steps run one after another.
+ */
 final class LiveCheck {
-  private final Side side;
+  private final SealedSide side;
   private final Map<String, long[]> counts = new TreeMap<>();
   private long firstUnopenable = -1;
 
-  LiveCheck(Comparison.Extent extent, EventPage page) {
-    side = new Side(extent, new View(extent.generation(), true, true), page);
+  LiveCheck(SealedSide side) {
+    this.side = side;
   }
 
   CompletableFuture<Auditor.LiveVerdict> run(Env env) {
@@ -32,10 +33,10 @@ final class LiveCheck {
 
   private CompletableFuture<Boolean> step() {
     for (; !side.needsPage(); side.advance()) {
-      if (side.offset() == Side.END) {
+      if (side.offset() == Extent.END) {
         return Repeat.STOP;
       }
-      if (!side.isUnopenable()) {
+      if (side.page().unseal(side.event())) {
         counts.computeIfAbsent(side.type(), _ -> new long[1])[0]++;
       } else if (firstUnopenable < 0) {
         firstUnopenable = side.offset();

@@ -2,7 +2,6 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.TypeTally;
-import io.shredlog.records.EventBatch;
 import io.shredlog.runtime.Entropy;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +19,9 @@ final class Tallies {
   private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final Map<String, OfType> byType = new HashMap<>();
-  private final CRC32C crc = new CRC32C();
 
   /** One type's running figures. */
-  final class OfType {
+  static final class OfType {
     private long oldCount;
     private long newCount;
     private long oldChain;
@@ -33,22 +30,21 @@ final class Tallies {
     private Mismatch.@Nullable Cause cause;
 
     /** For an event that has been found the same on both sides, byte for byte. */
-    void addBoth(EventBatch events, int event) {
-      long summary = summary(events, event);
+    void addBoth(long summary) {
       oldCount++;
       newCount++;
       oldChain = mix(oldChain, summary);
       newChain = mix(newChain, summary);
     }
 
-    void addOld(EventBatch events, int event) {
+    void addOld(long summary) {
       oldCount++;
-      oldChain = mix(oldChain, summary(events, event));
+      oldChain = mix(oldChain, summary);
     }
 
-    void addNew(EventBatch events, int event) {
+    void addNew(long summary) {
       newCount++;
-      newChain = mix(newChain, summary(events, event));
+      newChain = mix(newChain, summary);
     }
 
     void differs(long offset, Mismatch.Cause how) {
@@ -91,10 +87,9 @@ final class Tallies {
     return new Auditor.Verdict(tallies, mismatches);
   }
 
-  private long summary(EventBatch events, int event) {
-    crc.reset();
-    crc.update(events.bytes(), events.bodyStart(event), events.bodyLength(event));
-    return mix(mix(mix(0, events.offset(event)), events.timestamp(event)), crc.getValue());
+  /** What one event adds to its type's checksum. */
+  static long summary(long offset, long timestamp, long bodyChecksum) {
+    return mix(mix(mix(0, offset), timestamp), bodyChecksum);
   }
 
   private static long mix(long chain, long word) {

@@ -36,6 +36,7 @@ public final class RangeFile implements AutoCloseable {
   private final DiskFile file;
   private final RangeRef ref;
   private final ByteBuffer index;
+  private final int format;
 
   private RangeFile(DiskFile file, RangeRef ref) {
     this.file = file;
@@ -43,7 +44,8 @@ public final class RangeFile implements AutoCloseable {
     long room = ref.bytes() - HEADER_BYTES - Integer.BYTES;
     require(file.size() == ref.bytes());
     ByteBuffer header = read(0, HEADER_BYTES);
-    require(header.equals(header(SPLIT)) || header.equals(header(TEMPLATED)));
+    format = header.equals(header(SPLIT)) ? SPLIT : TEMPLATED;
+    require(header.equals(header(format)));
     long indexBytes =
         (long) read(ref.bytes() - Integer.BYTES, Integer.BYTES).getInt() * ENTRY_BYTES;
     require(indexBytes >= 0 && indexBytes <= room);
@@ -60,6 +62,10 @@ public final class RangeFile implements AutoCloseable {
       file.close();
       throw e;
     }
+  }
+
+  int format() {
+    return format;
   }
 
   /** The blocks from the one that holds an offset, up to about that many bytes. */

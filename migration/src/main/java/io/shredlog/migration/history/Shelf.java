@@ -118,6 +118,11 @@ public final class Shelf {
     return reading(ref, file -> file.page(offset, maxBytes, hasher));
   }
 
+  /** One of {@link RangeFile}'s formats, with the same refusal. */
+  public int format(RangeRef ref) {
+    return reading(ref, RangeFile::format);
+  }
+
   /** Checks a whole file, with the same refusal. */
   public void readBack(RangeRef ref) {
     reading(

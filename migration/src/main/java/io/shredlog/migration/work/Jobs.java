@@ -56,7 +56,7 @@ public final class Jobs {
     this.shipping = shipping;
     this.sealer = new Sealer(node, keys, syncs, mostAtOnce);
     var ledgerEnd = new LedgerEnd(node, loop, keys);
-    this.auditor = new Auditor(node, ledgerEnd, mostAtOnce);
+    this.auditor = new Auditor(node, keys, ledgerEnd, mostAtOnce);
     this.keyCheck = new KeyCheck(node, loop, keys, ledgerEnd);
   }
 
@@ -160,8 +160,7 @@ public final class Jobs {
     Supplier<Optional<List<TableMark>>> keySources = keys.trace();
     return shipping
         .obtain(history, file(history, task))
-        .thenCompose(
-            _ -> auditor.audit(history.partition(), task.generation(), task.from(), task.to()))
+        .thenCompose(_ -> auditor.audit(history, file(history, task)))
         .thenApply(
             verdict ->
                 new Note.Audited(

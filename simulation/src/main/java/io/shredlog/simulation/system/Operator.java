@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Operator {
   private static final MigrationRoutes.Of ORDERS = new MigrationRoutes.Of(Orders.STREAM);
   private static final List<String> PLANTS =
-      List.of("drop", "change", "repeat", "reorder", "corrupt");
+      List.of("drop", "change", "repeat", "reorder", "corrupt", "expose", "miskey");
   private static final List<String> NEED_TWO = List.of("repeat", "reorder");
 
   private static final int REPLICAS = 3;

@@ -1,0 +1,234 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Holes.Kind;
+import io.shredlog.sealing.json.Names;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a sealed event against the plaintext that it was made from. It must open to what masking
+ * the plaintext gives, and its envelopes must hold exactly the spans that the policy calls
+ * personal, each under its owners' keys.
+ *
+ * <p>Call {@link #expect} and {@link #open}, then {@link #flaw}. Both bodies are written by the
+ * code that serves readers. Reusable, and used by one thread at a time.
+ */
+public final class SealCheck {
+  /** What is wrong with a sealed event that opens. */
+  public enum Flaw {
+    /** It opens to other bytes. */
+    CHANGED,
+    /** Something personal can be read without a key, and so would outlive an erasure. */
+    IN_THE_CLEAR,
+    /** Something would go with the wrong person's erasure, or not with its owner's. */
+    WRONG_KEY
+  }
+
+  private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+  private static final int NONE = -1;
+
+  private final Bytes masked = new Bytes();
+  private final Bytes opened = new Bytes();
+  private final CRC32C crc = new CRC32C();
+  private final @Nullable KeyId firstReleaseQuarantineKey;
+
+  private Plan plan = new Plan();
+  private int old;
+  private boolean isMasked;
+  private SealedPage page = new SealedPage();
+  private int event;
+
+  /** The envelope that has been found to be under all of the event's keys, which may be many. */
+  private int jointEnvelope;
+
+  /**
+   * @param mayBeOfFirstRelease whether release 0.1.0 may have sealed the events. It read fewer ids,
+   *     so what it sealed of a damaged event or a case-blind id need only be under some of its keys
+   */
+  public SealCheck(StreamRules rules, boolean mayBeOfFirstRelease) {
+    firstReleaseQuarantineKey = mayBeOfFirstRelease ? rules.quarantineKey() : null;
+  }
+
+  /** Takes a scanned event as the original. It needs each person's outcome, and no keys. */
+  public void expect(Plan plan, int event) {
+    this.plan = plan;
+    this.old = event;
+    masked.clear();
+    isMasked = plan.maskIfNeeded(event, masked);
+  }
+
+  /** Opens an event as a reader of everything gets it, and returns whether it opens. */
+  public boolean open(SealedPage page, int event) {
+    this.page = page;
+    this.event = event;
+    if (!page.unseal(event)) {
+      return false;
+    }
+    opened.clear();
+    page.opening.write(event, false, opened);
+    return true;
+  }
+
+  /** The CRC-32C of the original's masked body. */
+  public long expectedChecksum() {
+    EventBatch events = plan.events();
+    return isMasked
+        ? checksum(masked.array(), 0, masked.size())
+        : checksum(events.bytes(), events.bodyStart(old), events.bodyLength(old));
+  }
+
+  /** The CRC-32C of the opened body. */
+  public long openedChecksum() {
+    return checksum(opened.array(), 0, opened.size());
+  }
+
+  private long checksum(byte[] bytes, int start, int length) {
+    crc.reset();
+    crc.update(bytes, start, length);
+    return crc.getValue();
+  }
+
+  /** What is wrong with the event that has opened, if anything. */
+  public @Nullable Flaw flaw() {
+    EventBatch original = plan.events();
+    EventBatch sealed = page.events();
+    boolean same =
+        isMasked
+            ? opensTo(masked.array(), 0, masked.size())
+            : opensTo(original.bytes(), original.bodyStart(old), original.bodyLength(old));
+    if (!same || original.timestamp(old) != sealed.timestamp(event)) {
+      return Flaw.CHANGED;
+    }
+    if (Marks.hasStray(sealed, event)) {
+      return Flaw.IN_THE_CLEAR;
+    }
+    Flaw flaw = flawInHoles();
+    return flaw != null || isWithheldRightly() ? flaw : Flaw.WRONG_KEY;
+  }
+
+  private boolean opensTo(byte[] bytes, int start, int length) {
+    return Arrays.equals(opened.array(), 0, opened.size(), bytes, start, start + length);
+  }
+
+  /**
+   * Pairs each hole of a living owner with one that was filled. The bodies are equal, so what was
+   * erased is blank on both sides. A place in JSON is compared as it is with every hole blank.
+   */
+  private @Nullable Flaw flawInHoles() {
+    Holes due = plan.holes;
+    Holes found = page.opening.holes;
+    boolean anyErased = isMasked && plan.anyErased(old);
+    int keyShift = page.events().keyStart(event) - plan.events().keyStart(old);
+    int shift = page.events().valueStart(event) - plan.events().valueStart(old);
+    boolean wrongKey = false;
+    jointEnvelope = NONE;
+    int filled = nextFilled(0);
+    for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {
+      Kind kind = due.kind(hole);
+      if (!anyErased || !plan.isErased(old, hole)) {
+        int place = due.start(hole) + (kind.isKeyJson() ? keyShift : shift);
+        if (filled == found.size() || !isBlankFor(hole, kind, place, filled)) {
+          return sealsMore(hole, filled) ? Flaw.WRONG_KEY : Flaw.IN_THE_CLEAR;
+        }
+        wrongKey |= !hasKeysOf(due.owner(hole), found.owner(filled));
+        filled = nextFilled(filled + 1);
+      }
+      if (kind.isJson()) {
+        int growth =
+            (kind.isName() ? due.placeholder(hole).length() : NULL.length) - due.length(hole);
+        if (kind.isKeyJson()) {
+          keyShift += growth;
+        } else {
+          shift += growth;
+        }
+      }
+    }
+    return wrongKey || filled < found.size() ? Flaw.WRONG_KEY : null;
+  }
+
+  /** Where the holes first differ, whether too much seems to be sealed, and not too little. */
+  private boolean sealsMore(int hole, int filled) {
+    Holes found = page.opening.holes;
+    return found.size() - filled > plan.editedTo - hole
+        || (filled < found.size()
+            && found.kind(filled) == Kind.VALUE
+            && plan.holes.kind(hole) == Kind.JSON_VALUE);
+  }
+
+  private int nextFilled(int from) {
+    int hole = from;
+    while (hole < page.opening.holes.size() && page.opening.editor.fillLength(hole) < 0) {
+      hole++;
+    }
+    return hole;
+  }
+
+  /** Whether a hole that was filled is the one that is due, and has only its placeholder stored. */
+  private boolean isBlankFor(int hole, Kind kind, int place, int filled) {
+    Holes due = plan.holes;
+    Holes found = page.opening.holes;
+    EventBatch sealed = page.events();
+    boolean sameSpan =
+        kind.isJson()
+            ? found.start(filled) == place
+                && page.opening.editor.fillLength(filled) == due.length(hole)
+            : found.position(filled) == due.position(hole);
+    if (!sameSpan || found.kind(filled) != kind) {
+      return false;
+    }
+    int header = due.position(hole);
+    return switch (kind) {
+      case JSON_VALUE, KEY_JSON_VALUE -> isStored(place, NULL.length, NULL);
+      case JSON_NAME, KEY_JSON_NAME ->
+          isStored(
+              place, found.length(filled), due.placeholder(hole).getBytes(StandardCharsets.UTF_8));
+      case KEY -> sealed.keyLength(event) < 0;
+      case VALUE -> sealed.valueLength(event) < 0;
+      case HEADER_VALUE -> sealed.headerValueLength(event, header) < 0;
+      case HEADER_NAME ->
+          Names.isPlaceholder(
+              sealed.bytes(),
+              sealed.headerNameStart(event, header),
+              sealed.headerNameLength(event, header),
+              header);
+    };
+  }
+
+  private boolean isStored(int start, int length, byte[] text) {
+    return Arrays.equals(page.events().bytes(), start, start + length, text, 0, text.length);
+  }
+
+  private boolean hasKeysOf(int owner, int envelope) {
+    if (owner == Holes.EVERYONE && envelope == jointEnvelope) {
+      return true;
+    }
+    boolean right = plan.areKeysOf(old, owner, page.opening, envelope) || isExcused();
+    if (right && owner == Holes.EVERYONE) {
+      jointEnvelope = envelope;
+    }
+    return right;
+  }
+
+  /** The mark decides who may read the event. An erasure takes it away, and its values too. */
+  private boolean isWithheldRightly() {
+    EventBatch original = plan.events();
+    return Opening.isQuarantined(page.events(), event) == plan.isUnderQuarantineKey(old)
+        || plan.anyErased(old)
+        || (!isMasked && Marks.find(original, old, 0, Marks.ERASED) >= 0)
+        || isExcused();
+  }
+
+  private boolean isExcused() {
+    if (firstReleaseQuarantineKey == null || !plan.wasReadDifferently(old)) {
+      return false;
+    }
+    List<KeyId> owners = page.opening.owners(event);
+    return owners.stream()
+        .allMatch(owner -> owner.equals(firstReleaseQuarantineKey) || plan.names(old, owner));
+  }
+}
