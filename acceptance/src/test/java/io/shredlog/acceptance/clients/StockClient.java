@@ -72,7 +72,13 @@ enum StockClient {
     return new Program(account.scratch(), command, account.environment(), List.of());
   }
 
-  private static List<String> consoleConsumer(Account account, String topic, String protocol) {
+  /** Starts kcat printing each value on a line, in no group, until it is stopped. */
+  static Program kcatFollowing(Account account, String topic, String option) {
+    List<String> command = kcat(account, "-Cu", "-t", topic, option);
+    return new Program(account.scratch(), command, account.environment(), List.of());
+  }
+
+  static List<String> consoleConsumer(Account account, String topic, String protocol) {
     return console(
         "consumer.ConsoleConsumer",
         account.file(account.java("group.protocol=" + protocol)),

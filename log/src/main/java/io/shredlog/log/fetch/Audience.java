@@ -3,7 +3,6 @@ package io.shredlog.log.fetch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The consumers that have lately fetched one partition. Thread-safe. */
 public final class Audience {
@@ -27,18 +26,6 @@ public final class Audience {
         .mapToLong(Progress::position)
         .sorted()
         .toArray();
-  }
-
-  /** How many have each wish, of those who have fetched since a time and stand past an offset. */
-  Map<Wish, Integer> wishesSince(long nanos, long offset) {
-    Map<Wish, Integer> counts = new LinkedHashMap<>();
-    for (Progress progress : all()) {
-      Wish wish = progress.wish();
-      if (wish != null && progress.fetchedSince(nanos) && progress.position() >= offset) {
-        counts.merge(wish, 1, Integer::sum);
-      }
-    }
-    return counts;
   }
 
   public synchronized List<Progress> all() {

@@ -3,6 +3,7 @@ package io.shredlog.log.fetch;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.keys.KeyTicket;
 import io.shredlog.log.Fetch;
+import io.shredlog.log.FetchCodec;
 import io.shredlog.log.Outcome;
 import io.shredlog.log.PartitionState;
 import io.shredlog.log.View;
@@ -50,22 +51,14 @@ final class Cursor {
   private @Nullable CompletableFuture<Page> load;
   private long loadedFrom;
 
-  Cursor(
-      Fetch.Want want,
-      Feed feed,
-      Consumers.View route,
-      Fetch.Reader reader,
-      boolean quick,
-      long nanos) {
+  Cursor(Fetch.Want want, Feed feed, Consumers.View route, String consumer, long nanos) {
     this.want = want;
     this.feed = feed;
     this.route = route;
-    PartitionState state = feed.partition.state();
-    policies = state.policies().size();
+    policies = feed.partition.state().policies().size();
     types = policies == 0 ? List.of() : route.types();
-    progress = feed.audience.of(reader.name());
-    var wish = new Wish(view(state), reader.codec(), quick);
-    firstOffset = progress.resume(want.offset(), wish, policies, nanos);
+    progress = feed.audience.of(consumer);
+    firstOffset = progress.resume(want.offset(), types, policies, nanos);
     next = firstOffset;
   }
 
@@ -107,9 +100,17 @@ final class Cursor {
     return feed.expectedBytes(horizon - next);
   }
 
-  /** Takes what the cache has, up to a number of bytes. */
-  void gather(boolean inQuickLane, long beat, int room, boolean firstInAnswer) {
+  /** Moves it to a lane, whose pages are from now on made with this reader in mind. */
+  void enter(boolean inQuickLane, FetchCodec codec, long nanos) {
     quick = inQuickLane;
+    if (!inHistory()) {
+      var wish = new Wishes.Wish(view(feed.partition.state()), codec, quick);
+      feed.wishes.note(progress.consumer(), wish, nanos);
+    }
+  }
+
+  /** Takes what the cache has, up to a number of bytes. */
+  void gather(long beat, int room, boolean firstInAnswer) {
     starved = false;
     boolean serving = feed.partition.serves();
     PartitionState state = feed.partition.state();

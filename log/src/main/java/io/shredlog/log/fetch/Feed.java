@@ -49,6 +49,7 @@ final class Feed {
 
   final LocalPartition partition;
   final Audience audience;
+  final Wishes wishes = new Wishes();
 
   private final FetchPath path;
   private final Map<Series, NavigableMap<Long, Page>> pages = new HashMap<>();
@@ -66,9 +67,6 @@ final class Feed {
   /** Where the recent readers stand, in order. */
   private long[] readers = {};
 
-  /** How many readers of the tail have each wish. */
-  private Map<Wish, Integer> wishes = Map.of();
-
   Feed(FetchPath path, LocalPartition partition, Audience audience) {
     this.path = path;
     this.partition = partition;
@@ -82,7 +80,7 @@ final class Feed {
     recentEnds.addLast(partition.state().endOffset());
     long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
     tailStart = old - TAIL_SLACK_OFFSETS;
-    wishes = audience.wishesSince(path.nanos() - PageBudget.MAX_AGE_NANOS, tailStart);
+    wishes.forgetBefore(path.nanos() - PageBudget.MAX_AGE_NANOS);
     pages.values().removeIf(Map::isEmpty);
   }
 
@@ -215,12 +213,14 @@ final class Feed {
       return List.of(new Page.Demand(view.types(), FetchCodec.NONE, 1));
     }
     Map<Map.Entry<List<String>, FetchCodec>, Integer> counts = new LinkedHashMap<>();
-    wishes.forEach(
-        (wish, count) -> {
-          if (seriesOf(state, wish.view(), wish.quick(), key.offset()).equals(key.series())) {
-            counts.merge(Map.entry(wish.view().types(), wish.codec()), count, Integer::sum);
-          }
-        });
+    wishes
+        .counts(key.series().quick())
+        .forEach(
+            (wish, count) -> {
+              if (formOf(state, wish.view(), key.offset()) == key.series().form()) {
+                counts.merge(Map.entry(wish.view().types(), wish.codec()), count, Integer::sum);
+              }
+            });
     return counts.entrySet().stream()
         .map(
             each ->

@@ -62,14 +62,14 @@ final class PendingFetch {
   void start() {
     Map<String, Consumers.Route> routes = path.routes(fetch);
     long now = path.nanos();
-    quick = path.lanes.enter(fetch);
     for (Fetch.Want want : fetch.wants()) {
       Feed feed = path.feed(want.partition());
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
-              ? new Cursor(want, feed, view, fetch.reader(), quick, now)
+              ? new Cursor(want, feed, view, fetch.reader().name(), now)
               : null);
     }
+    enter(path.lanes.enter(fetch));
     if (cursors.contains(null)) {
       due = true;
     }
@@ -102,6 +102,16 @@ final class PendingFetch {
     round();
     if (!finished) {
       after(GRACE, this::finish);
+    }
+  }
+
+  private void enter(boolean quickLane) {
+    quick = quickLane;
+    long now = path.nanos();
+    for (Cursor cursor : cursors) {
+      if (cursor != null) {
+        cursor.enter(quick, fetch.reader().codec(), now);
+      }
     }
   }
 
@@ -156,7 +166,7 @@ final class PendingFetch {
       finish();
     } else if (!quick && beats().current() > firstBeat && path.lanes.promotes(fetch)) {
       beats().forget(this);
-      quick = true;
+      enter(true);
       beats().catchUp();
       round();
     } else {
@@ -185,7 +195,7 @@ final class PendingFetch {
     for (Cursor cursor : cursors) {
       if (cursor != null) {
         int before = cursor.bytes();
-        cursor.gather(quick, beats().current(), (int) Math.max(0, maxBytes - bytes), bytes == 0);
+        cursor.gather(beats().current(), (int) Math.max(0, maxBytes - bytes), bytes == 0);
         bytes += cursor.bytes() - before;
         due |= cursor.failed();
       }

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** How far one consumer has come on one partition, as its leader sees it. Thread-safe. */
 public final class Progress {
@@ -31,8 +30,6 @@ public final class Progress {
   private long searchedTo = -1;
   private long fetchedNanos = Long.MIN_VALUE;
 
-  private @Nullable Wish wish;
-
   /** Whether its last fetch waited in vain for as many bytes as it asked for. Only for the loop. */
   boolean sparse;
 
@@ -47,14 +44,13 @@ public final class Progress {
    * Notes a fetch, and gives the offset to search from. A client that takes no empty batches asks
    * for the same offset until an event comes, and the search must not start over each time.
    */
-  synchronized long resume(long offset, Wish wish, int policies, long nanos) {
-    this.wish = wish;
+  synchronized long resume(long offset, List<String> types, int policies, long nanos) {
     fetchedNanos = nanos;
     boolean searched =
         offset >= unwanted.from()
             && offset < unwanted.to()
             && unwanted.policies() == policies
-            && unwanted.types().equals(wish.view().types());
+            && unwanted.types().equals(types);
     position = searched ? unwanted.to() : offset;
     if (position > searchedTo) {
       unbrokenFrom = position;
@@ -77,10 +73,6 @@ public final class Progress {
 
   synchronized boolean fetchedSince(long nanos) {
     return fetchedNanos >= nanos;
-  }
-
-  synchronized @Nullable Wish wish() {
-    return wish;
   }
 
   synchronized void sentFrom(Source source, long nanos) {
