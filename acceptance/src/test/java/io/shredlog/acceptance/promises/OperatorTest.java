@@ -68,6 +68,9 @@ class OperatorTest {
     shredlog.run("migrate", "cutover", "steps", "--consumer", "billing");
     shredlog.run("migrate", "retire", "steps", "--yes");
 
+    assertThat(shredlog.run("audit", "list").out())
+        .containsPattern("migrate cutover +conflict .*stream=steps")
+        .containsPattern("migrate cutover +done .*billing.*stream=steps");
     assertThat(shop.values("billing", 2)).containsOnly(plain);
     assertOnNoDisk("StepsCanary");
   }

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
@@ -55,7 +56,7 @@ public final class MigrationAdmin {
     admin.serve(MigrationRoutes.READERS, this::readers);
     admin.serve(MigrationRoutes.WRITERS, (by, of) -> take(by, of.stream(), Steps::writers));
     admin.serve(MigrationRoutes.BACKFILL, this::backfill);
-    admin.serve(MigrationRoutes.CUTOVER, this::cutover);
+    admin.serveRecording(MigrationRoutes.CUTOVER, this::cutover);
     admin.serve(MigrationRoutes.RETIRE, this::retire);
     admin.serve(MigrationRoutes.PAUSE, (by, of) -> take(by, of.stream(), s -> s.pause(true)));
     admin.serve(MigrationRoutes.RESUME, (by, of) -> take(by, of.stream(), s -> s.pause(false)));
@@ -93,7 +94,7 @@ public final class MigrationAdmin {
     return DiskForecast.ask(node, rows, stream);
   }
 
-  private CompletableFuture<MigrationStatus> cutover(String by, MigrationRoutes.Cutover request) {
+  private CompletableFuture<MigrationStatus> cutover(String by, MigrationRoutes.Cutover request, Consumer<Transaction> record) {
     var named = new ArrayList<String>();
     if (request.consumer() != null) {
       named.add(request.consumer());
@@ -113,7 +114,7 @@ public final class MigrationAdmin {
         round ->
             steps ->
                 steps.cutover(names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
-        rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names));
+        rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names), record);
   }
 
   /** An open consumer gets the same bytes from either stream, so it can't tell when it moved. */
@@ -129,7 +130,7 @@ public final class MigrationAdmin {
         request.stream(),
         verified(request.stream()),
         round -> steps -> steps.retire(round),
-        _ -> true);
+        _ -> true, _ -> {});
   }
 
   private CompletableFuture<MigrationStatus> onceVerified(
@@ -137,10 +138,10 @@ public final class MigrationAdmin {
       String name,
       CompletableFuture<Survey> verified,
       IntFunction<Consumer<Steps>> stepInRound,
-      Predicate<Rows> noticeable) {
+      Predicate<Rows> noticeable, Consumer<Transaction> record) {
     return verified.thenCompose(
         survey ->
-            change(by, name, stepInRound.apply(survey.migration().orders().round()), noticeable)
+            change(by, name, stepInRound.apply(survey.migration().orders().round()), noticeable, record)
                 .thenApply(rows -> survey.under(rows).status()));
   }
 
@@ -243,7 +244,7 @@ public final class MigrationAdmin {
 
   /** Makes a change, and gives the status after it. */
   private CompletableFuture<MigrationStatus> take(String by, String name, Consumer<Steps> step) {
-    return change(by, name, step, _ -> true)
+    return change(by, name, step, _ -> true, _ -> {})
         .thenCompose(rows -> status(rows, StreamInfo.require(rows, name)));
   }
 
@@ -252,10 +253,10 @@ public final class MigrationAdmin {
    * the nodes.
    */
   private CompletableFuture<Rows> change(
-      String by, String name, Consumer<Steps> step, Predicate<Rows> noticeable) {
+      String by, String name, Consumer<Steps> step, Predicate<Rows> noticeable, Consumer<Transaction> record) {
     long now = node.env().clock().epochMillis();
     return node.metadata()
-        .update(tx -> step.accept(new Steps(tx, name, by, now)))
+        .update(tx -> { step.accept(new Steps(tx, name, by, now)); record.accept(tx); })
         .thenCompose(
             _ ->
                 noticeable.test(node.metadata().image())

@@ -1,5 +1,6 @@
 package io.shredlog.node.admin;
 
+import io.shredlog.cluster.audit.PendingEvents;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Does an admin operation. One that changes something, or exports a person, is recorded first. */
+/** Does an admin operation. One that changes something, or exports a person, is recorded first, or in the same commit. */
 final class AuditedCall {
   /** The members that are recorded as given. It is an allow-list, since others may name people. */
   private static final Set<String> SHOWN =
@@ -90,6 +91,9 @@ final class AuditedCall {
           .whenComplete(
               (_, error) -> call.record("asked").thenRun(() -> call.record(outcome(error))));
     }
+    if (node.admin().recordsItself(route)) {
+      return call.recordedWithChange(route, request);
+    }
     return call.record("asked")
         .exceptionally(
             _ -> {
@@ -103,13 +107,34 @@ final class AuditedCall {
                     .whenComplete((_, error) -> call.record(outcome(error))));
   }
 
+  /** A request that fails may have committed nothing, so it is recorded before it is answered. */
+  private <Q, R> CompletableFuture<R> recordedWithChange(Route<Q, R> route, Q request) {
+    AuditTrail.Event asked = event("asked");
+    return node.admin()
+        .call(principal, route, request, tx -> PendingEvents.add(node, tx, asked))
+        .thenApply(
+            reply -> {
+              PendingEvents.whenMoved(node, id).whenComplete((_, _) -> record(outcome(null)));
+              return reply;
+            })
+        .exceptionallyCompose(
+            error ->
+                AuditTrail.record(node, asked)
+                    .thenRun(() -> record(outcome(error)))
+                    .handle((_, _) -> error)
+                    .thenCompose(CompletableFuture::failedFuture));
+  }
+
   private static String outcome(@Nullable Throwable error) {
     return error == null ? "done" : Words.of(Refusal.of(error).kind());
   }
 
   private CompletableFuture<?> record(String outcome) {
+    return AuditTrail.record(node, event(outcome));
+  }
+
+  private AuditTrail.Event event(String outcome) {
     String at = Words.time(node.env().clock().epochMillis());
-    return AuditTrail.record(
-        node, new AuditTrail.Event(id, at, principal, operation, details, outcome));
+    return new AuditTrail.Event(id, at, principal, operation, details, outcome);
   }
 }
