@@ -1,5 +1,6 @@
 package io.shredlog.log;
 
+import java.util.function.Consumer;
 import io.shredlog.keys.Keys;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -20,11 +21,18 @@ public final class BatchScrubber {
   private final Plan plan = new Plan();
   private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
   private final int largestEventBytes;
+  private final Consumer<KeyBatch> lookedUp;
   private boolean unattributed;
   private boolean namedNobody;
 
   /** See {@link LargeEvents} for the limit. */
   public BatchScrubber(Keys keys, int largestEventBytes) {
+    this(keys, largestEventBytes, _ -> {});
+  }
+
+  /** The same, and shows a listener everyone on whom the result depends, with their outcomes. */
+  public BatchScrubber(Keys keys, int largestEventBytes, Consumer<KeyBatch> lookedUp) {
+    this.lookedUp = lookedUp;
     this.keys = keys;
     this.largestEventBytes = largestEventBytes;
   }
@@ -63,6 +71,7 @@ public final class BatchScrubber {
     if (lookUp.isCompletedExceptionally()) {
       throw Refusal.of(lookUp.exceptionNow());
     }
+    lookedUp.accept(people);
   }
 
   /** Whether any batch so far had a finding that is not quarantined. */

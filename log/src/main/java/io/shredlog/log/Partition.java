@@ -125,10 +125,24 @@ public interface Partition {
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change);
 
   /**
+   * Shows a reader a segment's batches, a page at a time on the bulk workers, while it answers
+   * true. Gives whether it saw the whole of a file that is committed and still as it was listed.
+   */
+  CompletableFuture<Boolean> readWhile(
+      Segment segment, Function<List<StoredBatch>, CompletableFuture<Boolean>> reader);
+
+  /**
+   * Durably records that segments are clean through a ledger position as they are. Any that has
+   * changed since it was listed is left alone. Blocks on the disk.
+   */
+  void markClean(List<Segment> segments, long cleanThrough);
+
+  /**
    * One file of the log. Replicas cut their files at different places, but always at a marker.
    *
    * @param firstIndex the Raft index that names it
    * @param cleanThrough the ledger position that it is scrubbed to, or 0
+   * @param fileId drawn afresh whenever it is rewritten
    */
-  record Segment(long firstIndex, long baseOffset, long endOffset, long bytes, long cleanThrough) {}
+  record Segment(long firstIndex, long baseOffset, long endOffset, long bytes, long cleanThrough, long fileId) {}
 }

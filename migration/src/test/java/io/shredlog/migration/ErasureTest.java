@@ -1,5 +1,8 @@
 package io.shredlog.migration;
 
+import java.util.stream.IntStream;
+import io.shredlog.log.PartitionId;
+import io.shredlog.log.Partition;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -84,6 +87,76 @@ class ErasureTest {
     assertEquals("[\"$.buyer.name\"]", old.get(7).headerText("shredlog-erased"));
     quayside.cutover().retire();
     assertEquals(old, quayside.read("app", 0, 0));
+  }
+
+  @Test
+  void aScrubRewritesOnlyTheFilesThatNameThePersonAndOutlivesARestart() {
+    var quayside = new Quayside(30, 1).declare("app", Reads.OPEN);
+    quayside.append(0, oneOrderEach(), 20);
+    quayside.readers(Orders.POLICY).writers();
+
+    for (int person : List.of(7, 3900, 2000)) {
+      List<Long> before = fileIds(quayside);
+      quayside.erase(ERASED, Integer.toString(person));
+      assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(person)));
+      assertTrue(before.size() > 4);
+      assertEquals(1, fileIds(quayside).stream().filter(id -> !before.contains(id)).count());
+    }
+
+    quayside.machine(1).cutPower();
+    quayside.cluster.startAll();
+    quayside.eventually("it has the marker", A_WHILE, () -> hasMarker(quayside));
+    assertTrue(plaintext(quayside).stream().allMatch(file -> file.cleanThrough() == 3));
+    assertTrue(hasFilters(quayside));
+    quayside.backfill().cutover().retire();
+    assertFalse(hasFilters(quayside));
+  }
+
+  @Test
+  void aFileThatNamesNobodyErasedIsNotEvenRead() {
+    var quayside = new Quayside(31, 1).declare("app", Reads.OPEN);
+    quayside.append(0, oneOrderEach(), 20);
+    quayside.readers(Orders.POLICY).writers().erase(ERASED, "7");
+    var disk = quayside.machine(1).disk();
+    String file =
+        disk.contents().keySet().stream()
+            .filter(path -> path.matches("groups/stream-.*log"))
+            .sorted()
+            .toList()
+            .get(1);
+    disk.flipBit(file, 8 * 1000);
+    List<Long> before = fileIds(quayside);
+
+    quayside.erase(ERASED, "3900");
+
+    // Reading it would have led to a repair.
+    assertEquals(before.get(1), fileIds(quayside).get(1));
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(3900)));
+  }
+
+  private static List<Event> oneOrderEach() {
+    return IntStream.range(0, 4000).mapToObj(n -> Orders.order(n, n, n)).toList();
+  }
+
+  private static Partition replica(Quayside quayside) {
+    return quayside.partitions(1).find(new PartitionId("orders", 0)).orElse(null);
+  }
+
+  private static boolean hasMarker(Quayside quayside) {
+    return replica(quayside) != null && replica(quayside).state().generation() == 1;
+  }
+
+  private static List<Partition.Segment> plaintext(Quayside quayside) {
+    return replica(quayside).segmentsBelow(replica(quayside).state().marker(1));
+  }
+
+  private static List<Long> fileIds(Quayside quayside) {
+    return plaintext(quayside).stream().map(Partition.Segment::fileId).toList();
+  }
+
+  private static boolean hasFilters(Quayside quayside) {
+    return quayside.machine(1).disk().contents().keySet().stream()
+        .anyMatch(path -> path.contains("/people/"));
   }
 
   @Test

@@ -51,6 +51,7 @@ final class Segment {
   private final long firstIndex;
   private final Header header;
   private final SegmentIndex index;
+  private volatile Stamps.@Nullable Raised raised;
 
   private Segment(
       Env env,
@@ -159,7 +160,14 @@ final class Segment {
   }
 
   long stamp() {
-    return header.stamp();
+    Stamps.Raised later = raised;
+    return later != null && later.bytes() == index.end().position()
+        ? Math.max(later.stamp(), header.stamp())
+        : header.stamp();
+  }
+
+  void raiseStamp(Stamps.@Nullable Raised later) {
+    raised = later;
   }
 
   SegmentIndex index() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentLog implements LogStore {
   private final Env env;
   private final Layout layout;
+  private final String folderPath;
   private final LogFolder folder;
   private final @Nullable Journal journal;
   private final Object reshaping = new Object();
@@ -58,9 +59,11 @@ public final class SegmentLog implements LogStore {
     this.journal = journal;
     this.env = env;
     this.layout = layout;
+    this.folderPath = path;
     folder = new LogFolder(env.disk(), path);
     Start start = folder.start();
     shape = new Shape(start.firstIndex(), start.termBefore(), folder.load(env, layout));
+    Stamps.load(env.disk(), path, shape.segments());
   }
 
   /** Opens a log that snapshots keep short. */
@@ -419,6 +422,16 @@ public final class SegmentLog implements LogStore {
       String temporary = old.path() + "." + env.entropy().hex(4) + ".tmp";
       Segment fresh = Segment.create(env, layout, old.path(), temporary, old.firstIndex(), stamp);
       return new SegmentRewrite(this, env.disk(), old, fresh, temporary);
+    }
+  }
+
+  /** Durably raises the stamps of files, but for any that has changed. Blocks on the disk. */
+  public void restamp(List<Span> files, long stamp) {
+    synchronized (reshaping) {
+      if (!closed) {
+        purgeJournal();
+        Stamps.raise(env.disk(), folderPath, shape.segments(), files, stamp);
+      }
     }
   }
 

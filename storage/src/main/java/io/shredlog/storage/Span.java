@@ -7,10 +7,11 @@ import io.shredlog.storage.SegmentIndex.Point;
  *
  * @param endOffset its highest offset label, or {@link Layout#NONE}
  * @param maxTime its highest time label, or {@link Layout#NONE}
- * @param stamp the number given to its last rewrite, or 0
+ * @param stamp the number given to it when it was last rewritten or restamped, or 0
+ * @param fileId drawn afresh whenever it is rewritten
  */
 public record Span(
-    long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp) {
+    long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp, long fileId) {
   static Span of(Segment segment) {
     Point end = segment.index().end();
     return new Span(
@@ -19,6 +20,6 @@ public record Span(
         end.endOffset(),
         end.maxTime(),
         end.position(),
-        segment.stamp());
+        segment.stamp(), segment.fileId());
   }
 }

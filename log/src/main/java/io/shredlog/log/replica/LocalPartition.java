@@ -1,5 +1,6 @@
 package io.shredlog.log.replica;
 
+import java.util.stream.Stream;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -457,7 +458,7 @@ public final class LocalPartition implements Partition {
     for (Span file : log.spans()) {
       if (file.firstIndex() < beforeIndex && base < offset && file.endOffset() != Layout.NONE) {
         segments.add(
-            new Segment(file.firstIndex(), base, file.endOffset(), file.bytes(), file.stamp()));
+            new Segment(file.firstIndex(), base, file.endOffset(), file.bytes(), file.stamp(), file.fileId()));
         base = file.endOffset();
       }
     }
@@ -478,6 +479,37 @@ public final class LocalPartition implements Partition {
         file ->
             Rewriting.changeBatches(
                 reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES), change));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> readWhile(
+      Segment segment, Function<List<StoredBatch>, CompletableFuture<Boolean>> wanted) {
+    Applied applied = machine.applied();
+    Span file = spanOf(segment);
+    if (file == null || file.lastIndex() > applied.index()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Rewriting.readWhile(
+            env.threads().bulk(),
+            file,
+            from -> reader.entries(from, applied, Rewriting.PAGE_BYTES),
+            wanted)
+        .thenApply(whole -> whole && spanOf(segment) != null);
+  }
+
+  @Override
+  public void markClean(List<Segment> segments, long cleanThrough) {
+    log.restamp(
+        segments.stream().flatMap(segment -> Stream.ofNullable(spanOf(segment))).toList(),
+        cleanThrough);
+  }
+
+  /** The file, unless it has changed since it was listed. */
+  private @Nullable Span spanOf(Segment segment) {
+    Span file = log.spanAt(segment.firstIndex());
+    return file != null && file.fileId() == segment.fileId() && file.bytes() == segment.bytes()
+        ? file
+        : null;
   }
 
   Repair.Found serveRepair(Repair.Wanted wanted) {

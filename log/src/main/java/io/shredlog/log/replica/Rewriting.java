@@ -1,5 +1,8 @@
 package io.shredlog.log.replica;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import io.shredlog.storage.Span;
 import io.shredlog.consensus.Entry;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.runtime.Refusal;
@@ -50,12 +53,37 @@ final class Rewriting {
     return Repeat.STOP;
   }
 
+  /** Reads a file's batches while they are wanted, and gives whether all were. */
+  static CompletableFuture<Boolean> readWhile(
+      Workers workers,
+      Span file,
+      LongFunction<List<Entry>> pageAt,
+      Function<List<StoredBatch>, CompletableFuture<Boolean>> wanted) {
+    var next = new AtomicLong(file.firstIndex());
+    return Repeat.on(
+            workers,
+            () -> {
+              List<Entry> entries = pageAt.apply(next.get());
+              return wanted
+                  .apply(batchesOf(entries))
+                  .thenApply(
+                      more -> more && next.addAndGet(entries.size()) <= file.lastIndex());
+            })
+        .thenApply(_ -> next.get() > file.lastIndex());
+  }
+
+  private static List<StoredBatch> batchesOf(List<Entry> entries) {
+    return entries.stream()
+        .filter(Rewriting::hasBatch)
+        .map(entry -> EventsEntry.in(entry).batch())
+        .toList();
+  }
+
   /** The same entries with their batches changed. */
   static CompletableFuture<List<Entry>> changeBatches(
       List<Entry> entries,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
-    List<StoredBatch> batches =
-        entries.stream().filter(Rewriting::hasBatch).map(e -> EventsEntry.in(e).batch()).toList();
+    List<StoredBatch> batches = batchesOf(entries);
     if (batches.isEmpty()) {
       return CompletableFuture.completedFuture(entries);
     }

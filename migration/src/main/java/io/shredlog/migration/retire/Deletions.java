@@ -1,5 +1,6 @@
 package io.shredlog.migration.retire;
 
+import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -61,6 +62,7 @@ public final class Deletions {
     }
     for (History replica : copy.replicas()) {
       replica.shelf().deleteBefore(generation);
+      PeopleFilter.deleteAll(node.env().disk(), replica.group());
     }
     return node.metadata()
         .update(

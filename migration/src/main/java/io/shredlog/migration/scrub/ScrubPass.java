@@ -1,5 +1,7 @@
 package io.shredlog.migration.scrub;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
@@ -22,7 +24,8 @@ import java.util.stream.Stream;
  * ledger position, and then says so in the disk's row of the copies.
  */
 final class ScrubPass {
-  private record Dirty(Partition partition, StreamRules rules, Partition.Segment segment) {}
+  /** A file whose stamp is short of the position. */
+  record Dirty(Partition partition, PartitionState.AttachedPolicy policy, Partition.Segment segment) {}
 
   private final LocalCopy copy;
   private final Keys keys;
@@ -30,6 +33,7 @@ final class ScrubPass {
   private final int policyVersion;
   private final BooleanSupplier yielding;
   private final RewriteTurns turns;
+  private final Queue<Dirty> unstamped = new ConcurrentLinkedQueue<>();
   private volatile boolean clean = true;
 
   ScrubPass(
@@ -54,6 +58,7 @@ final class ScrubPass {
         .bulk()
         .submit(() -> copy.replicas().stream().flatMap(this::dirtyFiles).toList())
         .thenCompose(files -> Repeat.forEach(threads.bulk(), threads.cores(), files, this::scrub))
+        .thenRunAsync(this::stamp, threads.bulk())
         .thenComposeAsync(_ -> clean ? report() : Futures.done(), threads.bulk())
         .thenApply(_ -> clean);
   }
@@ -70,10 +75,9 @@ final class ScrubPass {
         || policy.version() < policyVersion) {
       return Stream.empty();
     }
-    StreamRules rules = partition.rules(policy);
     return files.stream()
         .filter(segment -> segment.cleanThrough() < position)
-        .map(segment -> new Dirty(partition, rules, segment));
+        .map(segment -> new Dirty(partition, policy, segment));
   }
 
   /** A replica may know the marker from a snapshot while its plaintext is still on the way. */
@@ -88,15 +92,31 @@ final class ScrubPass {
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {
-    var scrub = new SegmentScrub(copy.node(), keys, file.partition, file.rules, yielding);
+    var scrub = new SegmentScrub(copy.node(), keys, file, position, yielding);
     return turns
-        .run(file.segment.bytes(), () -> scrub.run(file.segment, position))
+        .run(file.segment.bytes(), scrub::run)
         .thenAccept(
-            attributed -> {
-              if (!attributed) {
-                clean = false;
+            result -> {
+              switch (result) {
+                case NEEDS_STAMP -> unstamped.add(file);
+                case UNATTRIBUTED -> clean = false;
+                case REWRITTEN -> {}
               }
             });
+  }
+
+  /** With one write for each replica. */
+  private void stamp() {
+    for (History replica : copy.replicas()) {
+      List<Partition.Segment> files =
+          unstamped.stream()
+              .filter(file -> file.partition.equals(replica.partition()))
+              .map(Dirty::segment)
+              .toList();
+      if (!files.isEmpty()) {
+        replica.partition().markClean(files, position);
+      }
+    }
   }
 
   private CompletableFuture<Void> report() {

@@ -1,5 +1,7 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.runtime.Disk;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.BatchScrubber;
@@ -15,73 +17,152 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Rewrites one plaintext file of a replica's log without the values of erased people. */
+/**
+ * Makes one plaintext file of a replica's log clean of everyone erased up to a ledger position. It
+ * is read only if its filter may name one of them, and rewritten only if reading finds a value.
+ */
 final class SegmentScrub {
+  /** How a scrub of a file ended. */
+  enum Result {
+    /** It has nothing of those people, and its stamp has yet to say so. */
+    NEEDS_STAMP,
+    REWRITTEN,
+    /** It has findings, so it is not clean, though all else in it has been scrubbed. */
+    UNATTRIBUTED
+  }
+
   /** A file cannot be called clean while nobody knows whose one of its events is. */
   private static final class UnattributedException extends RuntimeException {}
 
   private final Quarantines quarantines;
   private final Partition partition;
+  private final GroupId group;
+  private final int policyVersion;
   private final StreamRules rules;
+  private final Partition.Segment segment;
+  private final long position;
   private final BooleanSupplier yielding;
   private final Keys keys;
+  private final Disk disk;
   private final Workers bulk;
 
   SegmentScrub(
-      NodeContext node,
-      Keys keys,
-      Partition partition,
-      StreamRules rules,
-      BooleanSupplier yielding) {
+      NodeContext node, Keys keys, ScrubPass.Dirty file, long position, BooleanSupplier yielding) {
     this.keys = keys;
+    this.disk = node.env().disk();
     this.bulk = node.env().threads().bulk();
     this.quarantines = new Quarantines(node.metadata(), keys);
-    this.partition = partition;
-    this.rules = rules;
+    this.partition = file.partition();
+    this.group = partition.replica().id();
+    this.policyVersion = file.policy().version();
+    this.rules = partition.rules(file.policy());
+    this.segment = file.segment();
+    this.position = position;
     this.yielding = yielding;
   }
 
-  /**
-   * Gives whether the file is now clean through the ledger position. If it has findings it is not,
-   * though all else in it has been scrubbed.
-   */
-  CompletableFuture<Boolean> run(Partition.Segment segment, long position) {
-    return partition
-        .largeEvents()
-        .run(bulk, limit -> run(segment, position, new BatchScrubber(keys, limit)));
+  /** Blocks on the disk. */
+  CompletableFuture<Result> run() {
+    requireWanted();
+    PeopleFilter known = PeopleFilter.read(disk, group, segment, policyVersion).orElse(null);
+    if (known != null && !known.mayNameErased(keys, segment.cleanThrough(), position)) {
+      return declareIf(known.namesNobody()).thenApply(_ -> Result.NEEDS_STAMP);
+    }
+    return partition.largeEvents().run(bulk, this::inspect);
   }
 
-  private CompletableFuture<Boolean> run(
-      Partition.Segment segment, long position, BatchScrubber scrubber) {
+  /** Reading stops at the first batch that would change. */
+  private CompletableFuture<Result> inspect(int largestEventBytes) {
+    var reading = new Reading(largestEventBytes);
     return partition
-        .rewrite(segment, position, page -> scrub(scrubber, page, true))
-        .thenApply(_ -> true)
+        .readWhile(
+            segment,
+            page ->
+                reading
+                    .scrub(page)
+                    .thenApply(result -> result.equals(page) && !reading.metUnattributed()))
+        .thenComposeAsync(
+            clean -> {
+              if (!clean) {
+                return rewrite(new Reading(largestEventBytes));
+              }
+              reading.filter.write(disk, group, segment, policyVersion);
+              return CompletableFuture.completedFuture(Result.NEEDS_STAMP);
+            },
+            bulk);
+  }
+
+  private CompletableFuture<Result> rewrite(Reading reading) {
+    return partition
+        .rewrite(segment, position, reading::scrubAttributed)
+        .thenApplyAsync(
+            _ -> {
+              partition.segmentsBelow(partition.state().marker(1)).stream()
+                  .filter(this::isRewritten)
+                  .forEach(file -> reading.filter.write(disk, group, file, policyVersion));
+              return Result.REWRITTEN;
+            },
+            bulk)
         .exceptionallyCompose(
             error ->
                 Futures.cause(error) instanceof UnattributedException
                     ? partition
-                        .rewrite(
-                            segment, segment.cleanThrough(), page -> scrub(scrubber, page, false))
-                        .thenApply(_ -> false)
+                        .rewrite(segment, segment.cleanThrough(), reading::scrub)
+                        .thenApply(_ -> Result.UNATTRIBUTED)
                     : CompletableFuture.failedFuture(error));
   }
 
-  private CompletableFuture<List<StoredBatch>> scrub(
-      BatchScrubber scrubber, List<StoredBatch> page, boolean strict) {
-    if (yielding.getAsBoolean()) {
-      return CompletableFuture.failedFuture(Refusal.unavailable("The scrub gives way."));
-    }
-    var result = new ArrayList<StoredBatch>(page.size());
+  /** A repair may have replaced the file again, but only with the same events, at least as clean. */
+  private boolean isRewritten(Partition.Segment file) {
+    return file.firstIndex() == segment.firstIndex()
+        && file.endOffset() == segment.endOffset()
+        && file.cleanThrough() >= position;
+  }
 
-    for (StoredBatch batch : page) {
-      result.add(scrubber.scrub(rules, batch));
-      if (strict && scrubber.metUnattributed()) {
-        return CompletableFuture.failedFuture(new UnattributedException());
-      }
+  private void requireWanted() {
+    if (yielding.getAsBoolean()) {
+      throw Refusal.unavailable("The scrub gives way.");
     }
-    // No scrub reaches an event that names nobody, so something else must hold erasures for it.
-    return scrubber.metNobodysEvent()
-        ? quarantines.declare(partition.streamId(), rules.quarantineKey()).thenApply(_ -> result)
-        : CompletableFuture.completedFuture(result);
+  }
+
+  /** No scrub reaches an event that names nobody, so something else must hold erasures for it. */
+  private CompletableFuture<?> declareIf(boolean namesNobody) {
+    return namesNobody
+        ? quarantines.declare(partition.streamId(), rules.quarantineKey())
+        : Futures.done();
+  }
+
+  /** One reading of the file, which makes its filter from the very ids that are looked up. */
+  private final class Reading {
+    final PeopleFilter filter = new PeopleFilter(segment);
+    private final BatchScrubber scrubber;
+
+    Reading(int largestEventBytes) {
+      scrubber = new BatchScrubber(keys, largestEventBytes, people -> filter.add(people, position));
+    }
+
+    boolean metUnattributed() {
+      return scrubber.metUnattributed();
+    }
+
+    CompletableFuture<List<StoredBatch>> scrub(List<StoredBatch> page) {
+      requireWanted();
+      List<StoredBatch> result = page.stream().map(batch -> scrubber.scrub(rules, batch)).toList();
+      if (scrubber.metNobodysEvent()) {
+        filter.noteNobodysEvent();
+      }
+      return declareIf(filter.namesNobody()).thenApply(_ -> result);
+    }
+
+    CompletableFuture<List<StoredBatch>> scrubAttributed(List<StoredBatch> page) {
+      return scrub(page)
+          .thenApply(
+              result -> {
+                if (metUnattributed()) {
+                  throw new UnattributedException();
+                }
+                return result;
+              });
+    }
   }
 }
