@@ -81,6 +81,11 @@ public interface LogStore extends AutoCloseable {
    */
   void compact(long firstNeeded);
 
+  /** The compaction that a replica asks for, on its loop. It may wait for other logs'. */
+  default CompletableFuture<Void> compact(long firstNeeded, Workers disk) {
+    return disk.run(() -> compact(firstNeeded));
+  }
+
   /** Durably and atomically drops every entry; the log then ends at this index and term. */
   void reset(long index, long term);
 

@@ -1,5 +1,6 @@
 package io.shredlog.storage;
 
+import io.shredlog.runtime.ByteBudget;
 import io.shredlog.runtime.DiskFullException;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Futures;
@@ -20,12 +21,15 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Journal {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
+  private static final long DELETION_BYTES = 256 << 20;
+  private static final int MOST_DELETIONS = 8;
   private static final long CHECKPOINT_BYTES = 64 << 20;
 
   private record Request(SegmentLog log, Patch patch, CompletableFuture<Void> durable) {}
 
   private final Env env;
   private final JournalFolder folder;
+  private final ByteBudget deletions;
   private final Pages pages = new Pages();
   private final Object checkpointing = new Object();
   private final Object writing = new Object();
@@ -39,11 +43,12 @@ public final class Journal {
 
   // Checkpoints are numbered from 1. Both are changed under `checkpointing`.
   private final AtomicLong lastBegun = new AtomicLong();
-  private long lastCompleted;
+  private volatile long lastCompleted;
 
   private Journal(Env env, JournalFolder folder) {
     this.env = env;
     this.folder = folder;
+    deletions = new ByteBudget(env.threads().disk(), DELETION_BYTES);
   }
 
   /**
@@ -58,6 +63,19 @@ public final class Journal {
     var journal = new Journal(env, JournalFolder.open(env.disk(), folder, replay));
     env.threads().sharedLoop().every(CHECKPOINT_PERIOD, journal::checkpointSoon);
     return journal;
+  }
+
+  /**
+   * Runs a deletion of files in its turn. Freeing their pages and blocks keeps a core and the file
+   * system busy, so only a few small ones, or one large one, run at once.
+   */
+  CompletableFuture<Void> inTurn(long bytes, Runnable deletion) {
+    return deletions.run(
+        Math.max(bytes, DELETION_BYTES / MOST_DELETIONS),
+        () -> {
+          deletion.run();
+          return Futures.done();
+        });
   }
 
   /** The memory for bytes that the logs have yet to write to their own files. */
@@ -145,7 +163,18 @@ public final class Journal {
   /** Syncs the logs' own files, and durably deletes every patch so far. Blocks on the disk. */
   void checkpoint() {
     // Any checkpoint that begins after this call covers it, so those who queue up share one.
-    long begunBefore = lastBegun.get();
+    checkpointAfter(checkpointsBegun());
+  }
+
+  long checkpointsBegun() {
+    return lastBegun.get();
+  }
+
+  /** The same for the patches that came while only so many had begun. They may be gone already. */
+  void checkpointAfter(long begunBefore) {
+    if (lastCompleted > begunBefore) {
+      return;
+    }
     synchronized (checkpointing) {
       if (lastCompleted > begunBefore) {
         return;

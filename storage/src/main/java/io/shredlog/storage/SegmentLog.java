@@ -35,6 +35,7 @@ public final class SegmentLog implements LogStore {
   private volatile Shape shape;
 
   private volatile long deletedBefore;
+  private volatile long checkpointsAtLastCut;
   private volatile boolean endsInDamage;
   private volatile boolean endsInDoubt;
   private volatile boolean closed;
@@ -200,6 +201,7 @@ public final class SegmentLog implements LogStore {
     folderUnsynced = true;
     sinceAsked.requireOwnSync();
     growing = fresh;
+    noteCut();
     List<Segment> segments = new ArrayList<>(shape.segments());
     segments.add(fresh);
     shape = shape.with(segments);
@@ -287,6 +289,7 @@ public final class SegmentLog implements LogStore {
             growing = kept.getLast();
           }
           shape = shape.with(kept);
+          noteCut();
         }
       }
     }
@@ -314,6 +317,7 @@ public final class SegmentLog implements LogStore {
           endsInDamage = false;
           endsInDoubt = false;
           deletedBefore = index + 1;
+          noteCut();
         }
       }
     }
@@ -345,10 +349,28 @@ public final class SegmentLog implements LogStore {
     }
   }
 
-  /** Deleted entries must not live on in the journal's copy. */
+  @Override
+  public CompletableFuture<Void> compact(long firstNeeded, Workers disk) {
+    long bytes =
+        shape.segments().stream()
+            .filter(segment -> segment.nextIndex() <= firstNeeded)
+            .mapToLong(segment -> segment.index().end().position())
+            .sum();
+    Runnable compaction = () -> compact(firstNeeded);
+    return journal == null || bytes == 0 ? disk.run(compaction) : journal.inTurn(bytes, compaction);
+  }
+
+  /** What was truncated, or is in a file that has ended, must not live on in the journal. */
   private void purgeJournal() {
     if (journal != null) {
-      journal.checkpoint();
+      journal.checkpointAfter(checkpointsAtLastCut);
+    }
+  }
+
+  /** A file has ended, or entries have been dropped from the end. */
+  private void noteCut() {
+    if (journal != null) {
+      checkpointsAtLastCut = journal.checkpointsBegun();
     }
   }
 
@@ -450,6 +472,7 @@ public final class SegmentLog implements LogStore {
         }
       }
       sync();
+      noteCut();
       purgeJournal();
       env.disk().rename(temporary, old.path());
       folder.sync();

@@ -166,8 +166,7 @@ final class Snapshots {
         () -> {
           log.snapshotTaken(point);
           long first = log.forgetBefore(firstNeeded);
-          chores.perform(
-              env.threads().disk(), () -> store.compact(first), this::taken, this::failed);
+          chores.await(store.compact(first, env.threads().disk()), this::taken, this::failed);
         },
         this::failed);
   }
