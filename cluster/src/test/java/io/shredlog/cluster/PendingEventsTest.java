@@ -25,7 +25,8 @@ class PendingEventsTest {
 
   private List<String> trail() {
     return world
-        .await(cluster.context(2).admin().call("admin", AuditTrail.LIST, new AuditTrail.Position(0)))
+        .await(
+            cluster.context(2).admin().call("admin", AuditTrail.LIST, new AuditTrail.Position(0)))
         .events()
         .stream()
         .map(Event::request)

@@ -1,6 +1,5 @@
 package io.shredlog.log;
 
-import java.util.function.Consumer;
 import io.shredlog.keys.Keys;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -11,6 +10,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /** Takes erased people's values out of plaintext batches. One thread at a time may use it. */
 public final class BatchScrubber {

@@ -144,5 +144,11 @@ public interface Partition {
    * @param cleanThrough the ledger position that it is scrubbed to, or 0
    * @param fileId drawn afresh whenever it is rewritten
    */
-  record Segment(long firstIndex, long baseOffset, long endOffset, long bytes, long cleanThrough, long fileId) {}
+  record Segment(
+      long firstIndex,
+      long baseOffset,
+      long endOffset,
+      long bytes,
+      long cleanThrough,
+      long fileId) {}
 }

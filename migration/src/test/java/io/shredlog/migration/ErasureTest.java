@@ -1,8 +1,5 @@
 package io.shredlog.migration;
 
-import java.util.stream.IntStream;
-import io.shredlog.log.PartitionId;
-import io.shredlog.log.Partition;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -14,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keeper.erasure.ErasureRoutes;
+import io.shredlog.log.Partition;
+import io.shredlog.log.PartitionId;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Erasures during a migration. */

@@ -11,7 +11,13 @@ import io.shredlog.storage.SegmentIndex.Point;
  * @param fileId drawn afresh whenever it is rewritten
  */
 public record Span(
-    long firstIndex, long lastIndex, long endOffset, long maxTime, long bytes, long stamp, long fileId) {
+    long firstIndex,
+    long lastIndex,
+    long endOffset,
+    long maxTime,
+    long bytes,
+    long stamp,
+    long fileId) {
   static Span of(Segment segment) {
     Point end = segment.index().end();
     return new Span(
@@ -20,6 +26,7 @@ public record Span(
         end.endOffset(),
         end.maxTime(),
         end.position(),
-        segment.stamp(), segment.fileId());
+        segment.stamp(),
+        segment.fileId());
   }
 }

@@ -1,12 +1,12 @@
 package io.shredlog.cluster.admin;
 
-import java.util.function.Consumer;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.runtime.Refusal;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's admin operations. The HTTP server and the simulator both call them through this. */

@@ -1,11 +1,11 @@
 package io.shredlog.cluster.audit;
 
-import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting.Hosted;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.GroupId;
@@ -78,7 +78,12 @@ public final class AuditTrail {
         .rpc()
         .serve(RECORD, (_, event) -> trail.here().replica().propose(FORMAT.encode(event)));
     node.env().rpc().serve(READ, (_, position) -> trail.read(position.after()));
-    node.admin().serve(LIST, (_, position) -> PendingEvents.whenAllMoved(node).thenCompose(_ -> node.leaders().call(GROUP, READ, position)));
+    node.admin()
+        .serve(
+            LIST,
+            (_, position) ->
+                PendingEvents.whenAllMoved(node)
+                    .thenCompose(_ -> node.leaders().call(GROUP, READ, position)));
     if (node.self().has(Role.CONTROLLER)) {
       PendingEvents.start(node);
     }

@@ -1,6 +1,5 @@
 package io.shredlog.log.replica;
 
-import java.util.stream.Stream;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -46,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one partition: its log, its state machine and the ways in and out. */
@@ -458,7 +458,13 @@ public final class LocalPartition implements Partition {
     for (Span file : log.spans()) {
       if (file.firstIndex() < beforeIndex && base < offset && file.endOffset() != Layout.NONE) {
         segments.add(
-            new Segment(file.firstIndex(), base, file.endOffset(), file.bytes(), file.stamp(), file.fileId()));
+            new Segment(
+                file.firstIndex(),
+                base,
+                file.endOffset(),
+                file.bytes(),
+                file.stamp(),
+                file.fileId()));
         base = file.endOffset();
       }
     }

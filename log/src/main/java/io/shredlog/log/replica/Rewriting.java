@@ -1,8 +1,5 @@
 package io.shredlog.log.replica;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongFunction;
-import io.shredlog.storage.Span;
 import io.shredlog.consensus.Entry;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.runtime.Refusal;
@@ -10,11 +7,14 @@ import io.shredlog.runtime.Repeat;
 import io.shredlog.runtime.Workers;
 import io.shredlog.storage.SegmentLog;
 import io.shredlog.storage.SegmentRewrite;
+import io.shredlog.storage.Span;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Replaces one file of a log, a page at a time, for a scrub or a repair. */
 final class Rewriting {
@@ -66,8 +66,7 @@ final class Rewriting {
               List<Entry> entries = pageAt.apply(next.get());
               return wanted
                   .apply(batchesOf(entries))
-                  .thenApply(
-                      more -> more && next.addAndGet(entries.size()) <= file.lastIndex());
+                  .thenApply(more -> more && next.addAndGet(entries.size()) <= file.lastIndex());
             })
         .thenApply(_ -> next.get() > file.lastIndex());
   }

@@ -1,11 +1,11 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.FindingGroup;
@@ -94,7 +94,8 @@ public final class MigrationAdmin {
     return DiskForecast.ask(node, rows, stream);
   }
 
-  private CompletableFuture<MigrationStatus> cutover(String by, MigrationRoutes.Cutover request, Consumer<Transaction> record) {
+  private CompletableFuture<MigrationStatus> cutover(
+      String by, MigrationRoutes.Cutover request, Consumer<Transaction> record) {
     var named = new ArrayList<String>();
     if (request.consumer() != null) {
       named.add(request.consumer());
@@ -114,7 +115,8 @@ public final class MigrationAdmin {
         round ->
             steps ->
                 steps.cutover(names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
-        rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names), record);
+        rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
+        record);
   }
 
   /** An open consumer gets the same bytes from either stream, so it can't tell when it moved. */
@@ -130,7 +132,8 @@ public final class MigrationAdmin {
         request.stream(),
         verified(request.stream()),
         round -> steps -> steps.retire(round),
-        _ -> true, _ -> {});
+        _ -> true,
+        _ -> {});
   }
 
   private CompletableFuture<MigrationStatus> onceVerified(
@@ -138,10 +141,16 @@ public final class MigrationAdmin {
       String name,
       CompletableFuture<Survey> verified,
       IntFunction<Consumer<Steps>> stepInRound,
-      Predicate<Rows> noticeable, Consumer<Transaction> record) {
+      Predicate<Rows> noticeable,
+      Consumer<Transaction> record) {
     return verified.thenCompose(
         survey ->
-            change(by, name, stepInRound.apply(survey.migration().orders().round()), noticeable, record)
+            change(
+                    by,
+                    name,
+                    stepInRound.apply(survey.migration().orders().round()),
+                    noticeable,
+                    record)
                 .thenApply(rows -> survey.under(rows).status()));
   }
 
@@ -253,10 +262,18 @@ public final class MigrationAdmin {
    * the nodes.
    */
   private CompletableFuture<Rows> change(
-      String by, String name, Consumer<Steps> step, Predicate<Rows> noticeable, Consumer<Transaction> record) {
+      String by,
+      String name,
+      Consumer<Steps> step,
+      Predicate<Rows> noticeable,
+      Consumer<Transaction> record) {
     long now = node.env().clock().epochMillis();
     return node.metadata()
-        .update(tx -> { step.accept(new Steps(tx, name, by, now)); record.accept(tx); })
+        .update(
+            tx -> {
+              step.accept(new Steps(tx, name, by, now));
+              record.accept(tx);
+            })
         .thenCompose(
             _ ->
                 noticeable.test(node.metadata().image())

@@ -1,6 +1,5 @@
 package io.shredlog.migration.retire;
 
-import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -9,6 +8,7 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Loop;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package io.shredlog.migration.scrub;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Partition;
@@ -13,9 +11,10 @@ import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Repeat;
 import io.shredlog.runtime.Threads;
-import io.shredlog.sealing.StreamRules;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -25,7 +24,8 @@ import java.util.stream.Stream;
  */
 final class ScrubPass {
   /** A file whose stamp is short of the position. */
-  record Dirty(Partition partition, PartitionState.AttachedPolicy policy, Partition.Segment segment) {}
+  record Dirty(
+      Partition partition, PartitionState.AttachedPolicy policy, Partition.Segment segment) {}
 
   private final LocalCopy copy;
   private final Keys keys;

@@ -1,18 +1,17 @@
 package io.shredlog.migration.scrub;
 
-import io.shredlog.runtime.Disk;
-import io.shredlog.consensus.GroupId;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.consensus.GroupId;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.BatchScrubber;
 import io.shredlog.log.Partition;
 import io.shredlog.log.StoredBatch;
 import io.shredlog.log.quarantine.Quarantines;
+import io.shredlog.runtime.Disk;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.StreamRules;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -112,7 +111,9 @@ final class SegmentScrub {
                     : CompletableFuture.failedFuture(error));
   }
 
-  /** A repair may have replaced the file again, but only with the same events, at least as clean. */
+  /**
+   * A repair may have replaced the file again, but only with the same events, at least as clean.
+   */
   private boolean isRewritten(Partition.Segment file) {
     return file.firstIndex() == segment.firstIndex()
         && file.endOffset() == segment.endOffset()

@@ -112,6 +112,8 @@ public final class Foreman {
 
   private CompletableFuture<Nothing> finish(Task.Result result) {
     History history = led(result.group());
+    // A worker of release 0.1.0 may bring a note that this build would store in another form.
+    Releases.require(node.metadata().image(), Release.V0_2, "Recording a migration's task");
     Note note = result.note();
     Build build = history.build(result.task().generation());
     if (build == null) {

@@ -1,10 +1,10 @@
 package io.shredlog.node.admin;
 
-import io.shredlog.cluster.audit.PendingEvents;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.cluster.audit.PendingEvents;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.node.Documents;
@@ -17,7 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Does an admin operation. One that changes something, or exports a person, is recorded first, or in the same commit. */
+/**
+ * Does an admin operation. One that changes something, or exports a person, is recorded first, or
+ * in the same commit.
+ */
 final class AuditedCall {
   /** The members that are recorded as given. It is an allow-list, since others may name people. */
   private static final Set<String> SHOWN =
