@@ -124,8 +124,7 @@ final class DiskCounter {
     }
     ID_PATHS.stream()
         .filter(
-            path ->
-                !env.disk().exists(path) || !Arrays.equals(env.disk().read(path), ID.encode(id)))
+            path -> idIn(path).isEmpty() || !Arrays.equals(env.disk().read(path), ID.encode(id)))
         .forEach(path -> ID.write(env.disk(), path, id));
     eraAtBoot = stored.era();
     run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt());
