@@ -67,6 +67,7 @@ final class Downloads {
           Draft draft = history.shelf().draft(file.bytes());
           return fetchRest(history, file, source, draft)
               .thenRunAsync(() -> history.shelf().install(draft, file), disk)
+              .thenRun(() -> history.evictIfAudited(file.generation(), file.index()))
               .whenCompleteAsync((_, _) -> draft.close(), disk);
         });
   }

@@ -108,14 +108,16 @@ public final class History implements PartitionHistory {
               .toList();
     }
     if (note instanceof Note.Audited audited) {
-      evict(audited);
+      evictIfAudited(audited.generation(), audited.index());
     }
     onChange.accept(this);
   }
 
-  private void evict(Note.Audited note) {
-    Build build = build(note.generation());
-    RangeRef file = build == null ? null : build.ranges().get(note.index()).file();
+  /** Nothing reads a file soon after its audit, which may end before the file arrives here. */
+  void evictIfAudited(int generation, int index) {
+    Build build = build(generation);
+    Range range = build == null ? null : build.ranges().get(index);
+    RangeRef file = range == null || range.awaitsAudit() ? null : range.file();
     if (file != null) {
       node.env().threads().disk().execute(() -> shelf().evict(file));
     }
