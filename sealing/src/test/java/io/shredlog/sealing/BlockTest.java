@@ -60,6 +60,8 @@ class BlockTest {
               owns: [$.name, "$.inner{}.name"]
         open:
           clear: [key, "header:type", $]
+        blob:
+          clear: [key, "header:type", value]
       unattributed: quarantine
       """;
   private static final String ZSTD_MAGIC = "(\u00b5/\u00fd";
@@ -360,6 +362,7 @@ class BlockTest {
     samples.add(event(12, "order", "k", "{\"buyer\":1,\"undeclared\":2}"));
     samples.add(event(13, "order", "k", "{\"buyer\":1,\"courier\":2,\"undeclared\":2}"));
     samples.add(crowd(14, 12, new Random(1)));
+    samples.add(event(15, "blob", "k", "\0\1 nor this"));
     return samples;
   }
 }

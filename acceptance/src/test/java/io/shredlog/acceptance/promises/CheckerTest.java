@@ -16,6 +16,7 @@ import io.shredlog.benchmark.operator.Admin;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.promises.Paperwork;
 import io.shredlog.benchmark.promises.Petitions;
@@ -196,6 +197,11 @@ class CheckerTest {
       assertThat(marksIn(cluster, ".range")).as("range files").containsAll(marksFrom(0));
 
       appendMarked(cluster, MARKS);
+      assertThat(marksIn(cluster, ".journal")).as("journal").containsAll(marksFrom(MARKS));
+
+      // Partitions' files are written behind the journal, and a node replays it as it starts.
+      Server.killTogether(cluster.servers());
+      cluster.restart();
       assertThat(marksIn(cluster, ".log")).as("sealed").containsAll(marksFrom(MARKS));
     }
   }
@@ -215,7 +221,7 @@ class CheckerTest {
     return IntStream.range(first, first + MARKS).boxed().toList();
   }
 
-  /** Every number that the scan meets in the partitions' files of one kind. */
+  /** Every number that the scan meets in the partitions' or the journal's files of one kind. */
   private static Set<Integer> marksIn(LocalCluster cluster, String suffix) {
     Set<Integer> seen = ConcurrentHashMap.newKeySet();
     var scan =
@@ -226,7 +232,8 @@ class CheckerTest {
               return false;
             });
     Folders.files(cluster.folder()).stream()
-        .filter(file -> file.toString().contains("/groups/") && file.toString().endsWith(suffix))
+        .filter(file -> file.toString().endsWith(suffix))
+        .filter(file -> file.toString().contains("/groups/") || suffix.equals(".journal"))
         .map(Path::getParent)
         .distinct()
         .forEach(scan::all);
