@@ -22,11 +22,13 @@ import io.shredlog.runtime.Threads;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -36,6 +38,7 @@ import java.util.stream.IntStream;
  */
 public final class Resolver implements Keys {
   private static final int[] NO_MISSES = {};
+  private static final Duration BULK_KEYS_KEPT = Duration.ofSeconds(30);
 
   private final Threads threads;
   private final LedgerView view;
@@ -46,9 +49,11 @@ public final class Resolver implements Keys {
   private final LeasedCache liveCache;
   private final LeasedCache bulkCache;
   private final KeySources sources;
+  private final CacheTrial trial;
   private final Prover prover;
   private final CompletableFuture<PersonHasher> hasher;
   private final LongAdder cacheMisses = new LongAdder();
+  private volatile boolean bulkWorkSeen;
 
   /** The live cache may take a sixteenth of the node's memory, and the bulk cache an eighth. */
   public Resolver(NodeContext node, LedgerView view, HostedShards hosted, KeyTables tables) {
@@ -63,8 +68,10 @@ public final class Resolver implements Keys {
     this.hasher = view.met().thenApply(identity -> new PersonHasher(identity.hashKey()));
     view.addKeyHolder(liveCache);
     this.sources = new KeySources(hosted, bulkCache, node.settings().keyShards());
+    this.trial = new CacheTrial(node.memoryBytes() / 8);
     this.prover = new Prover(node, view);
     view.addKeyHolder(sources);
+    threads.controlLoop().every(BULK_KEYS_KEPT, this::dropBulkKeysIfIdle);
   }
 
   @Override
@@ -84,7 +91,9 @@ public final class Resolver implements Keys {
     int[] misses =
         need == Need.ERASED_OR_NOT
             ? markErased(batch)
-            : fillLocally(batch, ids, cache.keys(), admission, urgency);
+            : urgency == Urgency.LIVE
+                ? fillLocally(batch, ids, admission)
+                : fillLocallyInBulk(batch, ids);
     if (misses.length == 0) {
       return CompletableFuture.completedFuture(ticket);
     }
@@ -120,6 +129,7 @@ public final class Resolver implements Keys {
   @Override
   public void dropBulkKeys() {
     sources.wipe();
+    trial.restart();
   }
 
   @Override
@@ -180,6 +190,16 @@ public final class Resolver implements Keys {
     return liveCache.keys().bytes() + bulkCache.keys().bytes();
   }
 
+  /** The memory that the shard replicas here hold in open keys. */
+  public long openKeyBytes() {
+    return hosted.openKeyBytes();
+  }
+
+  /** For checkers: whether a shard replica here holds any part of a person's key open. */
+  public boolean holdsOpenKey(KeyId id) {
+    return hosted.holdsOpenKey(id);
+  }
+
   /** How many look-ups of a person the caches could not answer. */
   public long cacheMisses() {
     return cacheMisses.sum();
@@ -196,7 +216,7 @@ public final class Resolver implements Keys {
     return shards
         .ask(
             distinct,
-            fillFromCache(batch, distinct, liveCache.keys()),
+            fillFromCache(batch, distinct, liveCache.keys(), _ -> true),
             Question.Kind.FIND,
             Urgency.BULK)
         .thenAcceptAsync(parts -> fill(batch, parts, liveCache, epoch), threads.live())
@@ -221,10 +241,9 @@ public final class Resolver implements Keys {
   }
 
   /** Answers what this node can, and gives the entries that are left. */
-  private int[] fillLocally(
-      KeyBatch batch, long[] ids, KeyCache cache, KeyCache.Admission admission, Urgency urgency) {
-    int[] misses = fillFromCache(batch, ids, cache);
-    if (urgency == Urgency.LIVE && misses.length > 0) {
+  private int[] fillLocally(KeyBatch batch, long[] ids, KeyCache.Admission admission) {
+    int[] misses = fillFromCache(batch, ids, liveCache.keys(), _ -> true);
+    if (misses.length > 0) {
       misses = borrow(batch, misses, admission);
     }
     if (misses.length == 0) {
@@ -237,19 +256,45 @@ public final class Resolver implements Keys {
         batch.secretKeys(),
         entry -> {
           batch.setLive(entry);
-          if (urgency == Urgency.LIVE) {
-            remember(batch, entry, cache, admission);
-          }
+          remember(batch, entry, liveCache.keys(), admission);
         });
+  }
+
+  /** The bulk cache is only for other nodes' shards, since a replica here is as quick. */
+  private int[] fillLocallyInBulk(KeyBatch batch, long[] ids) {
+    bulkWorkSeen = true;
+    int[] misses =
+        fillFromCache(batch, ids, bulkCache.keys(), entry -> isWorthCaching(batch, entry));
+    int sampled = 0;
+    int found = 0;
+    for (int entry = 0; entry < batch.size(); entry++) {
+      if (CacheTrial.samples(batch.lo(entry))
+          && isWorthCaching(batch, entry)
+          && batch.outcome(entry) != KeyBatch.Outcome.ERASED) {
+        sampled++;
+        found += batch.outcome(entry) == KeyBatch.Outcome.LIVE ? 1 : 0;
+      }
+    }
+    trial.count(sampled, found);
+    cacheMisses.add(misses.length);
+    return hosted.unwrapInBulk(ids, misses, batch.secretKeys(), batch::setLive);
+  }
+
+  private void dropBulkKeysIfIdle() {
+    if (!bulkWorkSeen && bulkCache.keys().bytes() > 0) {
+      dropBulkKeys();
+    }
+    bulkWorkSeen = false;
   }
 
   /** A backfill may have met them already. */
   private int[] borrow(KeyBatch batch, int[] misses, KeyCache.Admission admission) {
     int left = 0;
     for (int entry : misses) {
-      if (bulkCache
-          .keys()
-          .peek(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE)) {
+      if (trial.covers(batch.lo(entry))
+          && bulkCache
+              .keys()
+              .peek(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE)) {
         batch.setLive(entry);
         remember(batch, entry, liveCache.keys(), admission);
       } else {
@@ -260,18 +305,21 @@ public final class Resolver implements Keys {
     return Arrays.copyOf(misses, left);
   }
 
-  private int[] fillFromCache(KeyBatch batch, long[] ids, KeyCache cache) {
+  private int[] fillFromCache(KeyBatch batch, long[] ids, KeyCache cache, IntPredicate cached) {
     int[] misses = NO_MISSES;
     int count = 0;
     ReadAhead ahead = batch.size() < ReadAhead.FEWEST ? null : new ReadAhead();
     for (int entry = 0; entry < batch.size(); entry++) {
       if (ahead != null && entry % ReadAhead.GROUP == 0) {
         for (int next = entry; next < Math.min(batch.size(), entry + ReadAhead.GROUP); next++) {
-          cache.readAhead(ids[2 * next], ids[2 * next + 1], ahead);
+          if (cached.test(next)) {
+            cache.readAhead(ids[2 * next], ids[2 * next + 1], ahead);
+          }
         }
         ahead.run();
       }
-      if (cache.get(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE)) {
+      if (cached.test(entry)
+          && cache.get(batch.hi(entry), batch.lo(entry), batch.secretKeys(), entry * KEY_SIZE)) {
         batch.setLive(entry);
       } else if (!markIfErased(batch, entry)) {
         batch.setPending(entry);
@@ -294,11 +342,14 @@ public final class Resolver implements Keys {
         throw Refusal.unavailable("Key shards are being recovered. Try again.");
       }
       for (Part part : parts) {
-        boolean keep = !cache.equals(bulkCache) || sources.note(part.answers().mark());
+        boolean live = cache.equals(liveCache);
+        boolean traced = !live && sources.note(part.answers().mark());
         for (int i = 0; i < part.indexes().length; i++) {
           int entry = part.indexes()[i];
           // An erasure may have overtaken the reply.
-          if (!markIfErased(batch, entry) && take(part.answers(), i, batch, entry) && keep) {
+          if (!markIfErased(batch, entry)
+              && take(part.answers(), i, batch, entry)
+              && (live || (traced && isWorthCaching(batch, entry)))) {
             remember(batch, entry, cache.keys(), admission);
           }
         }
@@ -306,6 +357,10 @@ public final class Resolver implements Keys {
     } finally {
       parts.forEach(part -> part.answers().wipe());
     }
+  }
+
+  private boolean isWorthCaching(KeyBatch batch, int entry) {
+    return trial.covers(batch.lo(entry)) && !hosted.hosts(shards.shardOf(batch.hi(entry)));
   }
 
   /** Copies one answer into the batch, and says whether it was a key. */

@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keys.Keys.Urgency;
 import io.shredlog.keys.shard.Answers;
+import io.shredlog.keys.shard.ByShard;
 import io.shredlog.keys.shard.Question;
 import io.shredlog.runtime.Futures;
 import java.util.ArrayList;
@@ -38,24 +39,13 @@ final class ShardClient {
   /** Asks about the ids at some indexes of {@code hi, lo, hi, lo...}. */
   CompletableFuture<List<Part>> ask(
       long[] ids, int[] indexes, Question.Kind kind, Urgency urgency) {
-    int[] ends = new int[shards + 1];
-    for (int index : indexes) {
-      ends[shardOf(ids[2 * index]) + 1]++;
-    }
-    for (int shard = 0; shard < shards; shard++) {
-      ends[shard + 1] += ends[shard];
-    }
-    int[] byShard = new int[indexes.length];
-    for (int index : indexes) {
-      byShard[ends[shardOf(ids[2 * index])]++] = index;
-    }
+    int[][] byShard = ByShard.split(ids, indexes, shards);
     var parts = new ArrayList<CompletableFuture<Part>>();
-    int from = 0;
     for (int shard = 0; shard < shards; shard++) {
-      while (from < ends[shard]) {
-        int to = Math.min(ends[shard], from + Question.MAX_IDS);
-        parts.add(ask(queue(shard, kind, urgency), ids, Arrays.copyOfRange(byShard, from, to)));
-        from = to;
+      int[] own = byShard[shard];
+      for (int from = 0; from < own.length; from += Question.MAX_IDS) {
+        int to = Math.min(own.length, from + Question.MAX_IDS);
+        parts.add(ask(queue(shard, kind, urgency), ids, Arrays.copyOfRange(own, from, to)));
       }
     }
     // The answers that did come hold keys, which nobody else will zero.
@@ -69,12 +59,7 @@ final class ShardClient {
   }
 
   private static CompletableFuture<Part> ask(ShardQueue queue, long[] ids, int[] indexes) {
-    long[] chosen = new long[2 * indexes.length];
-    for (int i = 0; i < indexes.length; i++) {
-      chosen[2 * i] = ids[2 * indexes[i]];
-      chosen[2 * i + 1] = ids[2 * indexes[i] + 1];
-    }
-    return queue.ask(chosen).thenApply(answers -> new Part(indexes, answers));
+    return queue.ask(ByShard.pick(ids, indexes)).thenApply(answers -> new Part(indexes, answers));
   }
 
   private ShardQueue queue(int shard, Question.Kind kind, Urgency urgency) {

@@ -5,7 +5,11 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
+import io.shredlog.runtime.Futures;
+import io.shredlog.runtime.Repeat;
+import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.KeyId;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Tombstones come by the shard's log and by the node's lease, and whichever is first punctures.
  * So a replica that is cut off from its group, or that nobody feeds, still forgets in time.
+ *
+ * <p>While bulk work lasts it also holds {@link OpenKeys}, which lose a key whenever it does.
  */
 final class HeldKeyring {
   private final int shard;
   private final LedgerView view;
   private final Supplier<ShardTable> table;
   private volatile @Nullable ShardKeyring keyring;
+  private volatile @Nullable OpenKeys open;
+  private CompletableFuture<?> filling = Futures.done();
   private long puncturedThrough;
   private boolean loading;
   private boolean closed;
@@ -36,6 +44,42 @@ final class HeldKeyring {
     return keyring;
   }
 
+  /** The keys of that table which are open, if any are. */
+  @Nullable OpenKeys openKeysOf(ShardTable rows) {
+    OpenKeys keys = open;
+    return keys != null && keys.isOf(rows) ? keys : null;
+  }
+
+  /** Keeps the table's keys open, in so much memory at most. Called often. */
+  synchronized void keepOpen(long mostBytes, Workers workers) {
+    ShardKeyring held = keyring;
+    ShardTable rows = table.get();
+    OpenKeys known = openKeysOf(rows);
+    if (known == null || known.outgrown()) {
+      closeKeys();
+      open = held == null ? null : new OpenKeys(rows, held, view.erased(), mostBytes);
+    }
+    OpenKeys keys = open;
+    if (keys != null && keys.isBehind() && filling.isDone()) {
+      filling =
+          Repeat.on(
+              workers,
+              () -> {
+                keys.fillSome();
+                return keys.isBehind() ? Repeat.AGAIN : Repeat.STOP;
+              });
+    }
+  }
+
+  // They are zeroed before they are let go, so that no puncture can miss them.
+  synchronized void closeKeys() {
+    OpenKeys keys = open;
+    if (keys != null) {
+      keys.close();
+      open = null;
+    }
+  }
+
   synchronized void loadIfMissing() {
     if (keyring == null && !loading && !closed && view.leased()) {
       loading = true;
@@ -43,7 +87,7 @@ final class HeldKeyring {
     }
   }
 
-  /** Takes no lock. A keyring that is being installed meanwhile will see the rows itself. */
+  /** A keyring that is being installed meanwhile will see the rows itself. */
   void puncture(long[] slots) {
     for (long slot : slots) {
       puncture(slot);
@@ -78,6 +122,7 @@ final class HeldKeyring {
   synchronized void wipe() {
     ShardKeyring held = keyring;
     keyring = null;
+    closeKeys();
     if (held != null) {
       held.close();
     }
@@ -101,6 +146,10 @@ final class HeldKeyring {
     ShardKeyring held = keyring;
     if (held != null && slot != Ledger.NO_SLOT) {
       held.puncture(slot);
+      OpenKeys keys = open;
+      if (keys != null) {
+        keys.forget(slot);
+      }
     }
   }
 }

@@ -15,8 +15,11 @@ import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.TableMark;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.ReadAhead;
+import io.shredlog.keys.table.RowTable;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Refusal;
+import io.shredlog.sealing.KeyId;
+import java.nio.IntBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +31,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The key shard replicas on this node. Thread-safe. */
@@ -61,6 +65,7 @@ public final class HostedShards implements LeaseHolder.Sink {
     new Prover(node, view).serve(this);
     node.hosting().register(GroupKind.KEY_SHARD, this::open);
     env.threads().controlLoop().every(TEND_EVERY, () -> forEach(this::tend));
+    env.threads().controlLoop().every(TEND_EVERY, this::followDemand);
     env.threads().controlLoop().every(WEIGH_EVERY, this::weigh);
     var rest = Duration.ofSeconds(Math.ceilDiv(shards.length(), RECORDS_PER_SECOND));
     env.threads()
@@ -88,6 +93,47 @@ public final class HostedShards implements LeaseHolder.Sink {
           }
           return found;
         });
+  }
+
+  /** The same for bulk work, for which the replicas keep their keys open. */
+  public int[] unwrapInBulk(long[] ids, int[] entries, byte[] keys, IntConsumer unwrapped) {
+    int[][] byShard = ByShard.split(ids, entries, shards.length());
+    var left = IntBuffer.allocate(entries.length);
+    for (int number = 0; number < byShard.length; number++) {
+      ShardMachine shard = shards.get(number);
+      if (shard == null) {
+        left.put(byShard[number]);
+      } else {
+        shard.demand().add(byShard[number].length);
+        var closed = IntStream.builder();
+        shard.copyOpenKeys(ids, byShard[number], keys, unwrapped, closed);
+        left.put(unwrap(ids, closed.build().toArray(), keys, unwrapped));
+      }
+    }
+    return Arrays.copyOf(left.array(), left.position());
+  }
+
+  /** Whether a replica here holds a person's key open, whatever the tombstones say. */
+  public boolean holdsOpenKey(KeyId id) {
+    ShardMachine shard = shards.get(Identity.shardOf(id.hi(), shards.length()));
+    if (shard == null) {
+      return false;
+    }
+    ShardTable table = shard.table();
+    OpenKeys open = shard.keyring().openKeysOf(table);
+    int row = table.find(id.hi(), id.lo());
+    return open != null && row != RowTable.ABSENT && open.holdsAnyOf(table.slot(row));
+  }
+
+  /** The memory that open keys take. */
+  public long openKeyBytes() {
+    var bytes = new AtomicLong();
+    forEach(
+        shard -> {
+          OpenKeys open = shard.keyring().openKeysOf(shard.table());
+          bytes.addAndGet(open == null ? 0 : open.bytes());
+        });
+    return bytes.get();
   }
 
   /** Gives, later, marks for all that was unwrapped here meanwhile, unless the tables changed. */
@@ -212,6 +258,12 @@ public final class HostedShards implements LeaseHolder.Sink {
       var alarm = Alarm.of("foreign-keepers", shard.foreignRefusal().getMessage());
       node.alarms().raise(alarm.about("key shard " + shard.number()));
     }
+  }
+
+  /** Open keys may take an eighth of the node's memory. */
+  private void followDemand() {
+    long bytesEach = node.memoryBytes() / 8 / Math.max(1, tables().size());
+    forEach(shard -> shard.followDemand(node.env().clock().nanos(), bytesEach));
   }
 
   /** A node stops when its tables outgrow its memory, and a shard's replicas all grow together. */

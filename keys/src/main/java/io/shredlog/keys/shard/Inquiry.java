@@ -11,6 +11,7 @@ import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,20 @@ import org.jspecify.annotations.Nullable;
  * give one out. Only a new key, or the word that there is none, needs the leader.
  */
 final class Inquiry {
+  /** Starts work on so many people, now or in its turn. */
+  interface Admission {
+    CompletableFuture<?> admit(int people, Supplier<CompletableFuture<?>> work);
+  }
+
   private final Env env;
   private final LedgerView view;
   private final ShardMachine shard;
   private final Question question;
   private final @Nullable ReadAhead ahead;
+
+  // What the first look found. It stays true of a key, until that is zeroed.
+  private final ShardTable firstTable;
+  private final long[] slots;
 
   Inquiry(Env env, LedgerView view, ShardMachine shard, Question question) {
     this.env = env;
@@ -30,9 +40,11 @@ final class Inquiry {
     this.shard = shard;
     this.question = question;
     this.ahead = question.size() < ReadAhead.FEWEST ? null : new ReadAhead();
+    this.firstTable = shard.table();
+    this.slots = firstTable.slotsOf(question.ids());
   }
 
-  CompletableFuture<Answers> answer(Workers workers) {
+  CompletableFuture<Answers> answer(Workers workers, Admission commits) {
     view.requireLease();
     CompletableFuture<?> settled;
     if (question.kind() == Question.Kind.INSPECT) {
@@ -42,21 +54,22 @@ final class Inquiry {
       if (strangers.length == 0) {
         return CompletableFuture.completedFuture(read());
       }
-      settled = question.kind() == Question.Kind.CREATE ? create(strangers) : confirmWhole();
+      settled =
+          question.kind() == Question.Kind.CREATE
+              ? commits.admit(strangers.length / 2, () -> create(strangers))
+              : confirmWhole();
     }
     return settled.thenApplyAsync(_ -> read(), workers);
   }
 
   /** The ids asked about that have neither a row nor a tombstone. */
   private long[] strangers() {
-    ShardTable table = shard.table();
     long[] ids = new long[question.ids().length];
     int length = 0;
     for (int i = 0; i < question.size(); i++) {
-      readAhead(i, table);
       long hi = question.hi(i);
       long lo = question.lo(i);
-      if (table.find(hi, lo) == RowTable.ABSENT && !view.erased().contains(hi, lo)) {
+      if (slots[i] == ShardTable.NO_ROW && !view.erased().contains(hi, lo)) {
         ids[length++] = hi;
         ids[length++] = lo;
       }
@@ -89,13 +102,18 @@ final class Inquiry {
       throw notReady();
     }
     ShardTable table = shard.table();
+    if (!table.equals(firstTable)) {
+      throw notReady();
+    }
+    OpenKeys open =
+        question.kind() == Question.Kind.INSPECT ? null : shard.keyring().openKeysOf(table);
     var answers = Answers.blank(question);
     boolean whole = true;
     for (int i = 0; i < question.size() && whole; i++) {
-      readAhead(i, table);
+      readAhead(i, table, open);
       if (question.kind() == Question.Kind.INSPECT) {
         inspect(i, table, keyring, answers);
-      } else {
+      } else if (open == null || !copy(i, open, answers)) {
         whole = lookUp(i, table, keyring, answers);
       }
     }
@@ -106,6 +124,15 @@ final class Inquiry {
     }
     answers.setMark(table.mark());
     return answers;
+  }
+
+  /** No key stays open past its tombstone, so there is none to look for. */
+  private boolean copy(int i, OpenKeys open, Answers answers) {
+    boolean found = open.copy(slots[i], answers.bytes(), answers.keyAt(i));
+    if (found) {
+      answers.set(i, Verdict.KEY);
+    }
+    return found;
   }
 
   /** False if the leaf is gone though no tombstone is here yet: this replica is behind. */
@@ -132,12 +159,18 @@ final class Inquiry {
     }
   }
 
-  private void readAhead(int next, ShardTable table) {
+  private void readAhead(int next, ShardTable table, @Nullable OpenKeys open) {
     if (ahead != null && next % ReadAhead.GROUP == 0) {
-      for (int i = next; i < Math.min(question.size(), next + ReadAhead.GROUP); i++) {
-        table.readAhead(question.hi(i), question.lo(i), ahead);
+      int end = Math.min(question.size(), next + ReadAhead.GROUP);
+      for (int i = next; i < end; i++) {
+        if (open == null || slots[i] < 0) {
+          table.readAhead(question.hi(i), question.lo(i), ahead);
+        }
       }
       ahead.run();
+      if (open != null) {
+        open.readAhead(slots, next, end);
+      }
     }
   }
 

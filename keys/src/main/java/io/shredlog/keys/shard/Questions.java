@@ -15,12 +15,18 @@ final class Questions {
   /** Answering so few costs less than waking another thread. */
   private static final int MOST_ANSWERED_IN_PLACE = 64;
 
-  private record Gate(int shard, Question.Kind kind) {}
+  /** People of a shard's background questions that may be on the workers at once. */
+  private static final int MOST_AT_WORK = 2 * Question.MAX_IDS;
+
+  /** New keys that background questions may have in a shard's log, uncommitted. */
+  private static final int MOST_IN_LOG = 4 * Question.MAX_IDS;
+
+  private record Gates(Turnstile work, Turnstile log) {}
 
   private final NodeContext node;
   private final LedgerView view;
   private final HostedShards hosted;
-  private final Map<Gate, Turnstile> turnstiles = new ConcurrentHashMap<>();
+  private final Map<Integer, Gates> gates = new ConcurrentHashMap<>();
 
   Questions(NodeContext node, LedgerView view, HostedShards hosted) {
     this.node = node;
@@ -41,7 +47,7 @@ final class Questions {
     Workers workers =
         question.size() <= MOST_ANSWERED_IN_PLACE ? Runnable::run : node.env().threads().live();
     return workers
-        .compose(() -> answer(question, workers))
+        .compose(() -> answer(question, workers, (_, work) -> work.get()))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -76,22 +82,37 @@ final class Questions {
   // ones.
   private CompletableFuture<Answers> answerBulk(Question question) {
     Workers live = node.env().threads().live();
+    hosted.require(question.shard()).demand().add(question.size());
     long askedAtNanos = node.env().clock().nanos();
-    return turnstiles
-        .computeIfAbsent(new Gate(question.shard(), question.kind()), _ -> new Turnstile(live))
-        .admit(
-            question.size(),
-            () -> {
-              if (node.env().clock().nanos() - askedAtNanos > Question.BULK_TRY.toNanos()) {
-                throw Refusal.unavailable(
-                    "Key shard %d is busy. Try again.".formatted(question.shard()));
-              }
-              return answer(question, live);
-            });
+    Gates own =
+        gates.computeIfAbsent(
+            question.shard(),
+            _ -> new Gates(new Turnstile(live, MOST_AT_WORK), new Turnstile(live, MOST_IN_LOG)));
+    Workers inTurn = own.work.inTurn(question.size());
+    Inquiry.Admission commits =
+        (people, work) ->
+            own.log.admit(
+                people,
+                () -> {
+                  requireAwaited(question, askedAtNanos);
+                  return work.get().thenApply(_ -> people);
+                });
+    return inTurn.compose(
+        () -> {
+          requireAwaited(question, askedAtNanos);
+          return answer(question, inTurn, commits);
+        });
   }
 
-  private CompletableFuture<Answers> answer(Question question, Workers workers) {
+  private void requireAwaited(Question question, long askedAtNanos) {
+    if (node.env().clock().nanos() - askedAtNanos > Question.BULK_TRY.toNanos()) {
+      throw Refusal.unavailable("Key shard %d is busy. Try again.".formatted(question.shard()));
+    }
+  }
+
+  private CompletableFuture<Answers> answer(
+      Question question, Workers workers, Inquiry.Admission commits) {
     return new Inquiry(node.env(), view, hosted.require(question.shard()), question)
-        .answer(workers);
+        .answer(workers, commits);
   }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.keys.shard;
 
+import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
+
 import io.shredlog.consensus.Entry;
 import io.shredlog.consensus.Replica;
 import io.shredlog.consensus.StateMachine;
@@ -8,11 +10,13 @@ import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keys.ledger.LedgerView;
+import io.shredlog.keys.table.ReadAhead;
 import io.shredlog.keys.table.RowTable;
 import io.shredlog.runtime.Entropy;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Timer;
+import io.shredlog.runtime.Workers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -20,7 +24,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a key shard. While it leads, it takes the ledger's tombstones into its log. */
@@ -29,9 +33,10 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   private final int number;
   private final LedgerView view;
-  private final Executor helper;
+  private final Workers helper;
   private final Entropy entropy;
   private final HeldKeyring keyring;
+  private final Demand demand;
   private volatile Regulars regulars = new Regulars();
   private volatile ShardTable table = new ShardTable();
   private volatile @Nullable Replica<Optional<long[]>> replica;
@@ -40,11 +45,12 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private long restUntilNanos;
   private @Nullable Timer feed;
 
-  ShardMachine(int number, LedgerView view, Executor helper, Entropy entropy, long nowNanos) {
+  ShardMachine(int number, LedgerView view, Workers helper, Entropy entropy, long nowNanos) {
     this.restUntilNanos = nowNanos;
     this.number = number;
     this.helper = helper;
     this.entropy = entropy;
+    this.demand = new Demand(nowNanos);
     table.prepareOn(helper);
     table.name(number, entropy.nextLong());
     this.view = view;
@@ -61,6 +67,10 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   Regulars regulars() {
     return regulars;
+  }
+
+  Demand demand() {
+    return demand;
   }
 
   HeldKeyring keyring() {
@@ -81,6 +91,32 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     int row = rowOfKey(rows, hi, lo);
     ShardKeyring held = keyring.get();
     return row != RowTable.ABSENT && held != null && rows.unwrap(row, held, into, offset);
+  }
+
+  /** Copies some entries' keys from those that are open, and says of each whether it was there. */
+  void copyOpenKeys(long[] ids, int[] entries, byte[] keys, IntConsumer copied, IntConsumer left) {
+    ShardTable rows = table;
+    OpenKeys open = keyring.openKeysOf(rows);
+    if (open == null || rows.registry() != view.registryTag()) {
+      Arrays.stream(entries).forEach(left);
+      return;
+    }
+    long[] slots = rows.slotsOf(ByShard.pick(ids, entries));
+    for (int i = 0; i < slots.length; i++) {
+      if (i % ReadAhead.GROUP == 0) {
+        open.readAhead(slots, i, Math.min(slots.length, i + ReadAhead.GROUP));
+      }
+      (open.copy(slots[i], keys, entries[i] * KEY_SIZE) ? copied : left).accept(entries[i]);
+    }
+  }
+
+  /** Opens the table's keys while bulk work wants many, and then closes them. On one loop. */
+  void followDemand(long nowNanos, long mostBytes) {
+    if (demand.isHigh(table.size(), nowNanos)) {
+      keyring.keepOpen(mostBytes, helper);
+    } else {
+      keyring.closeKeys();
+    }
   }
 
   boolean hasKey(long hi, long lo) {
@@ -223,6 +259,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     next.prepareOn(helper);
     next.name(number, entropy.nextLong());
     table = next;
+    keyring.closeKeys();
     forgetSlotsDestroyedSince(epoch);
     keyring.recheck();
   }

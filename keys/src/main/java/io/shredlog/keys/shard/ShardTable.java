@@ -36,6 +36,12 @@ public final class ShardTable {
 
   static final int SEED_BYTES = 32;
 
+  /** In place of a slot: the person has no row. */
+  static final long NO_ROW = -1;
+
+  /** In place of a slot: the person's row is a tombstone. */
+  static final long TOMBSTONE = -2;
+
   private static final int SLOT_AT = KeyId.SIZE;
   private static final int WRAPPED_AT = SLOT_AT + Long.BYTES;
   private static final VarHandle LONGS =
@@ -55,6 +61,23 @@ public final class ShardTable {
   /** The person's newest row, or {@link RowTable#ABSENT}. */
   public int find(long hi, long lo) {
     return rows.find(hi, lo);
+  }
+
+  /** For each id of {@code hi, lo, hi, lo...}, its key's slot, or what stands in place of one. */
+  long[] slotsOf(long[] ids) {
+    long[] slots = new long[ids.length / 2];
+    ReadAhead ahead = slots.length < ReadAhead.FEWEST ? null : new ReadAhead();
+    for (int i = 0; i < slots.length; i++) {
+      if (ahead != null && i % ReadAhead.GROUP == 0) {
+        for (int next = i; next < Math.min(slots.length, i + ReadAhead.GROUP); next++) {
+          readAhead(ids[2 * next], ids[2 * next + 1], ahead);
+        }
+        ahead.run();
+      }
+      int row = find(ids[2 * i], ids[2 * i + 1]);
+      slots[i] = row == RowTable.ABSENT ? NO_ROW : erasedAt(row) == 0 ? slot(row) : TOMBSTONE;
+    }
+    return slots;
   }
 
   /** Names this copy in its marks, before anyone reads it. */

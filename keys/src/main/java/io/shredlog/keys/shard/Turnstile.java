@@ -11,15 +11,15 @@ import java.util.concurrent.CompletableFuture;
  * live question then finds little ahead of it, on the workers or in the shard's log. Thread-safe.
  */
 final class Turnstile {
-  private static final int MOST_INSIDE = 2 * Question.MAX_IDS;
-
   private record Waiter(int people, Runnable start) {}
 
   private final Workers workers;
+  private final int mostInside;
   private final ArrayDeque<Waiter> waiting = new ArrayDeque<>();
   private int inside;
 
-  Turnstile(Workers workers) {
+  Turnstile(Workers workers, int mostInside) {
+    this.mostInside = mostInside;
     this.workers = workers;
   }
 
@@ -31,13 +31,24 @@ final class Turnstile {
     return result.whenComplete((_, _) -> leave(people));
   }
 
+  /** The workers, for tasks on that many people, each of which takes a turn. */
+  Workers inTurn(int people) {
+    return task ->
+        admit(
+            people,
+            () -> {
+              task.run();
+              return Futures.done();
+            });
+  }
+
   private synchronized void leave(int people) {
     inside -= people;
     letIn();
   }
 
   private void letIn() {
-    while (!waiting.isEmpty() && inside < MOST_INSIDE) {
+    while (!waiting.isEmpty() && inside < mostInside) {
       Waiter next = waiting.remove();
       inside += next.people;
       next.start.run();

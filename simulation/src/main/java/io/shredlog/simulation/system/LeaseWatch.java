@@ -4,6 +4,7 @@ import io.shredlog.consensus.ReplicaStatus;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.keys.client.Resolver;
 import io.shredlog.node.Node;
 import io.shredlog.runtime.NodeId;
 import java.util.HashMap;
@@ -11,6 +12,8 @@ import java.util.Map;
 
 /** Overhears renewals, to see what the ledger's leader knows of each lease. */
 final class LeaseWatch {
+  private static final int NEWEST = 16;
+
   private final Site site;
   // The term of the last leader that heard from each holder.
   private final Map<NodeId, Long> heardInTerm = new HashMap<>();
@@ -30,6 +33,7 @@ final class LeaseWatch {
             LedgerCalls.RENEW,
             (holder, keeper, _) -> {
               heardInTerm.merge(holder, termLedBy(keeper), Math::max);
+              site.node(holder).filter(node -> node.keys() != null).ifPresent(this::checkOpenKeys);
               return null;
             });
     site.world()
@@ -42,6 +46,19 @@ final class LeaseWatch {
                   ? outcome -> accepted(term, outcome.position())
                   : null;
             });
+  }
+
+  /** Looks at the newest tombstones that a node has passed. */
+  private void checkOpenKeys(Node node) {
+    if (Site.keys(node) instanceof Resolver keys) {
+      long passed = keys.ledgerPosition();
+      for (long position = Math.max(1, passed - NEWEST); position <= passed; position++) {
+        site.violations()
+            .require(
+                !keys.holdsOpenKey(keys.tombstoneAt(position)),
+                () -> "P3: a key stayed open on a node that had passed its tombstone");
+      }
+    }
   }
 
   private void accepted(long term, long position) {
