@@ -45,7 +45,12 @@ import org.jspecify.annotations.Nullable;
 /** A cluster of production nodes, and the ways that clients reach it. */
 final class Site {
   private static final long MEMORY_BYTES = 32 << 20;
+
+  /**
+   * Makes caches evict. Keepers never get it: they would rightly refuse a seed's later erasures.
+   */
   private static final long SCANT_MEMORY_BYTES = 128 << 10;
+
   private static final long SEGMENT_BYTES = 8 << 10;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -116,7 +121,14 @@ final class Site {
             env.threads()
                 .controlLoop()
                 .when(
-                    new ClusterMember(env, Node.setup(self, settings, NOBODY, memoryBytes)).join(),
+                    new ClusterMember(
+                            env,
+                            Node.setup(
+                                self,
+                                settings,
+                                NOBODY,
+                                self.has(Role.KEEPER) ? MEMORY_BYTES : memoryBytes))
+                        .join(),
                     context -> {
                       metadata.put(machine.id(), context.metadata());
                       Boot.step(machine, () -> start(context));
