@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IntakeLoop extends TurnLoop {
   /** Later in a turn, work goes to other threads, so that this one's speed is no limit. */
-  private static final long OWN_WORK_NANOS = 2_000_000;
+  private static final long OWN_WORK_NANOS = Rounds.PERIOD_NANOS;
 
   private final Rounds rounds = new Rounds();
   private volatile @Nullable Thread thread;

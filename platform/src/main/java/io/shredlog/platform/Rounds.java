@@ -11,6 +11,9 @@ final class Rounds {
   /** With fewer requests in a usual round, waiting would save little. */
   private static final double BUSY_REQUESTS = 2;
 
+  /** With this many, it is the requests and not their bytes that cost, so rounds are doubled. */
+  private static final double CROWDED_REQUESTS = 6;
+
   /** How much of the usual count each round keeps. */
   private static final double MEMORY = 0.9;
 
@@ -34,6 +37,7 @@ final class Rounds {
     }
     usualRequests += (1 - MEMORY) * requests;
     requests = 0;
-    return usualRequests < BUSY_REQUESTS ? 0 : PERIOD_NANOS - epochNanos % PERIOD_NANOS;
+    long period = usualRequests < CROWDED_REQUESTS ? PERIOD_NANOS : 2 * PERIOD_NANOS;
+    return usualRequests < BUSY_REQUESTS ? 0 : period - epochNanos % period;
   }
 }

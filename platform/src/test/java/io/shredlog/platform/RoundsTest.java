@@ -27,15 +27,23 @@ class RoundsTest {
   @Test
   void aBusyThreadWaitsForTheNextMultipleOfThePeriodUntilItHasBeenIdle() {
     for (int round = 0; round < 100; round++) {
-      read(10, START + round * PERIOD_NANOS);
+      read(4, START + round * PERIOD_NANOS);
     }
-    assertThat(read(10, START + 100 * PERIOD_NANOS + 1234)).isEqualTo(PERIOD_NANOS - 1234);
+    assertThat(read(4, START + 100 * PERIOD_NANOS + 1234)).isEqualTo(PERIOD_NANOS - 1234);
     assertThat(read(1, START + 150 * PERIOD_NANOS)).isZero();
   }
 
   @Test
-  void aClockThatIsSetBackCostsOnePeriodAtMost() {
+  void manyRequestsDoubleTheRound() {
+    for (int round = 0; round < 100; round += 2) {
+      read(40, START + round * PERIOD_NANOS);
+    }
+    assertThat(read(40, START + 100 * PERIOD_NANOS)).isEqualTo(2 * PERIOD_NANOS);
+  }
+
+  @Test
+  void aClockThatIsSetBackCostsOneRoundAtMost() {
     read(1000, START);
-    assertThat(read(1000, START / 2)).isBetween(0L, PERIOD_NANOS);
+    assertThat(read(1000, START / 2)).isBetween(0L, 2 * PERIOD_NANOS);
   }
 }
