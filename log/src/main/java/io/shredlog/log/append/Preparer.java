@@ -50,6 +50,10 @@ final class Preparer {
 
   private static final int MAX_RECORD_ERRORS = 20;
   private static final int MIN_COMPRESSED_BYTES = 256;
+
+  /** Compressing an event or two costs more than sealing them, and saves a sixteenth. */
+  private static final int MIN_COMPRESSED_SEALED_BYTES = 1024;
+
   private static final long NO_TIMESTAMP = -1;
   private static final Result FUTURE =
       Result.failed(
@@ -315,7 +319,7 @@ final class Preparer {
     boolean asItCame =
         BatchHeader.isWellCompressed(batch.bytes)
             && BatchHeader.maxTimestamp(batch.bytes) == maxTimestamp;
-    ByteBuffer stored = asItCame ? batch.bytes : encode(events, forPlaintext);
+    ByteBuffer stored = asItCame ? batch.bytes : encode(events, forPlaintext, MIN_COMPRESSED_BYTES);
     var entry = EventsEntry.of(stored, Form.PRODUCED, batch.offer().origin(), Tally.ZERO);
     batch.ready(new Offer.Ready(entry, null));
   }
@@ -369,12 +373,16 @@ final class Preparer {
     }
     var tally = new Tally(lateWrites, drifted, plan.findings().size());
     var entry =
-        EventsEntry.of(encode(sealed, forSealed), Form.SEALED, batch.offer().origin(), tally);
+        EventsEntry.of(
+            encode(sealed, forSealed, MIN_COMPRESSED_SEALED_BYTES),
+            Form.SEALED,
+            batch.offer().origin(),
+            tally);
     batch.ready(new Offer.Ready(entry, checked.policy()));
   }
 
-  private ByteBuffer encode(EventBatch events, BatchWriter compressing) {
-    BatchWriter writer = events.sizeBytes() < MIN_COMPRESSED_BYTES ? plain : compressing;
+  private ByteBuffer encode(EventBatch events, BatchWriter compressing, int fromBytes) {
+    BatchWriter writer = events.sizeBytes() < fromBytes ? plain : compressing;
     return writer.clear().addAll(events).buffer();
   }
 }
