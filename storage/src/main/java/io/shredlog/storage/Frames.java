@@ -35,13 +35,29 @@ final class Frames {
     List<ByteBuffer> parts = new ArrayList<>(2 * entries.size());
     for (Entry entry : entries) {
       byte[] payload = entry.payload();
-      var header = ByteBuffer.allocate(HEADER_BYTES);
-      header.putInt(0).putInt(checksum(payload, 0, payload.length)).putInt(payload.length);
-      header.putLong(entry.term()).putLong(entry.index()).put((byte) entry.kind().ordinal());
-      parts.add(header.putInt(0, headerChecksum(header, 0)).flip());
+      int checksum = checksum(payload, 0, payload.length);
+      parts.add(header(checksum, payload.length, entry.term(), entry.index(), entry.kind()));
       parts.add(ByteBuffer.wrap(payload));
     }
     return parts;
+  }
+
+  /** The header of a command of term 1, whose payload is in several heap buffers. */
+  static ByteBuffer headerOf(long index, List<ByteBuffer> payload) {
+    var crc = new CRC32C();
+    int length = 0;
+    for (ByteBuffer part : payload) {
+      crc.update(part.array(), part.arrayOffset() + part.position(), part.remaining());
+      length += part.remaining();
+    }
+    return header((int) crc.getValue(), length, 1, index, Entry.Kind.COMMAND);
+  }
+
+  private static ByteBuffer header(
+      int checksum, int length, long term, long index, Entry.Kind kind) {
+    var header = ByteBuffer.allocate(HEADER_BYTES).putInt(0).putInt(checksum).putInt(length);
+    header.putLong(term).putLong(index).put((byte) kind.ordinal());
+    return header.putInt(0, headerChecksum(header, 0)).flip();
   }
 
   private static int headerChecksum(ByteBuffer frames, int start) {

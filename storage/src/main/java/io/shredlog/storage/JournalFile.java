@@ -4,6 +4,7 @@ import io.shredlog.consensus.Entry;
 import io.shredlog.runtime.DiskFile;
 import io.shredlog.runtime.DiskFullException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,16 +64,19 @@ final class JournalFile {
 
   /** Durably adds the patches as one entry or, on a full disk, nothing. The file may grow. */
   void append(long index, List<Patch> patches) {
-    byte[] payload = Patch.encode(patches, 1);
-    payload[payload.length - 1] = LAST_BYTE;
-    var entry = new Entry(1, index, Entry.Kind.COMMAND, payload);
+    List<ByteBuffer> parts = new ArrayList<>();
+    patches.forEach(patch -> patch.encodeTo(parts));
+    parts.add(ByteBuffer.wrap(new byte[] {LAST_BYTE}));
+    parts.addFirst(Frames.headerOf(index, parts));
     try {
-      file.write(used, Frames.encode(List.of(entry)));
+      file.write(used, parts);
     } catch (DiskFullException e) {
       file.truncate(used);
       throw e;
     }
-    used += Frames.sizeOf(entry);
+    for (ByteBuffer part : parts) {
+      used += part.remaining();
+    }
     file.sync();
   }
 

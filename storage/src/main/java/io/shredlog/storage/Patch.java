@@ -15,20 +15,12 @@ import java.util.List;
 record Patch(String path, long fileId, long revision, long position, List<ByteBuffer> parts) {
   private static final int FIXED_BYTES = 4 + 8 + 8 + 8 + 4;
 
-  /** The patches' bytes, and then so many that are left for the caller to fill. */
-  static byte[] encode(List<Patch> patches, int spareBytes) {
-    int size = spareBytes;
-    for (Patch patch : patches) {
-      size += FIXED_BYTES + patch.path.getBytes(UTF_8).length + patch.length();
-    }
-    var out = ByteBuffer.allocate(size);
-    for (Patch patch : patches) {
-      byte[] path = patch.path.getBytes(UTF_8);
-      out.putInt(path.length).put(path).putLong(patch.fileId).putLong(patch.revision);
-      out.putLong(patch.position).putInt(patch.length());
-      patch.parts.forEach(part -> out.put(part.duplicate()));
-    }
-    return out.array();
+  /** Adds the patch's bytes to a list, without copying its parts. */
+  void encodeTo(List<ByteBuffer> out) {
+    byte[] name = path.getBytes(UTF_8);
+    var head = ByteBuffer.allocate(FIXED_BYTES + name.length).putInt(name.length).put(name);
+    out.add(head.putLong(fileId).putLong(revision).putLong(position).putInt(length()).flip());
+    out.addAll(parts);
   }
 
   static List<Patch> decode(byte[] bytes) {
