@@ -25,6 +25,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void roomIsSetAsideWithoutLengtheningTheFile(@TempDir Path root) {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    disk.replace("file", new byte[] {1, 2, 3});
+
+    assertThat(disk.reserve("file", 1 << 20)).isTrue();
+    assertThat(disk.read("file")).containsExactly(1, 2, 3);
+    assertThat(disk.reserve("missing", 1 << 20)).isFalse();
+  }
+
+  @Test
   void filesArePrivateAndOutliveTheirNames(@TempDir Path root) throws IOException {
     Disk disk = new FolderDisk(root, AssertionError::new);
     byte[] content = new SystemEntropy().bytes(3 << 20);
