@@ -43,4 +43,6 @@ on each of three nodes, and a busy thread waits about as long as it runs. In ord
 3. Write partitions' files from another thread, with direct I/O. A write into fresh page cache is the loop's commonest stall.
 4. Give the journal a file that is written beforehand: 0.36 ms and 104 CPU-microseconds a sync of 128 KB, against 0.83 ms and 392. It needs another way to tell a torn write from damage.
 
+The last two were later built, without direct I/O: see [write-behind.md](write-behind.md).
+
 Plaintext still takes a sync for each partition. The journal would be a second place for a scrub to reach, even for entries that were truncated.

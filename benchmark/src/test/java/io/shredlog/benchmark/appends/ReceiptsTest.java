@@ -19,7 +19,17 @@ class ReceiptsTest {
   private ConsumerRecord<byte[], byte[]> stored(long number, long offset) {
     var sent = Writers.record("s", 0, traffic.generate(number, new Event()));
     return new ConsumerRecord<>(
-        "s", 0, offset, sent.timestamp(), TimestampType.CREATE_TIME, 0, 0, sent.key(), sent.value(), sent.headers(), Optional.empty());
+        "s",
+        0,
+        offset,
+        sent.timestamp(),
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        sent.key(),
+        sent.value(),
+        sent.headers(),
+        Optional.empty());
   }
 
   @Test
