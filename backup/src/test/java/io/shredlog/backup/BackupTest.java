@@ -15,6 +15,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import io.shredlog.keys.Restoring;
 import io.shredlog.log.Outcome;
+import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import java.time.Duration;
 import java.util.List;
@@ -153,6 +154,37 @@ class BackupTest {
     assertThat(drill.read()).isEqualTo(owner.read());
     assertThat(drill.names()).containsExactly("null", "BEN", "null", "DAN", "EVE");
     assertThat(drill.kindsOfCopy()).isEmpty();
+  }
+
+  @Test
+  void historyInBlocksIsBackedUpAndRestored() {
+    Site owner = Site.owner(31, null).visit("ada", "ben", "cat");
+    owner.migrate(POLICY, Step.READERS, Step.RETIRE);
+    owner.visit("dan").backUp(store);
+    owner.erase("ada", ERASED);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.names()).containsExactly("null", "BEN", "CAT", "DAN");
+    assertThat(drill.read()).isEqualTo(owner.read());
+  }
+
+  @Test
+  void anAssignedEventThatIsSealedOnTheWayOutStaysItsOwners() {
+    String quarantining = "unattributed: quarantine\n";
+    Site owner = Site.owner(32, POLICY + quarantining).visit("ada");
+    owner.tryAppend(List.of("junk"));
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("ada")));
+    owner.migrate(Site.STRICTER + quarantining, Step.READERS, Step.READERS);
+    owner.backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.read().getLast().valueText()).isEqualTo("junk");
+    owner.erase("ada", KEY_DESTROYED);
+    assertThat(drill.read().getLast().valueText()).isNull();
   }
 
   @Test
