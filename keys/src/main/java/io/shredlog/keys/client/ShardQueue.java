@@ -29,8 +29,6 @@ final class ShardQueue {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration LIVE_TRY = Duration.ofSeconds(1);
 
-  private record Ask(long[] ids, long deadlineNanos, CompletableFuture<Answers> answers) {}
-
   private final Env env;
 
   private final Leaders leaders;
@@ -40,6 +38,7 @@ final class ShardQueue {
   private final Method<Question, Answers> method;
   private final Duration perTry;
   private final ArrayDeque<Ask> waiting = new ArrayDeque<>();
+  private final @Nullable Detour detour;
   private int waitingIds;
   private int inFlight;
 
@@ -54,11 +53,13 @@ final class ShardQueue {
             ? Question.LIVE
             : Question.amongShards(node.settings().keyShards(), Question.BULK);
     this.perTry = urgency == Urgency.LIVE ? LIVE_TRY : Question.BULK_TRY;
+    this.detour =
+ urgency == Urgency.LIVE && kind != Question.Kind.INSPECT ? new Detour(node, shard) : null;
   }
 
   /** Asks about {@link Question#MAX_IDS} ids at most. */
   CompletableFuture<Answers> ask(long[] ids) {
-    var ask = new Ask(ids, env.clock().nanos() + PATIENCE.toNanos(), new CompletableFuture<>());
+    var ask = new Ask(ids, env.clock().nanos());
     if (!enqueue(ask)) {
       return CompletableFuture.failedFuture(unreachable());
     }
@@ -68,7 +69,10 @@ final class ShardQueue {
     } else {
       sendWaiting();
     }
-    return ask.answers;
+    if (detour != null) {
+ detour.watch(ask);
+ }
+    return ask.answers();
   }
 
   private synchronized boolean enqueue(Ask ask) {
@@ -76,22 +80,26 @@ final class ShardQueue {
       return false;
     }
     waiting.add(ask);
-    waitingIds += ask.ids.length / 2;
+    waitingIds += ask.size();
     return true;
   }
 
   private void sendWaiting() {
     long now = env.clock().nanos();
     for (Ask late = takeIfLate(now); late != null; late = takeIfLate(now)) {
-      late.answers.completeExceptionally(unreachable());
+      late.answers().completeExceptionally(unreachable());
     }
     for (List<Ask> asks = takeQuestion(); !asks.isEmpty(); asks = takeQuestion()) {
-      send(asks, Duration.ofNanos(asks.getFirst().deadlineNanos - now));
+      send(asks, Duration.ofNanos(nanosLeft(asks.getFirst(), now)));
     }
   }
 
   private synchronized @Nullable Ask takeIfLate(long now) {
-    return !waiting.isEmpty() && waiting.getFirst().deadlineNanos - now <= 0 ? takeFirst() : null;
+    return !waiting.isEmpty() && nanosLeft(waiting.getFirst(), now) <= 0 ? takeFirst() : null;
+  }
+
+  private static long nanosLeft(Ask ask, long now) {
+    return ask.askedNanos() + PATIENCE.toNanos() - now;
   }
 
   private synchronized List<Ask> takeQuestion() {
@@ -99,25 +107,19 @@ final class ShardQueue {
       return List.of();
     }
     inFlight++;
-    var asks = new ArrayList<Ask>();
-    int longs = 0;
-    do {
-      asks.add(takeFirst());
-      longs += asks.getLast().ids.length;
-    } while (!waiting.isEmpty() && longs + waiting.getFirst().ids.length <= 2 * Question.MAX_IDS);
+    List<Ask> asks = Ask.takeQuestion(waiting);
+    waitingIds -= Ask.sizeOf(asks);
     return asks;
   }
 
   private Ask takeFirst() {
     Ask ask = waiting.removeFirst();
-    waitingIds -= ask.ids.length / 2;
+    waitingIds -= ask.size();
     return ask;
   }
 
   private void send(List<Ask> asks, Duration limit) {
-    var ids = LongBuffer.allocate(asks.stream().mapToInt(ask -> ask.ids.length).sum());
-    asks.forEach(ask -> ids.put(ask.ids));
-    var question = new Question(shard, kind, ids.array());
+    var question = new Question(shard, kind, Ask.idsOf(asks));
     var reply = leaders.call(group, method, question, perTry, limit);
     reply.whenComplete(
         (answers, failure) -> {
@@ -131,12 +133,7 @@ final class ShardQueue {
 
   private void answered(List<Ask> asks, Answers answers) {
     land(List.of());
-    int first = 0;
-    for (Ask ask : asks) {
-      int count = ask.ids.length / 2;
-      ask.answers.complete(asks.size() == 1 ? answers : answers.take(first, count));
-      first += count;
-    }
+    Ask.answer(asks, answers, (_, _) -> true);
   }
 
   // Only the oldest ask set the time limit, so the others go round again with what time they have.
@@ -146,7 +143,7 @@ final class ShardQueue {
     asks.subList(0, ended)
         .forEach(
             ask ->
-                ask.answers.completeExceptionally(refusal.retriable() ? unreachable() : refusal));
+                ask.answers().completeExceptionally(refusal.retriable() ? unreachable() : refusal));
   }
 
   /** A question is no longer in flight, and some of its asks are first in the queue again. */
@@ -155,7 +152,7 @@ final class ShardQueue {
       inFlight--;
       for (Ask ask : again.reversed()) {
         waiting.addFirst(ask);
-        waitingIds += ask.ids.length / 2;
+        waitingIds += ask.size();
       }
     }
     sendWaiting();

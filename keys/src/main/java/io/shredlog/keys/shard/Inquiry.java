@@ -46,6 +46,9 @@ final class Inquiry {
 
   CompletableFuture<Answers> answer(Workers workers, Admission commits) {
     view.requireLease();
+    if (question.kind() == Question.Kind.PEEK) {
+      return CompletableFuture.completedFuture(read());
+    }
     CompletableFuture<?> settled;
     if (question.kind() == Question.Kind.INSPECT) {
       settled = confirmWhole();

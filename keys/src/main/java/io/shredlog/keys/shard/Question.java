@@ -46,7 +46,12 @@ public record Question(int shard, Kind kind, long[] ids) {
     /** Their keys, if they have any. */
     FIND,
     /** Whether a key would unwrap, tombstones aside. No key is sent. */
-    INSPECT
+    INSPECT,
+    /**
+     * The keys that one replica has now. Its "no key" proves nothing, so it needs no leader.
+     * Release 0.1.0 lacks this kind.
+     */
+    PEEK
   }
 
   public int size() {

@@ -1,5 +1,6 @@
 package io.shredlog.keys.shard;
 
+import io.shredlog.runtime.NodeId;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
@@ -112,7 +113,12 @@ final class Questions {
 
   private CompletableFuture<Answers> answer(
       Question question, Workers workers, Inquiry.Admission commits) {
-    return new Inquiry(node.env(), view, hosted.require(question.shard()), question)
-        .answer(workers, commits);
+    ShardMachine shard = hosted.require(question.shard());
+    // Callers stay with whoever answers, so a node that has handed over must send them on.
+    NodeId leader = node.groups().isFit(node.env().self()) ? null : shard.replica().status().leader();
+    if (leader != null && node.groups().isFit(leader) && question.kind() != Question.Kind.PEEK) {
+      throw Refusal.notLeader(leader);
+    }
+    return new Inquiry(node.env(), view, shard, question).answer(workers, commits);
   }
 }
