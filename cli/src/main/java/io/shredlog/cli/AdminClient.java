@@ -1,5 +1,13 @@
 package io.shredlog.cli;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.cluster.admin.Route;
@@ -36,8 +44,12 @@ import tools.jackson.databind.DeserializationFeature;
 public final class AdminClient {
   private static final int CONNECT_MILLIS = 2000;
   private static final int PROBE_MILLIS = 2000;
+  private static final int PROBE_EVERY_MILLIS = 500;
+  private static final int MOST_PROBES_MISSED = 2;
   private static final int READ_MILLIS = 70_000;
   private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(60);
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
   private final Profile profile;
   private final Encoding encoding;
@@ -70,25 +82,21 @@ public final class AdminClient {
 
   /** A node of release 0.1.0 would misread many requests, so it gets only those that both share. */
   private <R> R send(Route<?, R> route, byte[] body, boolean toAnyRelease) {
-    String cause = "";
     boolean someAreOlder = false;
-    int first = current;
-    for (int tried = 0; tried < profile.admin().size(); tried++) {
-      int index = (first + tried) % profile.admin().size();
-      String node = profile.admin().get(index);
-      boolean sent = false;
+    var nodes = new ArrayList<>(profile.admin());
+    Collections.rotate(nodes, -current);
+    var search = new NodeSearch(nodes, this::probe, THREADS);
+    for (var found = search.next(); found.isPresent(); found = search.next()) {
+      String node = found.get().node();
+      if (found.get().release() == null && !toAnyRelease) {
+        someAreOlder = true;
+        continue;
+      }
+      current = profile.admin().indexOf(node);
       try {
-        if (probe(node + "/health") == null && !toAnyRelease) {
-          someAreOlder = true;
-          continue;
-        }
-        current = index;
-        sent = true;
-        return post(node, route, body);
-      } catch (SSLHandshakeException e) {
-        cause = ": its certificate is expired, or not this cluster's";
-      } catch (IOException | JacksonException e) {
-        if (sent && route.changes()) {
+        return whileAnswering(node, () -> post(node, route, body));
+      } catch (IOException | JacksonException _) {
+        if (route.changes()) {
           throw Refusal.timedOut(
               "The node stopped answering, so the command may or may not have run. Run it again.");
         }
@@ -102,6 +110,10 @@ public final class AdminClient {
           "This command is release %s, and the nodes that answer run 0.1.0. Use their own command until they are upgraded."
               .formatted(Release.CURRENT.version()));
     }
+    String cause =
+        search.failures().stream().anyMatch(SSLHandshakeException.class::isInstance)
+            ? ": its certificate is expired, or not this cluster's"
+            : "";
     throw Refusal.unavailable(
         "No node answers at %s%s. Start the cluster, or check the profile."
             .formatted(profile.admin().getFirst(), cause));
@@ -125,23 +137,61 @@ public final class AdminClient {
   /** Whether a node has started, and holds a lease. */
   public boolean isReady(String node) {
     try {
-      probe(node + "/ready");
-      return true;
+      return probe(node).ready();
     } catch (IOException _) {
       return false;
     }
   }
 
-  /**
-   * A frozen node accepts connections, so only a prompt answer shows that it is working. Gives the
-   * release that the node names.
-   */
-  private @Nullable String probe(String url) throws IOException {
-    HttpURLConnection http = connect(url, PROBE_MILLIS);
-    try (InputStream in = http.getInputStream()) {
-      in.readAllBytes();
+  /** A frozen node accepts connections, so only a prompt answer shows that it is working. */
+  private NodeSearch.Answer probe(String node) throws IOException {
+    HttpURLConnection http = connect(node + "/ready", PROBE_MILLIS);
+    boolean ready = http.getResponseCode() != HttpURLConnection.HTTP_UNAVAILABLE;
+    if (ready) {
+      http.getInputStream().close();
     }
-    return http.getHeaderField(AdminServer.RELEASE_HEADER);
+    return new NodeSearch.Answer(node, ready, http.getHeaderField(AdminServer.RELEASE_HEADER));
+  }
+
+  /** A call may rightly take a minute, so only probes can tell that its node has gone silent. */
+  private <R> R whileAnswering(String node, Callable<R> call) throws IOException {
+    var reply = new CompletableFuture<R>();
+    THREADS.execute(
+        () -> {
+          try {
+            reply.complete(call.call());
+          } catch (Exception | Error e) {
+            reply.completeExceptionally(e);
+          }
+        });
+    THREADS.execute(() -> failIfSilent(node, reply));
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException failure -> throw failure;
+        case RuntimeException failure -> throw failure;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    } catch (InterruptedException _) {
+      throw Waiting.interrupted();
+    }
+  }
+
+  private void failIfSilent(String node, CompletableFuture<?> reply) {
+    for (int missed = 0; missed < MOST_PROBES_MISSED; ) {
+      var ended = reply.handle((_, _) -> true);
+      if (ended.completeOnTimeout(false, PROBE_EVERY_MILLIS, TimeUnit.MILLISECONDS).join()) {
+        return;
+      }
+      try {
+        probe(node);
+        missed = 0;
+      } catch (IOException _) {
+        missed++;
+      }
+    }
+    reply.completeExceptionally(new IOException(node + " has stopped answering"));
   }
 
   private <R> R post(String node, Route<?, R> route, byte[] body) throws IOException {

@@ -23,9 +23,14 @@ public final class Waiting {
   public static void pause(Duration time) {
     try {
       Thread.sleep(time);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw Refusal.unavailable("Interrupted.");
+    } catch (InterruptedException _) {
+      throw interrupted();
     }
+  }
+
+  /** What to throw when a wait has been interrupted. */
+  static Refusal interrupted() {
+    Thread.currentThread().interrupt();
+    return Refusal.unavailable("Interrupted.");
   }
 }

@@ -46,6 +46,10 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             sasl.mechanism=SCRAM-SHA-256
             sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required \
             username="%s" password="%s";
+            # A silent leader is replaced within 2 s. By default a client waits 30 s for it.
+            request.timeout.ms=3000
+            socket.connection.setup.timeout.ms=1500
+            socket.connection.setup.timeout.max.ms=3000
             """
                 .formatted(values));
     PrivateFiles.write(
@@ -58,6 +62,9 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             sasl.mechanism=SCRAM-SHA-256
             sasl.username=%s
             sasl.password=%s
+            # A silent leader is replaced within 2 s. By default a client waits 60 s for it.
+            socket.timeout.ms=3000
+            socket.connection.setup.timeout.ms=5000
             """
                 .formatted(values));
   }
