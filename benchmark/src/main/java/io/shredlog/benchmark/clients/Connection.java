@@ -41,7 +41,7 @@ public record Connection(Function<String, Map<String, Object>> settingsByUser, S
     config.put("compression.zstd.level", 1);
     config.put("delivery.timeout.ms", Integer.MAX_VALUE);
     config.put("max.block.ms", Integer.MAX_VALUE);
-    config.put("request.timeout.ms", 10_000);
+    config.putIfAbsent("request.timeout.ms", 10_000);
     config.putAll(overrides);
     return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
@@ -52,7 +52,7 @@ public record Connection(Function<String, Map<String, Object>> settingsByUser, S
     config.put("client.id", name);
     config.put("auto.offset.reset", "none");
     config.put("max.poll.records", Integer.MAX_VALUE);
-    config.put("request.timeout.ms", 10_000);
+    config.putIfAbsent("request.timeout.ms", 10_000);
     config.put("receive.buffer.bytes", -1);
     config.put("key.deserializer", ByteArrayDeserializer.class);
     config.put("value.deserializer", ByteArrayDeserializer.class);

@@ -1,5 +1,9 @@
 package io.shredlog.benchmark.operator;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -23,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Http {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration CONNECT = Duration.ofSeconds(3);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration ONE_ATTEMPT = Duration.ofSeconds(25);
 
   private final HttpClient client;
@@ -107,11 +112,30 @@ public final class Http {
             .header("Authorization", "Bearer " + profile.token())
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(json));
+    var reply = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
-      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      while (true) {
+        try {
+          return reply.get(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          requireAlive(url, reply);
+        }
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RunFailed("The run was interrupted.");
+    } finally {
+      reply.cancel(true);
     }
+  }
+
+  /** A connection to a node that has been cut off stays open, and only another call can tell. */
+  private void requireAlive(String url, CompletableFuture<?> reply)
+      throws ExecutionException, InterruptedException {
+    var probe = HttpRequest.newBuilder(URI.create(url + "/health")).timeout(CONNECT).build();
+    CompletableFuture.anyOf(reply, client.sendAsync(probe, HttpResponse.BodyHandlers.discarding()))
+        .get();
   }
 }

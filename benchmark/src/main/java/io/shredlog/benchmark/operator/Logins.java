@@ -48,7 +48,7 @@ public final class Logins {
 
   /** What a Kafka client needs to reach the cluster as this user. */
   public Map<String, Object> settings(String user) {
-    var settings = new HashMap<String, Object>();
+    var settings = new HashMap<String, Object>(profile.timeLimits());
     settings.put("bootstrap.servers", profile.bootstrap());
     if (profile.secure()) {
       settings.put("security.protocol", "SASL_SSL");

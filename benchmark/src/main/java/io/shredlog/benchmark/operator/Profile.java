@@ -1,5 +1,9 @@
 package io.shredlog.benchmark.operator;
 
+import java.util.stream.Collectors;
+import java.util.Properties;
+import java.util.Map;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +16,22 @@ public record Profile(
   /** Whether the cluster wants TLS and a login. */
   public boolean secure() {
     return !authority.isEmpty();
+  }
+
+  /** The settings in milliseconds from {@code bench.properties}, if it lies beside the profile. */
+  Map<String, String> timeLimits() {
+    Path beside = file.resolveSibling("bench.properties");
+    var settings = new Properties();
+    if (Files.exists(beside)) {
+      try (var in = Files.newBufferedReader(beside)) {
+        settings.load(in);
+      } catch (IOException e) {
+        throw new RunFailed("Can't read " + beside + ": " + e.getMessage());
+      }
+    }
+    return settings.stringPropertyNames().stream()
+        .filter(name -> name.endsWith(".ms"))
+        .collect(Collectors.toMap(name -> name, settings::getProperty));
   }
 
   public static Profile read(Path file) {
