@@ -208,7 +208,7 @@ public final class ClusterMember {
         (_, _) -> (foundingController != null ? foundingController : openController())::replica);
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health);
-    var fitness = new FitnessWatch(env, setup.self().name(), groups, health);
+    var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);
     RoleReach.start(env, setup.self(), metadata, fitness);
     fitness.watchFor(new BrokenLinks(env, groups, node -> NodeInfo.nameOf(metadata.image(), node)));
     var context =

@@ -32,7 +32,7 @@ class SlowNodesTest {
     }
   }
 
-  private final SimWorld world = new SimWorld(1);
+  private final SimWorld world = new SimWorld(Long.getLong("seed", 1));
   private final SimCluster<Tallies> cluster = new SimCluster<>(world, SlowNodesTest::startBusy);
 
   private static Tallies startBusy(NodeContext node) {

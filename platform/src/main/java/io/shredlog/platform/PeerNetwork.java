@@ -89,7 +89,7 @@ public final class PeerNetwork implements AutoCloseable {
 
   private EventLoop threadFor(Method.Lane lane) {
     return switch (lane) {
-      case CONTROL, LIVE -> threads.next();
+      case CONTROL, LIVE, PROBES -> threads.next();
       case APPEND -> raftThread;
       case BULK, FILES -> bulkThreads.next();
     };

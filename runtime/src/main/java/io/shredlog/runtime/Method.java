@@ -16,7 +16,9 @@ public record Method<Q, R>(String name, Lane lane, Codec<Q> request, Codec<R> re
     /** Snapshots, the backfill's key look-ups and other background calls. */
     BULK,
     /** Range files, which can keep a connection full. Release 0.1.0 has no such lane. */
-    FILES
+    FILES,
+    /** Probes, which need a connection that carries nothing else. Release 0.1.0 lacks it too. */
+    PROBES
   }
 
   /** A method whose request and reply are records. */

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.consensus.Fitness;
@@ -45,14 +46,14 @@ public final class FitnessWatch {
   private final Troubles disabling;
   private final Troubles slowing;
 
-  public FitnessWatch(Env env, String name, GroupHost groups, Alarms alarms) {
+  public FitnessWatch(Env env, String name, GroupHost groups, Metadata metadata, Alarms alarms) {
     this.env = env;
     this.name = name;
     this.groups = groups;
     this.alarms = alarms;
     disabling = new Troubles(Fitness.UNFIT);
     slowing = new Troubles(Fitness.SLOW);
-    slowing.watched.add(new Slowness(env, groups));
+    slowing.watched.add(new Slowness(env, groups, metadata));
     env.threads().controlLoop().every(LOOK_EVERY, this::look);
   }
 

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.runtime.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.consensus.GroupHost;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
@@ -24,12 +27,12 @@ import java.util.stream.DoubleStream;
  * the answers. What is slow with one peer is that peer's trouble, and what is slow with all is this
  * node's. Runs on the control loop.
  *
- * <p>One call is open to a peer at a time, on a lane that is mostly quiet. TCP then takes 200 ms or
+ * <p>One call is open to a peer at a time, on a connection of its own. TCP then takes 200 ms or
  * more to resend a lost packet, so a loss shows as one very late answer among quick ones.
  */
 final class PeerProbes {
   private static final Method<Probe, Figures> PROBE =
-      Method.of("health.probe", Method.Lane.LIVE, Probe.class, Figures.class);
+      Method.of("health.probe", Method.Lane.PROBES, Probe.class, Figures.class);
   private static final int MOST_PEERS = 4;
   private static final Duration CHOOSE_EVERY = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -41,6 +44,7 @@ final class PeerProbes {
   private static final long EAGER_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RESEND_NANOS = Duration.ofMillis(150).toNanos();
   private static final long KEPT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long FADING_NANOS = Duration.ofSeconds(8).toNanos();
   private static final int FEWEST_LOSSES = 3;
 
   /** Says whether the last call between the two was late, which may be either's fault. */
@@ -58,7 +62,7 @@ final class PeerProbes {
   private volatile long eagerUntilNanos;
 
   /** Starts asking and answering. It gets its own figures on a network thread. */
-  PeerProbes(Env env, GroupHost groups, Supplier<Figures> own) {
+  PeerProbes(Env env, GroupHost groups, Metadata metadata, Supplier<Figures> own) {
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.groups = groups;
@@ -72,7 +76,13 @@ final class PeerProbes {
               }
               return CompletableFuture.completedFuture(own.get());
             });
-    loop.every(CHOOSE_EVERY, this::choose);
+    loop.every(
+        CHOOSE_EVERY,
+        () -> {
+          if (Releases.allows(metadata.image(), Release.V0_2)) {
+            choose();
+          }
+        });
   }
 
   /** The round trip to the nearest peer, at its best. */
@@ -89,8 +99,9 @@ final class PeerProbes {
     return lowMedian(each(peer -> peer.losses() < FEWEST_LOSSES ? 0 : peer.lostShare()));
   }
 
+  /** Counts every late answer, and remembers longer, so that luck doesn't make it look low. */
   OptionalDouble usualLoss() {
-    return lowMedian(each(Peer::lostShare));
+    return lowMedian(each(peer -> peer.fadedLate / peer.fadedAnswers));
   }
 
   /** What the peers say of themselves: the median, or the worse of the middle two. */
@@ -133,6 +144,8 @@ final class PeerProbes {
     final RecentTimes times = new RecentTimes(env.clock());
     final ArrayDeque<Answer> answers = new ArrayDeque<>();
     double[] figures = {};
+    double fadedAnswers;
+    double fadedLate;
     private boolean late;
 
     Peer(NodeId node) {
@@ -162,6 +175,10 @@ final class PeerProbes {
       if (late) {
         lookHarder(node);
       }
+      double kept =
+          answers.isEmpty() ? 0 : StrictMath.exp((double) (answers.getLast().atNanos() - now) / FADING_NANOS);
+      fadedAnswers = kept * fadedAnswers + 1;
+      fadedLate = kept * fadedLate + (late ? 1 : 0);
       answers.removeIf(answer -> now - answer.atNanos() >= KEPT_NANOS);
       answers.add(new Answer(now, took, lost));
       times.add(took);

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.consensus.GroupHost;
 import io.shredlog.runtime.Clock;
 import io.shredlog.runtime.Env;
@@ -40,11 +41,11 @@ final class Slowness implements FitnessWatch.Trouble {
   private long restNanos;
   private long restEndedNanos;
 
-  Slowness(Env env, GroupHost groups) {
+  Slowness(Env env, GroupHost groups, Metadata metadata) {
     clock = env.clock();
     this.groups = groups;
     cores = CoreWaits.start(env);
-    probes = new PeerProbes(env, groups, () -> usual);
+    probes = new PeerProbes(env, groups, metadata, () -> usual);
     restEndedNanos = clock.nanos() - FORGIVEN_NANOS;
   }
 
