@@ -63,6 +63,23 @@ class WatchTest {
   }
 
   @Test
+  void aStallIsReportedWithinAMinuteThoughTheLeaderKeepsChanging() {
+    var log = migrating(1);
+    log.read("refunds", 0);
+    log.append(event("refund", "ada"));
+    for (int round = 0; round < 3; round++) {
+      log.world.runFor(Duration.ofSeconds(12));
+      int leader = log.leader();
+      log.cluster.machine(leader).kill();
+      log.world.runFor(Duration.ofSeconds(3));
+      log.cluster.startAll();
+    }
+    log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("refunds");
+  }
+
+  @Test
   void aQuietTypeATrailingGapAndASlowConsumerRaiseNothing() {
     var log = migrating(2);
     log.read("all", 0);

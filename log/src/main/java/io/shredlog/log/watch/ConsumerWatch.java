@@ -1,5 +1,7 @@
 package io.shredlog.log.watch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -40,8 +42,18 @@ public final class ConsumerWatch {
   /** Once some type is known to wait, others are looked for only this many offsets ahead. */
   private static final long FURTHEST_LOOK = 1_000_000;
 
-  /** A leader's record of consumers' positions, so that its successor misses no sleeper. */
-  private record Positions(String streamId, PartitionId partition, Map<String, Long> byConsumer) {}
+  /**
+   * A leader's record of consumers' positions, so that its successor misses no sleeper.
+   *
+   * @param stoodNanos for how long each has stood there. Release 0.1.0 doesn't say.
+   */
+  private record Positions(
+      String streamId,
+      PartitionId partition,
+      Map<String, Long> byConsumer,
+      @Nullable Map<String, Long> stoodNanos) {}
+
+  private record Heard(Positions positions, long atNanos) {}
 
   private static final Method<Positions, Nothing> POSITIONS =
       Method.of("log.positions", Method.Lane.BULK, Positions.class, Nothing.class);
@@ -69,6 +81,7 @@ public final class ConsumerWatch {
   private final FetchPath fetches;
   private final Loop loop;
   private final DeliveryCheck deliveries;
+  private final Map<PartitionId, Heard> fromLeaders = new ConcurrentHashMap<>();
   private Map<Key, Standstill> standstills = new LinkedHashMap<>();
   private CompletableFuture<?> looks = Futures.done();
   private long round;
@@ -108,13 +121,17 @@ public final class ConsumerWatch {
     List<Look> due = new ArrayList<>();
     for (LocalPartition partition : replicas.all()) {
       if (partition.leads() && partition.state().migrating()) {
-        watch(partition, standing, due);
+        Map<Key, Standstill> here = new LinkedHashMap<>();
+        watch(partition, here, due);
+        standing.putAll(here);
+        fromLeaders.remove(partition.id());
         if (round % SHARE_EVERY_ROUNDS == 0) {
-          share(partition);
+          share(partition, here);
         }
       }
     }
     standstills = standing;
+    fromLeaders.keySet().removeIf(partition -> replicas.find(partition) == null);
     if (looks.isDone()) {
       due.sort(Comparator.comparingLong(look -> look.standstill().lookedInRound));
       looks = Futures.all(due.stream().limit(LOOKS_PER_ROUND).map(this::look).toList());
@@ -148,7 +165,7 @@ public final class ConsumerWatch {
               partition.streamId(), partition.id(), consumer.name(), position, consumer.types());
       Standstill standstill = standstills.get(key);
       if (standstill == null) {
-        standstill = new Standstill(now, new Backlog(partition, position, consumer.types()));
+        standstill = new Standstill(standingSince(key, now), new Backlog(partition, position, consumer.types()));
       }
       standing.put(key, standstill);
       long stoodMillis = (now - standstill.sinceNanos) / 1_000_000;
@@ -160,6 +177,22 @@ public final class ConsumerWatch {
         standstill.backlog.byType().keySet().forEach(type -> raise(key, type, stoodMillis));
       }
     }
+  }
+
+  /** A change of leader must not start the consumer's limit afresh. */
+  private long standingSince(Key key, long now) {
+    Heard heard = fromLeaders.get(key.partition());
+    if (heard == null) {
+      return now;
+    }
+    Positions said = heard.positions();
+    Map<String, Long> stood = said.stoodNanos();
+    boolean same =
+        said.streamId().equals(key.streamId())
+            && said.byConsumer().getOrDefault(key.consumer(), -1L) == key.position();
+    return same && stood != null && stood.containsKey(key.consumer())
+        ? heard.atNanos() - stood.getOrDefault(key.consumer(), 0L)
+        : now;
   }
 
   private static boolean needsLook(Backlog backlog, Key key, long endOffset) {
@@ -180,13 +213,16 @@ public final class ConsumerWatch {
     node.alarms().raise(alarm.onConsumer(key.consumer()).onType(type), ALARM_LASTS);
   }
 
-  private void share(LocalPartition partition) {
+  private void share(LocalPartition partition, Map<Key, Standstill> standing) {
     Map<String, Long> byConsumer = new LinkedHashMap<>();
     fetches
         .audience(partition)
         .all()
         .forEach(one -> byConsumer.put(one.consumer(), one.position()));
-    var positions = new Positions(partition.streamId(), partition.id(), byConsumer);
+    Map<String, Long> stood = new LinkedHashMap<>();
+    long now = node.env().clock().nanos();
+    standing.forEach((key, one) -> stood.put(key.consumer(), now - one.sinceNanos));
+    var positions = new Positions(partition.streamId(), partition.id(), byConsumer, stood);
     for (NodeId peer : partition.replica().status().membership().all()) {
       if (!peer.equals(node.env().self()) && !byConsumer.isEmpty()) {
         node.env().rpc().send(peer, POSITIONS, positions);
@@ -199,6 +235,7 @@ public final class ConsumerWatch {
     if (partition != null
         && partition.streamId().equals(positions.streamId())
         && !partition.leads()) {
+      fromLeaders.put(positions.partition(), new Heard(positions, node.env().clock().nanos()));
       positions
           .byConsumer()
           .forEach((name, at) -> fetches.audience(partition).of(name).standAt(at));
