@@ -5,7 +5,7 @@ enum Symptom {
   DELAY(60e6, 1e-6, "Its messages take %.0f ms there and back, and its peers' take %.0f."),
   LOSS(0.015, 100, "%.0f%% of its messages are lost and sent again, and %.0f%% of its peers'."),
   DISK(50e6, 1e-6, "Its disk takes %.0f ms to sync, and its peers' take %.0f."),
-  CPU(25e6, 1e-6, "Its work waits %.0f ms for a core, and its peers' waits %.0f.");
+  CPU(50e6, 1e-6, "Its work waits %.0f ms for a core, and its peers' waits %.0f.");
 
   /** Well machines differ by a factor of two, and by as much again in their load. */
   private static final int TIMES_WORSE = 5;
