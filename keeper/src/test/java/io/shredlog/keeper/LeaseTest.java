@@ -1,5 +1,6 @@
 package io.shredlog.keeper;
 
+import io.shredlog.consensus.ReplicaStatus.Peer;
 import static io.shredlog.keeper.ErasureState.ACCEPTED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +53,57 @@ class LeaseTest {
     assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
 
     assertThat(third.lease.valid()).isFalse();
+  }
+
+  @Test
+  void aLeaderThatWasHandedTheLedgerWaitsForNoUnknownLease() {
+    registry.world.runFor(Duration.ofSeconds(7));
+    handOver();
+    long start = registry.world.nanos();
+
+    assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
+
+    assertThat(Duration.ofNanos(registry.world.nanos() - start)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aLeaderThatWasHandedTheLedgerWaitsOutAHolderThatItCannotHear() {
+    registry.world.runFor(Duration.ofSeconds(7));
+    silenceThird();
+    handOver();
+
+    assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
+
+    assertThat(third.lease.valid()).isFalse();
+  }
+
+  @Test
+  void aLeaseThatOneLeaderNeverHeardOfIsUnknownToTheNextToo() {
+    registry.world.runFor(Duration.ofSeconds(7));
+    silenceThird();
+    registry.cluster.machine(registry.leader()).kill();
+    handOver();
+
+    assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
+
+    assertThat(third.lease.valid()).isFalse();
+  }
+
+  private void silenceThird() {
+    registry
+        .world
+        .network()
+        .intercept(
+            (from, _, method, _) ->
+                from.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
+  }
+
+  private void handOver() {
+    var groups = registry.cluster.context(registry.leader()).groups();
+    var ledger = groups.find(KeeperService.LEDGER).orElseThrow();
+    registry.until("a follower is in sync", () -> ledger.status().peers().stream().anyMatch(Peer::inSync));
+    var successor = ledger.status().peers().stream().filter(Peer::inSync).findFirst().orElseThrow();
+    registry.world.await(ledger.transferLeadership(successor.node()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import java.util.Map;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,6 +45,29 @@ final class LeaseTable {
     grant(UNKNOWN, barrier, nowNanos);
   }
 
+  /** Each lease that may still be valid, with its position. */
+  Map<String, Long> positions(long nowNanos) {
+    expire(nowNanos);
+    var all = new TreeMap<String, Long>();
+    leases.forEach((holder, lease) -> all.put(holder, lease.position));
+    return all;
+  }
+
+  /** Learns all that earlier leaders may have granted, and takes it as granted just now. */
+  void replaceUnknownLease(Map<String, Long> earlier, long nowNanos) {
+    expire(nowNanos);
+    Lease unknown = leases.remove(UNKNOWN);
+    if (unknown != null) {
+      uncount(unknown);
+      earlier.forEach(
+          (holder, position) -> {
+            if (!leases.containsKey(holder)) {
+              add(holder, position, nowNanos);
+            }
+          });
+    }
+  }
+
   /** Records a lease, if its holder has reached the barrier. */
   boolean grant(String holder, long position, long nowNanos) {
     if (position < barrier || (leases.size() >= MOST_LEASES && !leases.containsKey(holder))) {
@@ -53,10 +77,13 @@ final class LeaseTable {
     if (old != null) {
       uncount(old);
     }
-    long reached = old == null ? position : Math.max(old.position, position);
-    leases.putLast(holder, new Lease(reached, nowNanos + LedgerCalls.LONGEST_LEASE.toNanos()));
-    positions.merge(reached, 1, Integer::sum);
+    add(holder, old == null ? position : Math.max(old.position, position), nowNanos);
     return true;
+  }
+
+  private void add(String holder, long position, long nowNanos) {
+    leases.putLast(holder, new Lease(position, nowNanos + LedgerCalls.LONGEST_LEASE.toNanos()));
+    positions.merge(position, 1, Integer::sum);
   }
 
   /** How far, up to a limit, every lease has got. No lease is granted behind that from now on. */

@@ -25,6 +25,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
   private final KeeperSetup setup;
+  private final LeaseSuccession succession = new LeaseSuccession();
   private volatile @Nullable Replica<Outcome> replica;
   private LedgerState state = new LedgerState();
   private @Nullable Requests leading;
@@ -49,6 +50,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerQueries.HOLDS, Requests::holds);
     serve(LedgerQueries.SECRETS, Requests::secrets);
     serve(LedgerQueries.STATUS, Requests::status);
+    setup.env().rpc().serve(LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
   }
 
   /** On the leader: whether the master key no longer depends on these keepers in any way. */
@@ -101,12 +103,14 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   public void becameLeader(long term) {
     leading = new Requests(new Leadership(setup, replica(), term, state));
     leading.leadership.start();
+    succession.inherit(leading.leadership);
   }
 
   @Override
   public void becameFollower() {
     if (leading != null) {
       leading.leadership.end();
+      succession.ended(leading.leadership);
       leading = null;
     }
   }

@@ -45,6 +45,10 @@ final class Term {
     this.onChange = onChange;
   }
 
+  long number() {
+    return number;
+  }
+
   KeeperSetup setup() {
     return setup;
   }

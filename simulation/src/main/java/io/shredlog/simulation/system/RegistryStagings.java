@@ -1,5 +1,8 @@
 package io.shredlog.simulation.system;
 
+import io.shredlog.consensus.ReplicaStatus;
+import io.shredlog.consensus.Replica;
+import java.util.function.Consumer;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
@@ -63,19 +66,37 @@ final class RegistryStagings {
 
   /** A node goes on serving under a lease that the ledger's next leader has never heard of. */
   void strandLeaseHolder() {
+    strandLeaseHolder("died", leader -> world.machine(leader).kill());
+  }
+
+  /** The same, as the ledger's leader hands over, and passes its leases on. */
+  void strandLeaseHolderInHandover() {
+    strandLeaseHolder("handed over", this::handOverLedger);
+  }
+
+  private void strandLeaseHolder(String how, Consumer<NodeId> depose) {
     Node holder = site.pickFor(new PartitionId(Orders.STREAM, 0));
     if (holder == null) {
       return;
     }
-    site.coverage().reached("a lease holder was cut off as the ledger's leader died");
+    site.coverage().reached("a lease holder was cut off as the ledger's leader " + how);
     NodeId id = holder.context().self().id();
     site.shun(id);
     world.runFor(Duration.ofSeconds(1));
     site.cutOff(id, Role.KEEPER);
-    site.leadersOf(KeeperService.LEDGER).forEach(leader -> world.machine(leader).kill());
+    site.leadersOf(KeeperService.LEDGER).forEach(depose);
     world.random().ints(3, 0, Orders.FIRST_PEOPLE).forEach(eraser::erase);
     world.runFor(LEASE_AND_MARGIN);
     cast.recover();
+  }
+
+  private void handOverLedger(NodeId leader) {
+    Replica<?> ledger =
+        site.node(leader).orElseThrow().context().groups().find(KeeperService.LEDGER).orElseThrow();
+    ledger.status().peers().stream()
+        .filter(ReplicaStatus.Peer::inSync)
+        .findFirst()
+        .ifPresent(peer -> ledger.transferLeadership(peer.node()));
   }
 
   /** P2: all power is lost, and one zone's keepers don't come back. Appends and reads go on. */

@@ -193,6 +193,7 @@ public final class SystemScenario implements Nemesis.Target {
     }
     sometimes(5, registry::loseTheKeepers);
     sometimes(4, registry::strandLeaseHolder);
+    sometimes(10, registry::strandLeaseHolderInHandover);
     sometimes(8, new RoleCuts(cast)::cutOffLeader);
     sometimes(8, new SlowMachines(cast)::slowLeader);
     sometimes(60, registry::loseZone);
