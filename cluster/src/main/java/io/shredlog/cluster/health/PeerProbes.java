@@ -1,5 +1,7 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.runtime.Codec;
+import java.nio.ByteBuffer;
 import io.shredlog.runtime.Release;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Metadata;
@@ -32,7 +34,7 @@ import java.util.stream.DoubleStream;
  */
 final class PeerProbes {
   private static final Method<Probe, Figures> PROBE =
-      Method.of("health.probe", Method.Lane.PROBES, Probe.class, Figures.class);
+      new Method<>("health.probe", Method.Lane.PROBES, Probe.CODEC, Figures.CODEC);
   private static final int MOST_PEERS = 4;
   private static final Duration CHOOSE_EVERY = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -48,10 +50,27 @@ final class PeerProbes {
   private static final int FEWEST_LOSSES = 3;
 
   /** Says whether the last call between the two was late, which may be either's fault. */
-  private record Probe(boolean afterLate) {}
+  private record Probe(boolean afterLate) {
+    static final Codec<Probe> CODEC =
+        Codec.of(probe -> new byte[probe.afterLate ? 1 : 0], bytes -> new Probe(bytes.length > 0));
+  }
 
   /** A node's usual figure for each {@link Symptom}, or NaN where it has none. */
-  record Figures(double[] bySymptom) {}
+  record Figures(double[] bySymptom) {
+    static final Codec<Figures> CODEC = Codec.of(Figures::toBytes, Figures::read);
+
+    private byte[] toBytes() {
+      var out = ByteBuffer.allocate(bySymptom.length * Double.BYTES);
+      out.asDoubleBuffer().put(bySymptom);
+      return out.array();
+    }
+
+    private static Figures read(byte[] bytes) {
+      var figures = new Figures(new double[bytes.length / Double.BYTES]);
+      ByteBuffer.wrap(bytes).asDoubleBuffer().get(figures.bySymptom);
+      return figures;
+    }
+  }
 
   private record Answer(long atNanos, long tookNanos, boolean lost) {}
 
