@@ -1,10 +1,10 @@
 package io.shredlog.keeper;
 
-import io.shredlog.consensus.ReplicaStatus.Peer;
 import static io.shredlog.keeper.ErasureState.ACCEPTED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.consensus.ReplicaStatus.Peer;
 import io.shredlog.keeper.SimRegistry.Holder;
 import io.shredlog.keeper.erasure.ErasureRoutes;
 import java.time.Duration;
@@ -101,7 +101,8 @@ class LeaseTest {
   private void handOver() {
     var groups = registry.cluster.context(registry.leader()).groups();
     var ledger = groups.find(KeeperService.LEDGER).orElseThrow();
-    registry.until("a follower is in sync", () -> ledger.status().peers().stream().anyMatch(Peer::inSync));
+    registry.until(
+        "a follower is in sync", () -> ledger.status().peers().stream().anyMatch(Peer::inSync));
     var successor = ledger.status().peers().stream().filter(Peer::inSync).findFirst().orElseThrow();
     registry.world.await(ledger.transferLeadership(successor.node()));
   }

@@ -70,7 +70,8 @@ class SlowShardTest {
   @Test
   void replicaThatIsBehindIsNotBelievedThatSomeoneHasNoKey() {
     var placement =
-        Placement.find(registry.cluster.context(1).metadata().image(), GroupKind.KEY_SHARD.group(0));
+        Placement.find(
+            registry.cluster.context(1).metadata().image(), GroupKind.KEY_SHARD.group(0));
     NodeId behind = placement.replicas().get(1);
     world.network().cut(new NodeId(leader), behind);
     String key = registry.create(leader, strangers.getFirst());

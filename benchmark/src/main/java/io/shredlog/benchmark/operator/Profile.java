@@ -1,12 +1,12 @@
 package io.shredlog.benchmark.operator;
 
-import java.util.stream.Collectors;
-import java.util.Properties;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 

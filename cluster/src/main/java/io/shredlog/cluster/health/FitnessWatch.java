@@ -1,8 +1,8 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.consensus.Fitness;
 import io.shredlog.consensus.GroupHost;
 import io.shredlog.runtime.Env;

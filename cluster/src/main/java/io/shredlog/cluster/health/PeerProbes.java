@@ -1,16 +1,16 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.runtime.Codec;
-import java.nio.ByteBuffer;
-import io.shredlog.runtime.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Releases;
 import io.shredlog.consensus.GroupHost;
+import io.shredlog.runtime.Codec;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Loop;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.RecentTimes;
+import io.shredlog.runtime.Release;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class PeerProbes {
   private static final Duration REST_PER_PEER = Duration.ofMillis(50);
 
   /** Losses are rare even on a bad link, so after one a node looks harder for a while. */
-  private static final Duration EAGER_REST = Duration.ofMillis(5);
+  private static final Duration EAGER_REST = Duration.ofMillis(3);
 
   private static final long EAGER_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RESEND_NANOS = Duration.ofMillis(150).toNanos();
@@ -188,14 +188,16 @@ final class PeerProbes {
       long quickest = answers.stream().mapToLong(Answer::tookNanos).min().orElse(took);
       late = took - quickest >= RESEND_NANOS;
       // A pause or a full queue holds up every call at once, and a loss only its own.
-      long third = took / 3;
+      long edge = took / 8;
       boolean lost =
-          late && peers.values().stream().anyMatch(p -> p.wasQuick(sentNanos + third, now - third));
+          late && peers.values().stream().anyMatch(p -> p.wasQuick(sentNanos + edge, now - edge));
       if (late) {
         lookHarder(node);
       }
       double kept =
-          answers.isEmpty() ? 0 : StrictMath.exp((double) (answers.getLast().atNanos() - now) / FADING_NANOS);
+          answers.isEmpty()
+              ? 0
+              : StrictMath.exp((double) (answers.getLast().atNanos() - now) / FADING_NANOS);
       fadedAnswers = kept * fadedAnswers + 1;
       fadedLate = kept * fadedLate + (late ? 1 : 0);
       answers.removeIf(answer -> now - answer.atNanos() >= KEPT_NANOS);

@@ -1,11 +1,11 @@
 package io.shredlog.keeper.leader;
 
-import java.util.Map;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 

@@ -50,7 +50,11 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerQueries.HOLDS, Requests::holds);
     serve(LedgerQueries.SECRETS, Requests::secrets);
     serve(LedgerQueries.STATUS, Requests::status);
-    setup.env().rpc().serve(LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
+    setup
+        .env()
+        .rpc()
+        .serve(
+            LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
   }
 
   /** On the leader: whether the master key no longer depends on these keepers in any way. */

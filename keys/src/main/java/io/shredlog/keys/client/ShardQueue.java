@@ -10,10 +10,8 @@ import io.shredlog.keys.shard.Question;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Method;
 import io.shredlog.runtime.Refusal;
-import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,7 @@ final class ShardQueue {
             : Question.amongShards(node.settings().keyShards(), Question.BULK);
     this.perTry = urgency == Urgency.LIVE ? LIVE_TRY : Question.BULK_TRY;
     this.detour =
- urgency == Urgency.LIVE && kind != Question.Kind.INSPECT ? new Detour(node, shard) : null;
+        urgency == Urgency.LIVE && kind != Question.Kind.INSPECT ? new Detour(node, shard) : null;
   }
 
   /** Asks about {@link Question#MAX_IDS} ids at most. */
@@ -70,8 +68,8 @@ final class ShardQueue {
       sendWaiting();
     }
     if (detour != null) {
- detour.watch(ask);
- }
+      detour.watch(ask);
+    }
     return ask.answers();
   }
 

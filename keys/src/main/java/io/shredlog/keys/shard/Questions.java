@@ -1,10 +1,10 @@
 package io.shredlog.keys.shard;
 
-import io.shredlog.runtime.NodeId;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
 import io.shredlog.runtime.Env;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Workers;
 import java.util.Map;
@@ -115,7 +115,8 @@ final class Questions {
       Question question, Workers workers, Inquiry.Admission commits) {
     ShardMachine shard = hosted.require(question.shard());
     // Callers stay with whoever answers, so a node that has handed over must send them on.
-    NodeId leader = node.groups().isFit(node.env().self()) ? null : shard.replica().status().leader();
+    NodeId leader =
+        node.groups().isFit(node.env().self()) ? null : shard.replica().status().leader();
     if (leader != null && node.groups().isFit(leader) && question.kind() != Question.Kind.PEEK) {
       throw Refusal.notLeader(leader);
     }

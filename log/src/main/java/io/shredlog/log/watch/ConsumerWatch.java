@@ -1,7 +1,5 @@
 package io.shredlog.log.watch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -23,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * During a migration, raises an alarm for each entity type that waits behind a consumer's position
@@ -165,7 +165,9 @@ public final class ConsumerWatch {
               partition.streamId(), partition.id(), consumer.name(), position, consumer.types());
       Standstill standstill = standstills.get(key);
       if (standstill == null) {
-        standstill = new Standstill(standingSince(key, now), new Backlog(partition, position, consumer.types()));
+        standstill =
+            new Standstill(
+                standingSince(key, now), new Backlog(partition, position, consumer.types()));
       }
       standing.put(key, standstill);
       long stoodMillis = (now - standstill.sinceNanos) / 1_000_000;

@@ -1,13 +1,12 @@
 package io.shredlog.simulation.system;
 
-import io.shredlog.consensus.ReplicaStatus;
-import io.shredlog.consensus.Replica;
-import java.util.function.Consumer;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.consensus.GroupId;
+import io.shredlog.consensus.Replica;
+import io.shredlog.consensus.ReplicaStatus;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.erasure.ErasureRoutes;
@@ -22,6 +21,7 @@ import io.shredlog.simulator.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Troubles of the keepers, leases and key shards that random storms seldom or never make. */
