@@ -90,7 +90,7 @@ class AdminClientTest {
 
     String start() {
       try {
-        var address = new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0);
+        var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
         HttpServer server = HttpServer.create(address, 0, "/", this::answer);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();

@@ -42,12 +42,7 @@ class LeaseTest {
   @Test
   void aNewLeaderWaitsEvenForAHolderThatItCannotHearAtAll() {
     int leader = registry.leader();
-    registry
-        .world
-        .network()
-        .intercept(
-            (from, _, method, _) ->
-                from.value() == 3 && LEASE_CALLS.contains(method) ? null : Duration.ZERO);
+    silenceThird();
     registry.cluster.machine(leader).kill();
 
     assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
