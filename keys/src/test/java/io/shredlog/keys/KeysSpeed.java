@@ -37,6 +37,26 @@ final class KeysSpeed {
     long cached =
         IntStream.rangeClosed(1, NODES).mapToLong(n -> registry.keys(n).cacheBytes()).sum();
     System.out.printf("caches: %d MB%n", cached >> 20);
+    timeCold();
+  }
+
+  /** The first live look-ups after every node has restarted: one for every 200 people. */
+  private void timeCold() {
+    IntStream.rangeClosed(1, NODES).forEach(node -> registry.cluster.machine(node).kill());
+    registry.cluster.startAll();
+    registry.cluster.awaitJoined();
+    registry.advance(20);
+    System.gc();
+    var batch = new KeyBatch();
+    long start = cpuNanos();
+    for (int n = 0; n < PEOPLE / 200; n += batch.size()) {
+      for (batch.clear(); batch.size() < 100; ) {
+        long person = random.nextInt(PEOPLE);
+        batch.add(person * 0x9E3779B97F4A7C15L, person);
+      }
+      registry.world.await(anyNode().resolve(batch, Need.CREATE, Urgency.LIVE));
+    }
+    System.out.printf("cold: %d ns%n", (cpuNanos() - start) / (PEOPLE / 200));
   }
 
   private Keys anyNode() {

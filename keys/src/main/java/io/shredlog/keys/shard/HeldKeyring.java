@@ -1,5 +1,8 @@
 package io.shredlog.keys.shard;
 
+import io.shredlog.keeper.keyring.Cover;
+import java.util.stream.IntStream;
+import java.util.List;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
@@ -23,12 +26,16 @@ import org.jspecify.annotations.Nullable;
  * <p>While bulk work lasts it also holds {@link OpenKeys}, which lose a key whenever it does.
  */
 final class HeldKeyring {
+  private static final int ROWS_PER_WARMING = 1 << 15;
+
   private final int shard;
   private final LedgerView view;
   private final Supplier<ShardTable> table;
   private volatile @Nullable ShardKeyring keyring;
   private volatile @Nullable OpenKeys open;
   private CompletableFuture<?> filling = Futures.done();
+  private CompletableFuture<?> warming = Futures.done();
+  private int warmRows;
   private long puncturedThrough;
   private boolean loading;
   private boolean closed;
@@ -69,6 +76,32 @@ final class HeldKeyring {
                 return keys.isBehind() ? Repeat.AGAIN : Repeat.STOP;
               });
     }
+  }
+
+  /**
+   * A keyring works out a page of leaves when it first needs one, which takes dozens of hashes. After
+   * a restart nearly every look-up would, so this gets there first. Called often.
+   */
+  synchronized void warm(Workers workers) {
+    ShardKeyring held = keyring;
+    ShardTable rows = table.get();
+    int end = rows.size();
+    if (held == null || end - warmRows < ROWS_PER_WARMING || !warming.isDone()) {
+      return;
+    }
+    List<Integer> steps =
+        IntStream.range(warmRows / ROWS_PER_WARMING, end / ROWS_PER_WARMING).boxed().toList();
+    warmRows = end;
+    warming =
+        Repeat.forEach(
+            workers,
+            steps,
+            step -> {
+              for (int n = 0; n < ROWS_PER_WARMING; n += Cover.WIDTH) {
+                held.reaches(Math.max(0, rows.slot(step * ROWS_PER_WARMING + n)));
+              }
+              return Futures.done();
+            });
   }
 
   // They are zeroed before they are let go, so that no puncture can miss them.
@@ -136,6 +169,7 @@ final class HeldKeyring {
   private synchronized void install(@Nullable ShardKeyring loaded) {
     loading = false;
     keyring = loaded;
+    warmRows = 0;
     if (closed || !view.leased()) {
       wipe();
     }

@@ -130,6 +130,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   void tend() {
     if (view.met().isDone() && !foreign()) {
       keyring.loadIfMissing();
+      keyring.warm(helper);
       feedIfLeading();
     } else {
       keyring.wipe();
