@@ -1,19 +1,19 @@
 package io.shredlog.keys.shard;
 
-import io.shredlog.keeper.keyring.Cover;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keeper.keyring.Cover;
 import io.shredlog.keys.ledger.LedgerView;
 import io.shredlog.keys.table.RowTable;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Repeat;
 import io.shredlog.runtime.Workers;
 import io.shredlog.sealing.KeyId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +79,8 @@ final class HeldKeyring {
   }
 
   /**
-   * A keyring works out a page of leaves when it first needs one, which takes dozens of hashes. After
-   * a restart nearly every look-up would, so this gets there first. Called often.
+   * A keyring works out a page of leaves when it first needs one, which takes dozens of hashes.
+   * After a restart nearly every look-up would, so this gets there first. Called often.
    */
   synchronized void warm(Workers workers) {
     ShardKeyring held = keyring;
