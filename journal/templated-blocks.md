@@ -70,5 +70,6 @@ A backup holds a block's events as a split batch, since a restore puts them in t
 
 - **Three of our own searches for plaintext went blind**: the simulation's, the migration tests' and the burglar's. Each reads Kafka batches wherever they lie, took a block for noise, and passed. Each now has a test that it sees into one.
 - We tried to win the reader's 80 ns back in `Editor`, with flat arrays and word-sized copies, since the profile blamed its tables. Opening took 657 to 674 ns against 674, and sealing no less. It was not kept.
+- Reading varints of one or two bytes with no branch made no stage faster, and a block up to 10% slower to read, though the profile blamed them too. It was not kept.
 - We expected a crowd to need a handful of pieces. Each person who is named twice adds some, since their second hole points back to an earlier envelope. It still takes 0.62 of the bytes.
 - Looking a piece up by building it first cost 2,200 ns an event on shuffled members. Hashing it in place saved only a tenth of that.

@@ -113,7 +113,6 @@ final class TrialSeal {
       plan.seal(env.entropy(), spare.clear());
       blocks.add(spare);
       sealedEvents += spare.count();
-      sealedBytes += (long) people.size() * KeyId.SIZE;
       return seenBytes < SAMPLE_DECODED_BYTES ? Repeat.AGAIN : Repeat.STOP;
     }
 
