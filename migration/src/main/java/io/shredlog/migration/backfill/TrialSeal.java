@@ -12,7 +12,6 @@ import io.shredlog.runtime.Repeat;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.StreamRules;
 import java.util.BitSet;
