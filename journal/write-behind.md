@@ -27,6 +27,7 @@ if it runs out of zeros. The files are not made ahead: each keeps the size that 
 **Torn or damaged.** A file of fixed length can't "stop short", which is how [an unfinished write was told from damage](torn-or-damaged.md). So a used file is filled
 with zeros, and each entry ends in a byte that is not zero. The last such byte then serves as the file's end, and the old rules apply unchanged.
 Leaving old entries in place would save writing every byte a third time. But a damaged header could then pass for an old entry, and a retirement must wipe the copies anyway.
+What the zeros cost on a disk that is short of bandwidth has not been measured.
 
 ## Writing behind
 

@@ -1,0 +1,56 @@
+# Pacing appends once
+
+## The problem
+
+An append that needs a new key crosses about ten turns of Raft loops, and [each rested](shared-sync.md#proposing-in-rounds) up to 1 ms. On its leader it also changed thread five times,
+one request at a time. The aim was 0.7 of 0.1.0's CPU and half its p99, at 30,000 events a second from a dozen stock producers.
+
+CPU for each event rewards slowness, because producers batch more when replies are late. In one run below, 0.1.0 fell 3.7 s behind and had its lowest figure. So `bench appends` always prints both.
+
+## A prototype
+
+Medians of three runs on one machine, unless marked. Each cell is CPU-µs an event; p50/p99 in ms.
+
+| | librdkafka | Java |
+|---|---|---|
+| 0.1.0 | 173; 44/206 | 181; 19/37 |
+| [Writing behind](write-behind.md) | 156; 33/122 | |
+| With rounds of 4 ms, and Raft unpaced | 142; 22/77 | 153; 12/21 |
+| With rounds of 10 ms (one run, beside 0.1.0's 154; 16/35) | | 102; 15/24 |
+| Never waiting for a key, which is unsafe | 115; 16/33 | |
+
+Pacing every hop more had halved the CPU, and made the p99 2.5 times worse.
+
+## What was built
+
+- A producers' thread reads once a round when it is busy. It counts requests to decide that, not its own time, so that a client that waits for each answer is not slowed.
+- It seals small requests itself, under the same budget of memory and the same checks. After 4 ms of that in a turn it passes the rest to the live workers, so one core is no ceiling.
+- Offers and key look-ups reach the Raft loop as one task, and the answers come back as one. This is asked for at each place, because such tasks can be passed by others.
+- The Raft loop appends, sends and syncs once its queue is empty. Queueing those behind the present tasks was not enough, since a connection's requests admit each other in a chain.
+
+## What it gave
+
+Rounds of 4 ms (5e27147d), in turn with 0.1.0, after 22 s of warm-up and for 10 s. The servers had 11 cores. Each cell is CPU-µs an event; p99 in ms.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| librdkafka, 0.1.0 | 137; 3,686 | 169; 93 | 186; 77 |
+| librdkafka, rounds | 148; 45 | 148; 48 | 144; 51 |
+| Java, 0.1.0 | 140; 156 | 142; 96 | 151; 70 |
+| Java, rounds | 142; 34 | 140; 42 | 136; 44 |
+
+The host took cores away during 0.1.0's first two runs, so the third is the fair one: 0.78 and 0.90 of the CPU, and 0.66 and 0.62 of the p99. The three Raft loops still used 1.6 cores, against 1.8 to 2.1.
+
+So a thread with over 1,500 requests a second now doubles its round, and sealed batches under 1 KiB are left uncompressed. Compressing them was 6% of a profile, and they grew from 719 to 765 bytes an event.
+
+## What failed
+
+We tried to choose the round's length, its alignment and a pace for Raft on four shared cores, switching between nine settings in one running cluster. Every setting gave 224 to 261 µs an event,
+and the same setting gave a p99 of 39 and of 59 ms. The servers were simply using all that they could get. In an earlier such run, half of their CPU was the compiler's.
+So aligning rounds to the wall clock is taken from the prototype, and its own gain is unproven.
+
+## Two commits for a new person
+
+This was not built. An event could enter its log while its key is being committed, if nobody read or acknowledged it until both were durable. But a key is made by a conditional entry, and that entry can lose:
+to another node's key for the same person, to a tombstone, or to a change of leader. The partition would then have committed an event that nothing opens, with an offset and a producer's sequence.
+Every replica and every new leader would need a way to void it. The prototype's unsafe bound, a fifth of the CPU and over half of the p99, is the most that it could give.
