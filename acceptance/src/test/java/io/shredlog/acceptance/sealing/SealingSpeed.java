@@ -20,6 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import io.shredlog.sealing.SealCheck;
+import io.shredlog.sealing.SealedPage;
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
 
 /**
  * Prints what each stage of sealing costs an event of the main job's traffic, on one thread. Its
@@ -43,7 +48,14 @@ public final class SealingSpeed {
   private final Plan plan = new Plan();
   private final Opening opening = new Opening();
   private final int erasedPercent;
+  private final BlockWriter blocks = new BlockWriter();
+  private final SealedPage page = new SealedPage();
+  private final SealCheck check = new SealCheck(rules, false);
+  private ByteBuffer block = ByteBuffer.allocate(0);
   private long storedBytes;
+
+  /** Keeps the compiler from leaving them out. */
+  long checksums;
 
   private SealingSpeed(int erasedPercent) {
     this.erasedPercent = erasedPercent;
@@ -95,18 +107,45 @@ public final class SealingSpeed {
   private void migrate(byte[] batch) {
     time("read plaintext", () -> plain.clear().read(ByteBuffer.wrap(batch)));
     time("scan", () -> plan.scan(rules, plain, Form.PRODUCED, keys.clear()));
-    resolve();
+    resolve(keys);
     time("seal", () -> plan.seal(random, sealed.clear()));
     time("mask", () -> plan.mask(served.clear()));
     time("write sealed", () -> writer.clear().addAll(sealed).endBatch());
     storedBytes += writer.buffer().remaining();
     time("read sealed", () -> sealed.clear().read(writer.buffer()));
     time("collect", () -> opening.collect(sealed, keys.clear()));
-    resolve();
+    resolve(keys);
     time("open", () -> opening.open(true, served.clear()));
+    time("write block", this::writeBlock);
+    time(
+        "read block",
+        () ->
+            new BlockReader(block, _ -> true)
+                .read(hasher, 0, Long.MAX_VALUE, page.clear().events()));
+    resolve(page.collect());
+    time("decrypt alone", () -> IntStream.range(0, plain.count()).forEach(page::unseal));
+    plan.scan(rules, plain, Form.PRODUCED, keys.clear());
+    resolve(keys);
+    time("open and audit", this::audit);
   }
 
-  private void resolve() {
+  private void writeBlock() {
+    blocks.begin(rules);
+    IntStream.range(0, sealed.count()).forEach(event -> blocks.add(sealed, event));
+    block = blocks.finish();
+  }
+
+  private void audit() {
+    for (int event = 0; event < plain.count(); event++) {
+      check.expect(plan, event);
+      if (!check.open(page, event) || check.flaw() != null) {
+        throw new IllegalStateException("The audit found a difference");
+      }
+      checksums ^= check.openedChecksum();
+    }
+  }
+
+  private void resolve(KeyBatch keys) {
     byte[] key = new byte[KeyBatch.KEY_SIZE];
     for (int entry = 0; entry < keys.size(); entry++) {
       if (Math.floorMod(keys.lo(entry), 100) < erasedPercent) {
