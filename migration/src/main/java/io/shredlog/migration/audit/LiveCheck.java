@@ -3,6 +3,7 @@ package io.shredlog.migration.audit;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.runtime.Env;
 import io.shredlog.runtime.Repeat;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class LiveCheck {
   private final SealedSide side;
-  private final Map<String, long[]> counts = new TreeMap<>();
+  private final Map<String, long[]> counts = new HashMap<>();
   private long firstUnopenable = -1;
 
   LiveCheck(SealedSide side) {
@@ -25,7 +26,7 @@ final class LiveCheck {
         .thenApply(
             _ ->
                 new Auditor.LiveVerdict(
-                    counts.entrySet().stream()
+                    new TreeMap<>(counts).entrySet().stream()
                         .map(type -> new Opened(type.getKey(), type.getValue()[0]))
                         .toList(),
                     firstUnopenable));
