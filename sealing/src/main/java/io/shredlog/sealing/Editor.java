@@ -85,10 +85,6 @@ final class Editor {
     return edits.get(nth, FILL_LENGTH);
   }
 
-  int fillStart(int nth) {
-    return edits.get(nth, FILL_START);
-  }
-
   /** Says that the hole just dealt with is an erased person's. */
   void markErased() {
     erased.set(edits.size() - 1);

@@ -42,7 +42,6 @@ public final class SealCheck {
   private boolean isMasked;
   private SealedPage page = new SealedPage();
   private int event;
-  private boolean inPlace;
 
   /** The envelope that has been found to be under all of the event's keys, which may be many. */
   private int jointEnvelope;
@@ -71,66 +70,8 @@ public final class SealCheck {
       return false;
     }
     opened.clear();
-    inPlace = !isMasked && matchesInPlace();
-    if (!inPlace) {
-      page.opening.write(event, false, opened);
-    }
+    page.opening.write(event, false, opened);
     return true;
-  }
-
-  /** Whether an ordinary event is the original, found with no opened copy. */
-  private boolean matchesInPlace() {
-    EventBatch original = plan.events();
-    EventBatch sealed = page.events();
-    if (old >= original.count()) {
-      return false;
-    }
-    int headers = original.headerCount(old);
-    if (sealed.headerCount(event) != headers + 1 || original.valueLength(old) <= 0) {
-      return false;
-    }
-    Holes found = page.opening.holes;
-    Editor editor = page.opening.editor;
-    byte[] fills = editor.fills.array();
-    int hole = 0;
-    boolean same;
-    if (hole < found.size() && found.kind(hole) == Kind.KEY) {
-      same = isAt(fills, editor.fillStart(hole), editor.fillLength(hole++), original.keyStart(old), original.keyLength(old));
-    } else {
-      same = isAt(sealed.bytes(), sealed.keyStart(event), sealed.keyLength(event), original.keyStart(old), original.keyLength(old));
-    }
-    int from = sealed.valueStart(event);
-    int at = original.valueStart(old);
-    int end = at + original.valueLength(old);
-    for (; same && hole < found.size() && found.kind(hole) == Kind.JSON_VALUE; hole++) {
-      int clear = found.start(hole) - from;
-      int fill = editor.fillLength(hole);
-      same =
-          clear >= 0 && fill >= 0 && at + clear + fill <= end
-              && isAt(sealed.bytes(), from, clear, at, clear)
-              && isAt(fills, editor.fillStart(hole), fill, at + clear, fill);
-      from += clear + NULL.length;
-      at += clear + fill;
-    }
-    int rest = sealed.valueStart(event) + sealed.valueLength(event) - from;
-    same = same && isAt(sealed.bytes(), from, rest, at, end - at);
-    for (int header = 0; same && header < headers; header++) {
-      int start = original.headerValueStart(old, header);
-      int length = original.headerValueLength(old, header);
-      boolean filled = hole < found.size() && found.kind(hole) == Kind.HEADER_VALUE && found.position(hole) == header;
-      same =
-          isAt(sealed.bytes(), sealed.headerNameStart(event, header), sealed.headerNameLength(event, header), original.headerNameStart(old, header), original.headerNameLength(old, header))
-              && (filled
-                  ? isAt(fills, editor.fillStart(hole), editor.fillLength(hole++), start, length)
-                  : isAt(sealed.bytes(), sealed.headerValueStart(event, header), sealed.headerValueLength(event, header), start, length));
-    }
-    return same && hole == found.size();
-  }
-
-  private boolean isAt(byte[] bytes, int start, int length, int oldStart, int oldLength) {
-    return length == oldLength
-        && (length < 0
-            || Arrays.equals(bytes, start, start + length, plan.events().bytes(), oldStart, oldStart + length));
   }
 
   /** The CRC-32C of the original's masked body. */
@@ -143,7 +84,7 @@ public final class SealCheck {
 
   /** The CRC-32C of the opened body. */
   public long openedChecksum() {
-    return inPlace ? expectedChecksum() : checksum(opened.array(), 0, opened.size());
+    return checksum(opened.array(), 0, opened.size());
   }
 
   private long checksum(byte[] bytes, int start, int length) {
@@ -171,7 +112,7 @@ public final class SealCheck {
   }
 
   private boolean opensTo(byte[] bytes, int start, int length) {
-    return inPlace || Arrays.equals(opened.array(), 0, opened.size(), bytes, start, start + length);
+    return Arrays.equals(opened.array(), 0, opened.size(), bytes, start, start + length);
   }
 
   /**
