@@ -23,7 +23,7 @@ now drawn for each comparison and forgotten.
 path one step early, before they are encoded for the wire, and events found equal are summed once. With [skeletons](skeletons.md) the old side's scan is 0.3 of
 that, so the second option above no longer saves enough to be worth what it misses.
 
-No option here finds a *living* person's field that was left in the clear, since it opens to the same bytes. That rests on the sealing tests and on the scan of the disks.
+No option here finds a *living* person's field that was left in the clear, since it opens to the same bytes. [A later audit](auditing-the-seal.md) does.
 
 **Live events.** Both streams share them. At first we read them twice, so that the report's two columns were both read and never inferred. But
 from the marker on the two views run the same code on the same bytes, so the second read could find nothing. They are now opened once, which still finds an event that does not open.

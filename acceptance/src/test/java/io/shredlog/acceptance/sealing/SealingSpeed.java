@@ -11,7 +11,11 @@ import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Plan;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.SealCheck;
+import io.shredlog.sealing.SealedPage;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.block.BlockWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,10 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import io.shredlog.sealing.SealCheck;
-import io.shredlog.sealing.SealedPage;
-import io.shredlog.sealing.block.BlockReader;
-import io.shredlog.sealing.block.BlockWriter;
 
 /**
  * Prints what each stage of sealing costs an event of the main job's traffic, on one thread. Its

@@ -26,9 +26,10 @@ final class LiveCheck {
         .thenApply(
             _ ->
                 new Auditor.LiveVerdict(
-                    new TreeMap<>(counts).entrySet().stream()
-                        .map(type -> new Opened(type.getKey(), type.getValue()[0]))
-                        .toList(),
+                    new TreeMap<>(counts)
+                        .entrySet().stream()
+                            .map(type -> new Opened(type.getKey(), type.getValue()[0]))
+                            .toList(),
                     firstUnopenable));
   }
 
