@@ -93,7 +93,7 @@ class BulkKeysTest {
 
   @Test
   void theCacheIsFilledOnlyOncePeopleComeRoundAgainAndIsThenGivenBack() {
-    var registry = new Registry(5, 1 << 30, 12);
+    var registry = wide(5, 1 << 30);
     Keys.Need need = CREATE;
     int crowd = 300_000;
     long[] bytes = new long[4];
@@ -114,7 +114,7 @@ class BulkKeysTest {
 
   @Test
   void aTraceCoversKeysThatCameFromTheCache() {
-    var registry = new Registry(6, 64 << 20, 12);
+    var registry = wide(6, 64 << 20);
     lookUp(registry, 12, CREATE, 0, 100);
     long misses = registry.keys(12).cacheMisses();
     var trace = registry.keys(12).trace();
@@ -133,6 +133,13 @@ class BulkKeysTest {
 
     registry.keys(12).dropBulkKeys();
     assertThat(trace.get()).isEmpty();
+  }
+
+  /** Twelve nodes, of which the last has no replica of any shard. */
+  private static Registry wide(long seed, long memoryBytes) {
+    var registry = new Registry(seed, memoryBytes, 12);
+    registry.world.runUntil("the last node has a lease", () -> registry.keys(12).leased());
+    return registry;
   }
 
   private static Registry opened(long seed) {
