@@ -1,0 +1,35 @@
+# Stalls that outlast a fault
+
+## The problem
+
+On real machines, consumers lagged 13 s after a power cut that appends got over in 2. With a zone cut off for 30 s, erasures took up to 25 s and the reported backfill stood still.
+Five seconds after the zone came back the append p99 was 7 s again, and lag stayed over 1 s for 33 s.
+
+## What we found
+
+Three log nodes and four keepers ran in network namespaces on one machine. A power cut dropped a node's packets and killed it. Each figure is from one run.
+
+| clients' time limit | worst append, and worst lag, as a node goes silent |
+|---|---|
+| Java's default, 30 s | 30.1 s, 31.5 s |
+| The benchmark's, 10 s | 10.2 s, 10.7 s |
+| Shipped now, 3 s | 3.0 s, 3.5 s |
+| librdkafka's default, 60 s | Nearly a third of its events were still unanswered when the run ended, 22 s after a cut of 30 s had healed |
+| librdkafka, shipped now, 3 s | 3.4 s, 4.2 s |
+
+**The lag is the client's time limit.** A dead machine closes no connection, and a consumer always has a fetch open there. Another node led within 2 s, and had no way to tell it.
+
+**The second stall is most likely TCP's back-off.** When a cut of 30 s healed, a client's connection that had outlived it was 22 s from its next resend, and others were still dialling.
+Leaders go back about 5 s after a node returns, which is when those connections are needed again. With the shipped limits, every such connection had been closed before the cut healed.
+The 7 s stall itself did not recur with Java clients on three nodes, on release 0.1.0 either. So this cause is inferred, from the sockets' timers and from librdkafka's stall.
+
+**The 25 s erasures and the standing backfill were the benchmark's own.** Its HTTP client waited 25 s on an open connection to a node in the lost zone. On release 0.1.0
+the count of sealed events jumped from 54,000 to 119,000 when it gave up, so the backfill had been going on. The command had the same fault, with a limit of 70 s.
+Both now probe a node while they wait for it. Erasures in the cut's first seconds then took 6.3 s, which is the lost node's lease, and about 0.1 s after that.
+
+## The choice
+
+The limit is 3 s and not 2, because a request that times out is sent again, which an overloaded cluster can ill afford. Waiting longer before leaders go back was not built:
+it would have to outlast a back-off of up to two minutes.
+
+A restarted node's first seconds as a leader still cost about 1 s of p99 here, on a cold JVM with shared cores.
