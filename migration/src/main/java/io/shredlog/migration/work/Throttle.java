@@ -12,12 +12,12 @@ import java.util.Arrays;
  * pause or slow sync, which holding back would not have prevented, changes nothing.
  */
 public final class Throttle {
-  private static final double HELD_NANOS = Duration.ofMillis(100).toNanos();
+  private static final double HELD_NANOS = Duration.ofMillis(80).toNanos();
 
   /** Appends that are slow without the migration may get this much slower, up to the limit. */
   private static final double ALLOWANCE = 1.5;
 
-  private static final double LIMIT_NANOS = Duration.ofMillis(300).toNanos();
+  private static final double LIMIT_NANOS = Duration.ofMillis(150).toNanos();
   private static final double LEAST_SHARE = 1.0 / 16;
   private static final int SAMPLES = 7;
 

@@ -20,7 +20,7 @@ class ThrottleTest {
 
   @Test
   void takesEveryCoreWhileAppendsKeepTheirLatency() {
-    assertEquals(8, cores(10, true, _ -> 90));
+    assertEquals(8, cores(10, true, _ -> 75));
     assertEquals(24, throttle.slots());
   }
 
@@ -32,20 +32,20 @@ class ThrottleTest {
   @Test
   void settlesAtTheCoresThatHoldTheLatency() {
     cores(10, false, _ -> 10);
-    assertEquals(3, cores(20, true, _ -> 10 + 30 * throttle.cores()), 0.1);
+    assertEquals(3, cores(20, true, _ -> 20 + 20 * throttle.cores()), 0.1);
     assertEquals(9, throttle.slots(), 1);
   }
 
   @Test
   void neverStopsAndTakesEverythingBackInSeconds() {
-    assertEquals(0.5, cores(4, true, _ -> 900));
+    assertEquals(0.5, cores(4, true, _ -> 750));
     assertEquals(2, throttle.slots());
     assertEquals(8, cores(6, true, _ -> 5));
   }
 
   @Test
   void doesNotGiveWayToAppendsThatAreAsSlowWithoutIt() {
-    assertEquals(8, cores(60, true, _ -> 150), 2);
+    assertEquals(8, cores(60, true, _ -> 110), 2);
   }
 
   @Test
@@ -56,8 +56,8 @@ class ThrottleTest {
 
   @Test
   void holdsTheUsualLatencyAgainOnceASlowSpellHasPassed() {
-    cores(10, false, _ -> 200);
-    assertEquals(3, cores(1200, true, _ -> 10 + 30 * throttle.cores()), 0.1);
+    cores(10, false, _ -> 100);
+    assertEquals(3, cores(1200, true, _ -> 20 + 20 * throttle.cores()), 0.1);
   }
 
   @Test
