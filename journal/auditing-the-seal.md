@@ -16,7 +16,7 @@ passes `miskey` at seed 63.
 | Compare the clear stretches and the decrypted values where they lie, with no opened copy | 872, 871, 847 | yes |
 | Decrypt, and nothing else | 498, 491, 505 | |
 
-We expected the third to win clearly, as the prototype of a fused audit had seemed to. But a dozen short comparisons cost what a dozen short copies and one long comparison do. It was also a second copy of the logic, since an event with an erased person
+We expected the third to win. But a dozen short comparisons cost what a dozen short copies and one long comparison do. It was also a second copy of the logic, since an event with an erased person
 needs the editor anyway, and it left the code that serves readers unchecked. It was committed and reverted.
 
 **The cost was not halved.** We had blamed splicing, copying and indexing. On a warm thread the audit is 2,400 ns: 430 to decompress the old event, 510 to scan it, 530 to decode its block, 70 to collect key ids,
