@@ -30,7 +30,7 @@ that gets such a batch throws or stops. Nothing on the wire says which it has. F
 | librdkafka | lz4, in its own source | zlib and zstd, which are options of its build |
 | kafkajs, kafka-python 2.0 | gzip | They give no name on connecting, so they can't be told from clients that we know nothing of. |
 
-`CompressedFetchTest` runs every stock client side by side, and one Java consumer with those three jars removed.
+`CompressedFetchTest` runs every stock client side by side, and one Java consumer with those three jars removed. When we sent lz4 to Java instead, that consumer died of `NoClassDefFoundError`.
 
 igzip would make gzip as cheap as zstd, which by this arithmetic is worth about 1.4 microseconds an event on `rack`, most of it in the replay. The only binding that we found is part of a
 genomics library, and is for x86 alone. We took libdeflate, which aircompressor ships for ARM too.
@@ -42,6 +42,8 @@ each that has enough readers and bytes. A copy is compressed alone, after filter
 The erasure check covers it as it does the plain copy. Someone who watches the network does learn from sizes, which the threat model now says.
 
 **A replay is not compressed.** It has one reader, for whom libdeflate costs more than it saves. Sending plaintext history as it is stored was not built either: it is stored in zstd, or in its producer's lz4.
+
+A replay's pages are made and filtered at background priority, but its replies are still encrypted and written by the threads that serve the tail.
 
 ## What failed
 

@@ -40,7 +40,8 @@ some changes to the append path. A patient crowd is 300 consumers that ask for 2
 The quick lane costs each node about a quarter of a core while a busy consumer is in it. The rare consumer's p99 is an event that follows another within one slow beat.
 A busy consumer among 300 others on default settings still waits as they do, 68 ms, unless it lowers `fetch.max.wait.ms`.
 
-On four cores of an overloaded machine the new build was the slower: medians of 336 and 471 ms beside the patient crowd, against 154 in the old build's one run. We didn't find out why.
+**With no spare core, the quick lane is no help to a busy consumer, and may be worse.** On four cores of an overloaded machine, shared with the 300 clients, its median beside the patient crowd was 274 to 471 ms in three runs,
+against 152 and 154 with the old fetch code. We suspect the extra hand-overs, each of which waits for a core. One run with the loop at the appends' urgency gave 153. That is not kept, since its cost to appends was not measured.
 
 ## Naps
 
