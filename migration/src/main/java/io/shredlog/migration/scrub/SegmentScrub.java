@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Makes one plaintext file of a replica's log clean of everyone erased up to a ledger position. It
- * is read only if its filter may name one of them, and rewritten only if reading finds a value.
+ * is rewritten only if its filter may name one of them or, with no filter, if reading finds a value.
  */
 final class SegmentScrub {
   /** How a scrub of a file ended. */
@@ -67,7 +67,9 @@ final class SegmentScrub {
     if (known != null && !known.mayNameErased(keys, segment.cleanThrough(), position)) {
       return declareIf(known.namesNobody()).thenApply(_ -> Result.NEEDS_STAMP);
     }
-    return partition.largeEvents().run(bulk, this::inspect);
+    return partition
+        .largeEvents()
+        .run(bulk, limit -> known == null ? inspect(limit) : rewrite(new Reading(limit)));
   }
 
   /** Reading stops at the first batch that would change. */
