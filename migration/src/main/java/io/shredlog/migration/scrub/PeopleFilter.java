@@ -10,7 +10,7 @@ import io.shredlog.runtime.Release;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
-import java.util.BitSet;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
@@ -25,31 +25,30 @@ public final class PeopleFilter {
     }
   }
 
-  private record Stored(Source source, boolean namesNobody, int size, byte[] bits) {}
+  private record Stored(Source source, boolean namesNobody, byte[] words) {}
 
   private static final StoredFormat<Stored> FORMAT =
       new StoredFormat<>("MPPL", 1, Codec.cbor(Stored.class));
 
   /** A sixteenth of the file, which is 25 bits for an event of 50 stored bytes. */
-  private static final int FILE_BYTES_PER_BIT = 2;
+  private static final int FILE_BYTES_PER_WORD = 128;
 
-  private static final int FEWEST_BITS = 1 << 12;
-  private static final int MOST_BITS = 1 << 26;
-  private static final int PROBES = 7;
+  private static final int FEWEST_WORDS = 64;
+  private static final int MOST_WORDS = 1 << 20;
 
-  private final int size;
-  private final BitSet bits;
+  /** Each half of an id picks one word, and four bits in it. */
+  private final long[] words;
+
   private boolean namesNobody;
 
   /** An empty filter for a file. */
   PeopleFilter(Partition.Segment file) {
-    size = Math.clamp(file.bytes() / FILE_BYTES_PER_BIT, FEWEST_BITS, MOST_BITS);
-    bits = new BitSet(size);
+    words = new long[Math.clamp(file.bytes() / FILE_BYTES_PER_WORD, FEWEST_WORDS, MOST_WORDS)];
   }
 
   private PeopleFilter(Stored stored) {
-    size = stored.size();
-    bits = BitSet.valueOf(stored.bits());
+    words = new long[stored.words().length / Long.BYTES];
+    ByteBuffer.wrap(stored.words()).asLongBuffer().get(words);
     namesNobody = stored.namesNobody();
   }
 
@@ -68,7 +67,9 @@ public final class PeopleFilter {
 
   /** Saves this as the filter of a file. Blocks on the disk. */
   void write(Disk disk, GroupId group, Partition.Segment file, int policyVersion) {
-    var stored = new Stored(Source.of(file, policyVersion), namesNobody, size, bits.toByteArray());
+    var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+    bytes.asLongBuffer().put(words);
+    var stored = new Stored(Source.of(file, policyVersion), namesNobody, bytes.array());
     try {
       FORMAT.write(disk, pathOf(group, file), stored);
     } catch (DiskFullException _) {
@@ -98,9 +99,8 @@ public final class PeopleFilter {
     for (int entry = 0; entry < people.size(); entry++) {
       if (people.outcome(entry) != KeyBatch.Outcome.ERASED
           || people.erasedAt(entry) > cleanThrough) {
-        for (int probe = 0; probe < PROBES; probe++) {
-          bits.set(bit(people.hi(entry), people.lo(entry), probe));
-        }
+        set(people.hi(entry));
+        set(people.lo(entry));
       }
     }
   }
@@ -108,24 +108,28 @@ public final class PeopleFilter {
   /** Whether the file may name anyone erased after one ledger position, up to another. */
   boolean mayNameErased(Keys keys, long after, long through) {
     for (long position = after + 1; position <= through; position++) {
-      if (mayName(keys.tombstoneAt(position))) {
+      KeyId id = keys.tombstoneAt(position);
+      if (has(id.hi()) && has(id.lo())) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean mayName(KeyId id) {
-    for (int probe = 0; probe < PROBES; probe++) {
-      if (!bits.get(bit(id.hi(), id.lo(), probe))) {
-        return false;
-      }
-    }
-    return true;
+  private void set(long half) {
+    words[wordOf(half)] |= bitsOf(half);
   }
 
-  private int bit(long hi, long lo, int probe) {
-    return (int) Math.unsignedMultiplyHigh(hi + probe * lo, size);
+  private boolean has(long half) {
+    return (words[wordOf(half)] & bitsOf(half)) == bitsOf(half);
+  }
+
+  private int wordOf(long half) {
+    return (int) (((half >>> 32) * words.length) >>> 32);
+  }
+
+  private static long bitsOf(long half) {
+    return (1L << (half >>> 1)) | (1L << (half >>> 7)) | (1L << (half >>> 13)) | (1L << (half >>> 19));
   }
 
   /** Whether some event in the file belongs under the quarantine key. */
