@@ -1,0 +1,29 @@
+# Upgrading one node at a time
+
+**Problem.** After 0.1.0 we added log commands, ledger commands, calls and a new form of policy, and nothing said when other nodes could read them.
+Reading the changes showed that a mixed cluster would not work. An old replica stops on `Keep` or `Forget`, and neither release answered the other's witness call.
+A new keeper would also have called itself unfit, because old nodes answer no ping. These options were compared by reasoning.
+
+| option | why not |
+|---|---|
+| An operator switches the cluster | It is one more step to forget, and the fixes stay off until then. |
+| Each pair of nodes negotiates | A log entry is read later by whoever holds a replica then, so the sender can't know its readers. |
+| Nodes give their release in health reports | A node that is down says nothing, and a 0.1.0 controller drops the member. |
+| Each node writes its release in the metadata, and the controller switches when all have | Chosen. A 0.1.0 controller stores the row without knowing it. |
+
+**One way for each node.** Going back would have meant holding back every local file too, such as the shared votes and the new journal.
+So a node writes `disk-id` at version 2 when it first starts, and 0.1.0 refuses the folder before it changes anything.
+
+**Turning 0.1.0 away.** It can't be changed, but it exits with the message of a refusal that it can't retry. A new node names its release after its greeting, in a frame that 0.1.0 ignores.
+After the switch, a caller that names none gets such a refusal. It may still fetch the metadata, since on an empty folder it would otherwise never try to enrol.
+
+**Migrations wait.** The sealer, the audit, shipping and the key check were all being replaced. Keeping each able to work with its predecessor would have been code for one afternoon in a cluster's life.
+So upgraded nodes take no migration tasks until the switch.
+
+**What failed.** `RollingUpgradeTest` upgrades real 0.1.0 processes under load, and found three things that reading had not.
+
+- The new command crashed on an old node's answer to `erase`. It now passes over such nodes.
+- We then assumed that the old command would do for the whole upgrade. It refuses any answer with a member that it doesn't know, so it fails once every log node is new. The new command ignores such members.
+- Handing out no tasks was not enough. An old worker brought its result to a new leader, which stored the note in its own form, and the old replica stopped on it. A new leader now records no result until the switch.
+
+**Left as it is.** A 0.1.0 replica that catches up from a new leader's snapshot reads the count of audited live events as 0, so that count can end up too low.
