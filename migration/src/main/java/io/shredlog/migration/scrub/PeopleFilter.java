@@ -129,7 +129,10 @@ public final class PeopleFilter {
   }
 
   private static long bitsOf(long half) {
-    return (1L << (half >>> 1)) | (1L << (half >>> 7)) | (1L << (half >>> 13)) | (1L << (half >>> 19));
+    return (1L << (half >>> 1))
+        | (1L << (half >>> 7))
+        | (1L << (half >>> 13))
+        | (1L << (half >>> 19));
   }
 
   /** Whether some event in the file belongs under the quarantine key. */

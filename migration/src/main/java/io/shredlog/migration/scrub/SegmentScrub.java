@@ -18,7 +18,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Makes one plaintext file of a replica's log clean of everyone erased up to a ledger position. It
- * is rewritten only if its filter may name one of them or, with no filter, if reading finds a value.
+ * is rewritten only if its filter may name one of them or, with no filter, if reading finds a
+ * value.
  */
 final class SegmentScrub {
   /** How a scrub of a file ended. */
