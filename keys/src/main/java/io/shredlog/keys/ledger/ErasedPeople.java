@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class ErasedPeople {
   private static final int FILTER_BITS = 15;
 
+  /** The index of fewer tombstones takes less of the processor's cache than the filter. */
+  private static final int FEWEST_FILTERED = 1024;
+
   // The tombstone at position p is row p - 1.
   private final RowTable rows = new RowTable(KeyId.SIZE);
 
@@ -21,7 +24,8 @@ public final class ErasedPeople {
   /** The position of a person's tombstone, or 0. */
   public long positionOf(long hi, long lo) {
     long hash = IdHash.of(hi, lo);
-    return (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0 ? 0 : rows.find(hi, lo) + 1L;
+    boolean ruledOut = size() >= FEWEST_FILTERED && (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0;
+    return ruledOut ? 0 : rows.find(hi, lo) + 1L;
   }
 
   public boolean contains(long hi, long lo) {
