@@ -149,10 +149,9 @@ final class DiskCounter {
     return id;
   }
 
-  /** What a sync took, at the median of the last few counts. Called on the control loop. */
+  /** How long a count took to save, at the median of the last few. Called on the control loop. */
   long syncNanos() {
-    // A count syncs its file and then its folder.
-    return LongStream.of(writeNanos).sorted().toArray()[writeNanos.length / 2] / 2;
+    return LongStream.of(writeNanos).sorted().toArray()[writeNanos.length / 2];
   }
 
   /** The era, once the disk is durably trusted, or known to be old. */
