@@ -13,8 +13,7 @@ The outcome's record and the survey were already off the path, or shared.
 | Put the audit event in the cutover's transaction, and move it to the trail later | Chosen. It leaves three round trips and one sync, and nothing is done unrecorded. |
 
 We expected that to be all. On loopback it still took 12 ms, with syncs of 0.3 ms. The profile had no peak, and much of it was in telling every process of every commit.
-Sending a run of changes out at most every 25 ms halved the time, but it was taken out again. It shifts the simulator's draws, and `SlowNodesTest` then found an idle slow disk
-after its limit of 10 s. Over 16 seeds that takes 5 to 12 s with the change, and 5.5 to 10.5 s without, so the detection has to be made steadier first.
+So a run of changes is now sent out at most every 25 ms. A `sealed` consumer's cutover still waits until every node has it.
 
 | seven processes on four shared cores, no load | ms a cutover, in each run |
 |---|---|

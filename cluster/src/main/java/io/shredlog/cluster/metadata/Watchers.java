@@ -36,6 +36,9 @@ final class Watchers {
    */
   private static final long GATHER_NANOS_PER_NODE = 50_000;
 
+  /** In a run of changes, such as cutovers, telling everyone of each would delay the next. */
+  private static final long LEAST_GATHER_NANOS = Duration.ofMillis(25).toNanos();
+
   private record Contact(Watch last, long atNanos) {}
 
   private record Parked(long version, CompletableFuture<Update> reply) {}
@@ -94,7 +97,9 @@ final class Watchers {
   }
 
   void changed() {
-    long gather = GATHER_NANOS_PER_NODE * chronicle.image().sizeOf(NodeInfo.TABLE);
+    long gather =
+        Math.max(
+            LEAST_GATHER_NANOS, GATHER_NANOS_PER_NODE * chronicle.image().sizeOf(NodeInfo.TABLE));
     long wait = answeredAtNanos + gather - env.clock().nanos();
     if (wait <= 0 || !spreads.isEmpty()) {
       answerBefore(chronicle.image().version());
