@@ -64,7 +64,7 @@ Less inlining saves about 4% for the first million events of a node, and costs a
 
 The shares are from the profile of that first run's busy node, whose process used about 3.3 cores.
 
-- **Shipping from direct buffers.** A prototype took a byte from 1.36 to 1.11 ns, which is 0.2 of an event's 37 microseconds. The threads that carry files used 0.19 cores, most of it in the kernel.
+- **Shipping from direct buffers.** A prototype took a byte from 1.36 to 1.11 ns, which is 0.2 of an event's 37 microseconds. The threads that carry files used 0.19 cores, about half of it in the kernel.
 - **Another TLS.** Netty already uses BoringSSL, and the profile shows its AES-GCM for AVX-512.
 - **Direct I/O for range files.** On those machines a write to fresh cache cost 3 to 4 ns a byte, against under 0.1 past the cache. But files leave the cache after their audit, so pages are reused, and
   writing took 0.16 cores in all. The sealer and the auditor would then read from the disk what they now have cached. We fixed only the case in which a late file stayed cached.

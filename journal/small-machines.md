@@ -19,7 +19,7 @@ whole VM's disk interrupts, which took 10 to 40% of it. Like runs differ by a th
 | **That, steeply from 4 ms** | 92, 0.9 s; 73, 0.9 s | 89, 1.5 s; 60, 4.8 s |
 
 **What the scheduler's counters showed.** In the worst runs a node's Raft loop was runnable 80% of the time and ran for 4%, while three bulk threads at nice 10 had 60% of a core between them. Our reading is
-that Linux left them a core while the threads that sleep and wake queued on the other. So priority alone does not protect appends, and `Backoff` makes bulk work sleep.
+that Linux left them a core while the threads that sleep and wake queued on the other. So priority alone does not protect appends, and `Backoff` made bulk work sleep. [The one throttle](filling-the-cores.md) has since taken its place.
 
 **Choice.** When `local start` has more processes than cores, it runs them "crowded":
 
