@@ -1,5 +1,7 @@
 package io.shredlog.platform;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -55,9 +57,15 @@ final class BulkPool implements Executor {
       while (true) {
         awaitTurn(rank);
         Runnable task = tasks.take();
-        long began = System.nanoTime();
-        task.run();
-        TimeUnit.NANOSECONDS.sleep(restNanos(cores, rank, System.nanoTime() - began));
+        if (cores - rank >= 1) {
+          task.run();
+        } else {
+          // Time spent waiting for a core was not taken from anyone, so it earns no rest.
+          ThreadMXBean cpu = ManagementFactory.getThreadMXBean();
+          long began = cpu.getCurrentThreadCpuTime();
+          task.run();
+          TimeUnit.NANOSECONDS.sleep(restNanos(cores, rank, cpu.getCurrentThreadCpuTime() - began));
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
