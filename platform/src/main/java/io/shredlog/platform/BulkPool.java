@@ -1,7 +1,5 @@
 package io.shredlog.platform;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -57,15 +55,9 @@ final class BulkPool implements Executor {
       while (true) {
         awaitTurn(rank);
         Runnable task = tasks.take();
-        if (cores - rank >= 1) {
-          task.run();
-        } else {
-          // Time spent waiting for a core was not taken from anyone, so it earns no rest.
-          ThreadMXBean cpu = ManagementFactory.getThreadMXBean();
-          long began = cpu.getCurrentThreadCpuTime();
-          task.run();
-          TimeUnit.NANOSECONDS.sleep(restNanos(cores, rank, cpu.getCurrentThreadCpuTime() - began));
-        }
+        long began = System.nanoTime();
+        task.run();
+        TimeUnit.NANOSECONDS.sleep(restNanos(cores, rank, System.nanoTime() - began));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -39,9 +39,6 @@ public final class Throttle {
   /** In a large cluster a task mostly waits for the slowest key shard, even on one core. */
   private static final int SLOTS_TO_FILL_WAITS = 8;
 
-  /** One to work while the other waits. */
-  private static final int FEWEST_SLOTS = 2;
-
   private static final int FEWEST_SLOTS_AT_BEST = 3;
 
   private final int cores;
@@ -66,7 +63,7 @@ public final class Throttle {
 
   /** How many tasks this node may have in hand. */
   int slots() {
-    return Math.max(FEWEST_SLOTS, (int) Math.ceil(share * mostSlots));
+    return (int) Math.ceil(share * mostSlots);
   }
 
   /** How many cores background work may use. */
