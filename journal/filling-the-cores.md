@@ -47,6 +47,16 @@ It now takes the reading at once, and forgets it over minutes.
 **Choice.** 80 and 150 ms, which lie between the two and have not been run at this size. In the first run a tenth of the readings were over 195 ms, so we lowered the limit most.
 We did not go down to 50, because on real machines that were far from full, each second's slowest appends already took clients 80 ms or more.
 
+**On two cores** we ran `small` beside 0c86697, on a busy machine. The other changes of this release are mixed into the later rows.
+
+| held; limit | seconds, and 0c86697's | tail lag p99, and 0c86697's |
+|---|---|---|
+| 100; 300 ms | 120, 118; 106, 107 | 1.52, 0.88; 0.80, 0.63 |
+| 80; 150 ms | 169, 119 | 1.20, 1.21 |
+| The same, resting by CPU used and not by the clock, with two tasks at least | stopped unfinished after 230 s in all; 122 | |
+
+Appends there take 100 to 150 ms whatever the share, so a limit of 150 held the backfill at its floor. Nodes of one or two cores keep the limit of 300. `Backoff` may have protected their consumers better.
+
 ## The compiler, over 18 minutes
 
 Servers ran with less inlining, which had paid in [one short run](collection-pauses.md). We ran two clusters at once on the same four busy cores, each through `bench wide --scale 0.5` with the usual shape 40 times.

@@ -18,6 +18,11 @@ public final class Throttle {
   private static final double ALLOWANCE = 1.5;
 
   private static final double LIMIT_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** On so few cores, appends pass the usual limit with no migration, which would then crawl. */
+  private static final int SMALL_NODE_CORES = 2;
+
+  private static final double SMALL_NODE_LIMIT_NANOS = Duration.ofMillis(300).toNanos();
   private static final double LEAST_SHARE = 1.0 / 16;
   private static final int SAMPLES = 7;
 
@@ -78,7 +83,8 @@ public final class Throttle {
     double typical = Math.max(1, Arrays.stream(samples).sorted().toArray()[SAMPLES / 2]);
     boolean quiet = !working || share == LEAST_SHARE;
     quietNanos = quiet ? typical : Math.min(typical, quietNanos * FORGETTING);
-    double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, LIMIT_NANOS);
+    double limit = cores <= SMALL_NODE_CORES ? SMALL_NODE_LIMIT_NANOS : LIMIT_NANOS;
+    double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, limit);
     double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
     share = Math.clamp(share * change, LEAST_SHARE, 1);
   }

@@ -6,7 +6,7 @@ import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
-  private final Throttle throttle = new Throttle(8, 8L << 30);
+  private Throttle throttle = new Throttle(8, 8L << 30);
 
   /** Gives the mean of the cores allowed in the second half of the time. */
   private double cores(int seconds, boolean working, IntToDoubleFunction millisAtTick) {
@@ -58,6 +58,13 @@ class ThrottleTest {
   void holdsTheUsualLatencyAgainOnceASlowSpellHasPassed() {
     cores(10, false, _ -> 100);
     assertEquals(3, cores(1200, true, _ -> 20 + 20 * throttle.cores()), 0.1);
+  }
+
+  @Test
+  void aSmallNodeToleratesSlowerAppendsIfTheyWereAsSlowBefore() {
+    throttle = new Throttle(2, 8L << 30);
+    cores(10, false, _ -> 200);
+    assertEquals(2, cores(10, true, _ -> 250));
   }
 
   @Test
