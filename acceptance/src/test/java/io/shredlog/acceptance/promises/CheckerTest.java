@@ -18,8 +18,10 @@ import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Site;
+import io.shredlog.benchmark.promises.HeldEvents;
 import io.shredlog.benchmark.promises.Paperwork;
 import io.shredlog.benchmark.promises.Petitions;
+import io.shredlog.benchmark.promises.Readings;
 import io.shredlog.benchmark.promises.Revocations;
 import io.shredlog.benchmark.promises.SentOnce;
 import io.shredlog.benchmark.promises.Spellings;
@@ -153,6 +155,39 @@ class CheckerTest {
         assertThat(truth.violations().broken())
             .containsExactly(Rule.REFUSED_NOT_DONE, Rule.AUDITED, Rule.RECEIPTED);
       }
+    }
+  }
+
+  @Test
+  void heldEventsPassUntilTheirHoldIsSecretlyReleased() {
+    Truth honest = WORKLOAD.truth(3, new Violations(_ -> {}), Transcript.NONE);
+    Truth deceived = WORKLOAD.truth(4, new Violations(_ -> {}), Transcript.NONE);
+    try (var cluster = Clusters.start()) {
+      try (var held = new HeldEvents(Site.of(cluster), honest)) {
+        assertThat(held.finishAndCheck()).isPositive();
+      }
+      assertThat(honest.violations().examples()).isEmpty();
+
+      try (var held = new HeldEvents(Site.of(cluster), deceived)) {
+        cluster.shredlog().run("hold", "release", "witness:suspect0", "--ref", "inquiry");
+        held.finishAndCheck();
+      }
+      assertThat(deceived.violations().broken()).containsExactly(Rule.HELD_EVENTS_KEPT);
+    }
+  }
+
+  @Test
+  void aStreamWithNoPolicyFailsIfItTakesAppendsOrServesNothingDuringAnOutage() {
+    Truth truth = WORKLOAD.truth(3, new Violations(_ -> {}), Transcript.NONE);
+    try (var cluster = Clusters.start()) {
+      var readings = new Readings(Site.of(cluster), truth, "readings");
+      readings.checkAcross(() -> {}, () -> {});
+      assertThat(truth.violations().broken()).containsExactly(Rule.REFUSED_WITHOUT_REGISTRY);
+
+      readings.checkAcross(() -> Server.killTogether(cluster.nodes()), cluster::restart);
+      assertThat(truth.violations().count(Rule.REFUSED_WITHOUT_REGISTRY)).isOne();
+      assertThat(truth.violations().broken())
+          .containsExactly(Rule.REFUSED_WITHOUT_REGISTRY, Rule.READS_WITHOUT_REGISTRY);
     }
   }
 

@@ -45,6 +45,12 @@ public enum Rule {
   /** With the registry out of reach, nothing is acknowledged. */
   REFUSED_WITHOUT_REGISTRY("P5"),
 
+  /** With the registry out of reach, a stream with no policy can be read and committed on. */
+  READS_WITHOUT_REGISTRY("P5"),
+
+  /** Retention keeps a held person's events, until their release. */
+  HELD_EVENTS_KEPT("holds"),
+
   /** An append or an erasure that was refused didn't happen. */
   REFUSED_NOT_DONE("P5"),
 

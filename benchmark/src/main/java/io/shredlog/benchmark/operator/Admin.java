@@ -33,12 +33,21 @@ public final class Admin {
   }
 
   public void createPlaintextStream(int partitions) {
-    shredlog.run("stream", "create", stream, "--partitions", partitions, "--plaintext");
-    site.logins().allow(Logins.PRODUCER, "write", stream);
+    create(List.of("--partitions", partitions, "--plaintext"));
   }
 
-  public void createSealedStream(int partitions, String policy) {
-    shredlog.run("stream", "create", stream, "--partitions", partitions, "--policy", file(policy));
+  public void createSealedStream(int partitions, String policy, Object... options) {
+    var words = new ArrayList<>(List.of(options));
+    words.addAll(List.of("--partitions", partitions, "--policy", file(policy)));
+    create(words);
+  }
+
+  public void createStreamAboutNobody() {
+    create(List.of("--no-personal-data"));
+  }
+
+  private void create(List<?> options) {
+    shredlog.run(Stream.concat(Stream.of("stream", "create", stream), options.stream()).toArray());
     site.logins().allow(Logins.PRODUCER, "write", stream);
   }
 

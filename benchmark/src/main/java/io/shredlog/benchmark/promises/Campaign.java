@@ -60,9 +60,12 @@ public final class Campaign implements PromiseCheck.Ordeal {
 
   @Override
   public Set<Rule> untested() {
+    if (faults.contains(Fault.KEEPERS_STAY_DEAD)) {
+      return Set.of();
+    }
     return faults.contains(Fault.CUT_OFF_REGISTRY)
-        ? Set.of()
-        : Set.of(Rule.REFUSED_WITHOUT_REGISTRY);
+        ? Set.of(Rule.READS_WITHOUT_REGISTRY)
+        : Set.of(Rule.READS_WITHOUT_REGISTRY, Rule.REFUSED_WITHOUT_REGISTRY);
   }
 
   @Override

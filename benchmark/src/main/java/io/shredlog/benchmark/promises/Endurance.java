@@ -48,9 +48,11 @@ public final class Endurance implements PromiseCheck.Ordeal {
 
   @Override
   public Set<Rule> untested() {
-    return quayside.disks().count() == 0
-        ? EnumSet.of(Rule.REFUSED_WITHOUT_REGISTRY, Rule.THREE_REPLICAS, Rule.NO_PLAINTEXT)
-        : EnumSet.of(Rule.REFUSED_WITHOUT_REGISTRY);
+    var rules = EnumSet.of(Rule.REFUSED_WITHOUT_REGISTRY, Rule.READS_WITHOUT_REGISTRY);
+    if (quayside.disks().count() == 0) {
+      rules.addAll(Set.of(Rule.THREE_REPLICAS, Rule.NO_PLAINTEXT));
+    }
+    return rules;
   }
 
   @Override

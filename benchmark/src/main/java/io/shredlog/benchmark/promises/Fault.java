@@ -20,7 +20,12 @@ public enum Fault {
   EMPTY_KEEPER_DISK,
   DAMAGE_NODE_FILES,
   DAMAGE_KEEPER_FILES,
-  RESTORE_OLD_BACKUP;
+  RESTORE_OLD_BACKUP,
+  OLD_DISK_AMID_OUTAGES,
+  OLD_KEEPER_DISK,
+  RESTART_WITHOUT_A_NODE,
+  KEEPERS_STAY_DEAD,
+  SLOW_NODE;
 
   /** The faults of the main job's companion run. */
   public static List<Fault> companion() {

@@ -32,6 +32,7 @@ public final class PromiseCheck {
     long started = Time.now();
     int sharedEvents = 0;
     int revocations = 0;
+    int keptByHolds = 0;
     List<String> spelt = List.of();
     List<String> petitioners = List.of();
     int petitionsRefused = 0;
@@ -40,11 +41,13 @@ public final class PromiseCheck {
     try (var shared = new SharedPartition(site, quayside.truth());
         var spellings = new Spellings(site, quayside.truth(), "ignore-case");
         var sentOnce = new SentOnce(site, quayside.truth());
+        var held = new HeldEvents(site, quayside.truth());
         var petitions = new Petitions(site, quayside.truth(), site.profile().adminUrls());
         var staff = new Turnover(site, quayside.truth())) {
       ordeal.run();
       petitions.stop();
       claims = sentOnce.finishAndCheck();
+      keptByHolds = held.finishAndCheck();
       revocations = staff.finish();
       spelt = spellings.finishAndCheck();
       sharedEvents = shared.finishAndCheck();
@@ -77,6 +80,7 @@ public final class PromiseCheck {
         .with("sent_once_refused", claims.refused())
         .with("petitions_erased", petitioners.size())
         .with("petitions_refused", petitionsRefused)
+        .with("events_kept_by_holds", keptByHolds)
         .with("revocations", revocations)
         .with("tls", site.profile().secure())
         .with("seed", quayside.truth().traffic().seed());

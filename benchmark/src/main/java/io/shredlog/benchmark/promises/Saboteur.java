@@ -29,7 +29,7 @@ public final class Saboteur {
   private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(8);
   private static final Duration REGISTRY_OUTAGE = Duration.ofSeconds(20);
   // A lease lasts 5 s. The other second is for an append that was let in just before it ended.
-  private static final Duration LAST_APPEND_WITHOUT_REGISTRY = Duration.ofSeconds(6);
+  static final Duration LAST_APPEND_WITHOUT_REGISTRY = Duration.ofSeconds(6);
   private static final double CAUGHT_UP_SECONDS = 2;
   private static final int DAMAGED_FILES = 6;
 
@@ -38,7 +38,9 @@ public final class Saboteur {
   private final Violations violations;
   private final Random random;
   private final OldBackup backup;
+  private final Outages outages;
   private int revocationStreams;
+  private int readingStreams;
 
   public Saboteur(LocalCluster cluster, Quayside quayside) {
     this.cluster = cluster;
@@ -46,6 +48,7 @@ public final class Saboteur {
     this.violations = quayside.violations();
     this.random = new Random(quayside.truth().traffic().seed());
     this.backup = new OldBackup(cluster, quayside);
+    this.outages = new Outages(cluster, quayside);
   }
 
   /** Takes the backup that {@link Fault#RESTORE_OLD_BACKUP} restores. */
@@ -75,6 +78,13 @@ public final class Saboteur {
       case DAMAGE_NODE_FILES -> damageFiles(any(cluster.nodes()));
       case DAMAGE_KEEPER_FILES -> damageFiles(any(cluster.keepers()));
       case RESTORE_OLD_BACKUP -> backup.restoreAndRead();
+      case OLD_DISK_AMID_OUTAGES -> rollDiskBackAmidOutages();
+      case OLD_KEEPER_DISK -> rollDiskBack(any(cluster.keepers()));
+      case RESTART_WITHOUT_A_NODE -> restartWithout(any(cluster.nodes()));
+      case KEEPERS_STAY_DEAD ->
+          new Readings(quayside.site(), quayside.truth(), "readings" + ++readingStreams)
+              .checkAcross(() -> Server.killTogether(cluster.keepers()), cluster::restart);
+      case SLOW_NODE -> new Turmoil(cluster, quayside, random).slowDown(any(cluster.nodes()));
     }
     quayside.truth().transcript().add("mended", fault.label());
     cluster.servers().forEach(Server::running);
@@ -180,6 +190,20 @@ public final class Saboteur {
     Folders.delete(image);
     cluster.restart();
     awaitWholeCluster();
+  }
+
+  private void rollDiskBackAmidOutages() {
+    var nodes = new ArrayList<>(cluster.nodes());
+    Collections.shuffle(nodes, random);
+    outages.oldDiskBesideDeadAndFrozen(nodes.get(0), nodes.get(1), nodes.get(2));
+    awaitWholeCluster();
+    outages.requireNoAlarmOfLoss();
+  }
+
+  private void restartWithout(Server node) {
+    outages.restartWithout(node, allBut(node, cluster.servers()));
+    awaitWholeCluster();
+    outages.requireNoAlarmOfLoss();
   }
 
   /** Flips a bit in the largest file and in a few others, while the server is down. */

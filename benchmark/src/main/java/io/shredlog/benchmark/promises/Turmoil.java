@@ -21,6 +21,7 @@ final class Turmoil {
   private static final Duration LENGTH = Duration.ofSeconds(40);
   private static final int[] FROZEN_MILLIS = {300, 900, 1_200, 2_000, 4_800, 5_500, 7_000};
   private static final int LONGEST_AWAKE_MILLIS = 20_000;
+  private static final Duration STUTTER = Duration.ofMillis(250);
   private static final int WITNESSES = 4;
   private static final Duration READ_LIMIT = Duration.ofSeconds(8);
 
@@ -44,14 +45,30 @@ final class Turmoil {
       saboteurs.add(
           Background.start(server.name(), () -> harass(server, own, server.equals(doomed))));
     }
-    var witnesses =
-        IntStream.range(0, WITNESSES)
-            .mapToObj(_ -> Background.start("witness", this::readEraseAndRead))
-            .toList();
+    var witnesses = startWitnesses();
     saboteurs.forEach(Background::await);
     servers.stream().filter(server -> !server.equals(doomed)).forEach(Server::running);
     cluster.restart();
     witnesses.forEach(Background::await);
+  }
+
+  /** Instead of {@link #run}: one node gets only a tenth of the time, in short turns. */
+  void slowDown(Server node) {
+    var witnesses = startWitnesses();
+    quayside.truth().transcript().add("slow", node.name());
+    while (Time.now() < endsAt) {
+      node.freeze();
+      Time.sleep(STUTTER);
+      node.thaw();
+      Time.sleep(STUTTER.dividedBy(10));
+    }
+    witnesses.forEach(Background::await);
+  }
+
+  private List<Background> startWitnesses() {
+    return IntStream.range(0, WITNESSES)
+        .mapToObj(_ -> Background.start("witness", this::readEraseAndRead))
+        .toList();
   }
 
   private void harass(Server server, Random own, boolean doomed) {
