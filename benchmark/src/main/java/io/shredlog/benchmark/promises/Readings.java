@@ -135,7 +135,8 @@ public final class Readings {
       violations.require(
           record.offset() == expected && value.equals(Long.toString(expected)),
           Rule.ONCE_AND_IN_ORDER,
-          "%s has %s at %d, after %d events".formatted(partition, value, record.offset(), expected));
+          "%s has %s at %d, after %d events"
+              .formatted(partition, value, record.offset(), expected));
     }
     return next.get();
   }
