@@ -3,7 +3,9 @@ package io.shredlog.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.consensus.GroupSpec.Origin;
+import io.shredlog.runtime.NodeId;
 import io.shredlog.simulator.SimDisk;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,37 @@ class WitnessTest {
     start(2, 3);
 
     expectNothingLost();
+  }
+
+  @Test
+  void witnessThatStoppedJustBeforeTheRestDoesNotSpeakForThem() {
+    if (group.awaitLeader() == 3) {
+      group.world.await(group.replica(3).transferLeadership(new NodeId(1)));
+    }
+    group.runSeconds(1);
+    group.machine(3).kill();
+    SimDisk image = group.machine(2).disk().copy();
+    group.commit("acknowledged");
+    group.runSeconds(2);
+    group.machine(1).kill();
+    group.machine(2).replaceDisk(image);
+    // Node 1 tells both others where it stopped. It takes no other part, and node 2 can't ask it.
+    group
+        .world
+        .network()
+        .intercept(
+            (from, to, method, reply) -> {
+              boolean withOne = from.value() == 1 || to.value() == 1;
+              boolean ownReport = method.equals("raft.disk") && (reply ? to : from).value() == 1;
+              return withOne && !ownReport ? null : Duration.ZERO;
+            });
+    start(1, 2, 3);
+    group.runSeconds(30);
+    assertThat(group.leader()).isEmpty();
+
+    group.world.network().heal();
+
+    group.awaitLines(2, "old", "acknowledged");
   }
 
   @Test

@@ -84,6 +84,7 @@ final class DiskCounter {
   private final long eraAtBoot;
   private final Witness.Run run;
   private final Set<NodeId> answered = new HashSet<>();
+  private final Set<NodeId> remembering = new HashSet<>();
   private final Set<NodeId> vouchers = new HashSet<>();
   private final Set<NodeId> stoppedBeforeCut = new HashSet<>();
   private final Set<NodeId> runningAtCut = new HashSet<>();
@@ -274,6 +275,9 @@ final class DiskCounter {
   private void heard(NodeId witness, Witness.Answer answer) {
     asking.remove(witness);
     answered.add(witness);
+    if (answer.earlierCount() > 0) {
+      remembering.add(witness);
+    }
     if (answer.vouches()) {
       vouchers.add(witness);
     }
@@ -311,6 +315,10 @@ final class DiskCounter {
     }
     List<NodeId> witnesses = witnesses();
     if (2 * witnesses.stream().filter(vouchers::contains).count() < witnesses.size()) {
+      return;
+    }
+    // Those that seem to have stopped together may have been seconds apart, and the last knows most.
+    if (!witnesses.stream().filter(runningAtCut::contains).allMatch(remembering::contains)) {
       return;
     }
     if (answered.containsAll(witnesses)) {
