@@ -122,6 +122,13 @@ public final class RaftScenario implements Nemesis.Target {
       }
       nemesis.takeImages();
     }
+    if (unrepaired.isEmpty() && important().size() == 1 && random.nextInt(4) == 0) {
+      SimMachine leader = important().getFirst();
+      TailLoss.stage(world, this, leader, status(leader.id()).membership());
+      coverage.reached("a leader lost the end of its log, and returned to stale voters");
+      nemesis.heal();
+      recovers(nemesis);
+    }
   }
 
   @Override
