@@ -317,7 +317,8 @@ final class DiskCounter {
     if (2 * witnesses.stream().filter(vouchers::contains).count() < witnesses.size()) {
       return;
     }
-    // Those that seem to have stopped together may have been seconds apart, and the last knows most.
+    // Those that seem to have stopped together may have been seconds apart, and the last knows
+    // most.
     if (!witnesses.stream().filter(runningAtCut::contains).allMatch(remembering::contains)) {
       return;
     }

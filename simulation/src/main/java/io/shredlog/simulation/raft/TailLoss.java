@@ -31,7 +31,8 @@ final class TailLoss {
     world
         .network()
         .intercept(
-            (_, to, method, _) -> method.equals(ENTRIES) && stale.contains(to) ? null : Duration.ZERO);
+            (_, to, method, _) ->
+                method.equals(ENTRIES) && stale.contains(to) ? null : Duration.ZERO);
     if (unsynced) {
       leader.slowDisk(Duration.ofMillis(300));
     }
