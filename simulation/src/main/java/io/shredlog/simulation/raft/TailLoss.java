@@ -6,8 +6,8 @@ import io.shredlog.simulation.Nemesis;
 import io.shredlog.simulator.SimMachine;
 import io.shredlog.simulator.SimWorld;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A leader loses the end of its log in a power cut, and returns to a majority in which nobody else
@@ -57,9 +57,11 @@ final class TailLoss {
   }
 
   private static void damageLastEntry(SimMachine machine) {
-    var files = machine.disk().contents();
-    String last =
-        Collections.max(files.keySet().stream().filter(path -> path.endsWith(".log")).toList());
-    machine.disk().flipBit(last, 8L * files.get(last).length - 1);
+    var last =
+        machine.disk().contents().entrySet().stream()
+            .filter(file -> file.getKey().endsWith(".log"))
+            .max(Map.Entry.comparingByKey())
+            .orElseThrow();
+    machine.disk().flipBit(last.getKey(), 8L * last.getValue().length - 1);
   }
 }
