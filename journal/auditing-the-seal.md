@@ -45,5 +45,9 @@ the cache that sealed it, and the audit is there to show that the registry has i
   causes are reported as `changed`, since an old replica could not read them.
 - The planted `expose` leaves plaintext in a range file, which no erasure reaches. With a wrong seal planted in each of 240 seeds, the search of the disks rightly reported that in one. It now excuses that refund in that seed's range files, until retirement.
 
+**Erasures wait for the audit.** At first the scrub ignored range files, so a person was reported erased while a mismatched file held her value. A disk now vouches for a ledger position only once the files
+that were named at that position have passed or been durably deleted, and for none while a mismatch stands. Waiting until no file at all is unaudited would starve under a running backfill.
+Every cause holds erasures, since a mismatch describes only its type's first difference. A second migration has no plaintext copies, and so nothing there is held.
+
 **A false alarm that remains.** The property test found that masking twice is not always masking once. If a quarantined event has an object where an id should be, and that object is erased, a second masking takes the role for an erased person's, and blanks
 its empty values too. If the scrub reaches such an event between its sealing and its audit, the streams differ, as they did for the first audit. Leaving empty values alone would cause the same alarm in second migrations, so we left it.

@@ -102,6 +102,32 @@ class AuditTest {
         quayside.call(MigrationRoutes.REPORT, ORDERS).mismatches());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"expose", "miskey"})
+  void anErasureWaitsUntilAWronglySealedFileIsOffEveryDisk(String fault) {
+    var quayside = new Quayside(21, 1);
+    quayside.append(0, Orders.history(0, 100, 30));
+    plant(quayside, STREAM + " " + fault + " refund");
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    quayside.awaitStatus(status -> status.mismatches() > 0);
+    quayside.world.runFor(Duration.ofSeconds(2));
+    List<String> wrong = quayside.rangeFiles(LOG_NODES.getFirst());
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "27");
+    quayside.world.runFor(MINUTE);
+    assertEquals(ErasureState.KEY_DESTROYED, quayside.erasure("27").state());
+    assertTrue(alarmed(quayside, "erasure-held-by-mismatch", ""));
+
+    LOG_NODES.forEach(id -> quayside.machine(id).disk().remove(InsecurePlantedFault.FILE));
+    quayside.call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, true));
+    quayside.awaitErasure("27", ErasureState.ERASED);
+    LOG_NODES.forEach(id -> quayside.machine(id).cutPower());
+    assertFalse(wrong.isEmpty());
+    for (int id : LOG_NODES) {
+      assertTrue(quayside.rangeFiles(id).stream().noneMatch(wrong::contains));
+    }
+  }
+
   @Test
   void aFaultFileForAnotherStreamDoesNothing() {
     var quayside = new Quayside(13, 1);

@@ -84,6 +84,14 @@ public final class History implements PartitionHistory {
     shelf().sweep(name -> isUnneeded(name, state));
   }
 
+  /** Durably deletes the files that a new round has passed by. Blocks on the disk. */
+  public void deleteRedone() {
+    if (!closed && builds.stream().anyMatch(build -> build.round() > 0)) {
+      sweep();
+      shelf().syncDeletions();
+    }
+  }
+
   private boolean isUnneeded(RangeRef.Name name, PartitionState state) {
     Build build = build(name.generation());
     return name.generation() < state.oldestGeneration()

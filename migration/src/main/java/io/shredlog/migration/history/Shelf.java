@@ -176,6 +176,10 @@ public final class Shelf {
   /** Durably deletes every file of the generations before this one. */
   public void deleteBefore(int generation) {
     sweep(name -> name.generation() < generation);
+    syncDeletions();
+  }
+
+  void syncDeletions() {
     if (disk.exists(folder)) {
       disk.syncFolder(folder);
     }

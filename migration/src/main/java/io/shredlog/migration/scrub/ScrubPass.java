@@ -33,6 +33,7 @@ final class ScrubPass {
   private final int policyVersion;
   private final BooleanSupplier yielding;
   private final RewriteTurns turns;
+  private final AuditedSeals seals;
   private final Queue<Dirty> unstamped = new ConcurrentLinkedQueue<>();
   private volatile boolean clean = true;
 
@@ -40,12 +41,14 @@ final class ScrubPass {
       LocalCopy copy,
       Keys keys,
       RewriteTurns turns,
+      AuditedSeals seals,
       long position,
       int policyVersion,
       BooleanSupplier yielding) {
     this.copy = copy;
     this.keys = keys;
     this.turns = turns;
+    this.seals = seals;
     this.position = position;
     this.policyVersion = policyVersion;
     this.yielding = yielding;
@@ -126,6 +129,11 @@ final class ScrubPass {
         || !copy.coversDisk()) {
       throw behind();
     }
+    long through = Math.min(position, seals.vouch(copy));
+    PlaintextCopy known = copy.row(copy.node().metadata().image());
+    if (known == null || known.cleanThrough() >= through) {
+      return Futures.done();
+    }
     return copy.node()
         .metadata()
         .update(
@@ -134,8 +142,8 @@ final class ScrubPass {
               if (!copy.coversPlacements(tx)) {
                 throw behind();
               }
-              if (row != null && row.cleanThrough() < position) {
-                ScrubFloor.move(tx, copy.stream().id(), row, position);
+              if (row != null && row.cleanThrough() < through) {
+                ScrubFloor.move(tx, copy.stream().id(), row, through);
               }
             });
   }

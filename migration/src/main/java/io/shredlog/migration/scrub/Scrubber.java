@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +37,7 @@ public final class Scrubber {
   /** What the scrubber remembers of one stream. Forgetting it costs only time. */
   private static final class Watch {
     final Schedule schedule;
+    final AuditedSeals seals = new AuditedSeals();
     boolean busy;
     volatile boolean yielding;
     @Nullable Held held;
@@ -99,6 +99,10 @@ public final class Scrubber {
       raiseHeld(stream);
     }
     PlaintextCopy row = copy.row(image);
+    watch.seals.observe(copy, wanted.position);
+    if (row != null && row.cleanThrough() < wanted.position && AuditedSeals.hasMismatch(copy)) {
+      raiseHeldByMismatch(stream);
+    }
     if (row == null || watch.busy) {
       return;
     }
@@ -123,9 +127,7 @@ public final class Scrubber {
       return false;
     }
     List<Range> unfinished =
-        copy.replicas().stream()
-            .flatMap(replica -> Stream.ofNullable(replica.build(migration.generation())))
-            .flatMap(build -> build.ranges().stream())
+        AuditedSeals.ranges(copy)
             .filter(range -> !range.verified())
             .toList();
     return unfinished.isEmpty()
@@ -151,7 +153,7 @@ public final class Scrubber {
     long began = now();
     watch.busy = true;
     loop.when(
-        new ScrubPass(copy, keys, turns, pass.position, pass.policyVersion, () -> watch.yielding)
+        new ScrubPass(copy, keys, turns, watch.seals, pass.position, pass.policyVersion, () -> watch.yielding)
             .run(),
         clean -> {
           watch.busy = false;
@@ -175,6 +177,14 @@ public final class Scrubber {
     String message =
         "Erasures wait at key-destroyed, because the policy cannot say whose some events are. See `shredlog policy check`, then amend it with `shredlog policy apply`.";
     Alarm alarm = Alarm.of("erasure-held-by-finding", message).onStream(stream.name());
+    node.alarms().raise(alarm, TICK.multipliedBy(10));
+  }
+
+  private void raiseHeldByMismatch(StreamInfo stream) {
+    String message =
+        "Erasures wait at key-destroyed, because a range with a mismatch may hold values that no erasure reaches. Find the cause, then run `shredlog migrate backfill %s --redo-mismatched`."
+            .formatted(stream.name());
+    Alarm alarm = Alarm.of("erasure-held-by-mismatch", message).onStream(stream.name());
     node.alarms().raise(alarm, TICK.multipliedBy(10));
   }
 
