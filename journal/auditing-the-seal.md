@@ -49,5 +49,6 @@ the cache that sealed it, and the audit is there to show that the registry has i
 that were named at that position have passed or been durably deleted, and for none while a mismatch stands. Waiting until no file at all is unaudited would starve under a running backfill.
 Every cause holds erasures, since a mismatch describes only its type's first difference. A second migration has no plaintext copies, and so nothing there is held.
 
-**A false alarm that remains.** The property test found that masking twice is not always masking once. If a quarantined event has an object where an id should be, and that object is erased, a second masking takes the role for an erased person's, and blanks
-its empty values too. If the scrub reaches such an event between its sealing and its audit, the streams differ, as they did for the first audit. Leaving empty values alone would cause the same alarm in second migrations, so we left it.
+**A false alarm.** The property test found that masking twice was not always masking once. If a quarantined event has an object where an id should be, and that object is erased, a second masking takes the role for an erased person's, and blanks
+its empty values too. If the scrub reaches such an event between its sealing and its audit, the streams differ, as they did for the first audit. Leaving empty values alone would cause the same alarm in second migrations.
+So in a quarantined event, the empty values of a role whose id has its place in a sealed span are now sealed too, and go in the first masking. We had thought only of a clear id path; the property test's own case was a list at an owned one.

@@ -141,6 +141,9 @@ final class Attribution {
           reasonPath = walk.foundPaths == null ? "" : walk.foundPaths.get(hole);
         }
         holes.addCopy(found, hole, Holes.EVERYONE);
+      } else if (walk.idsInHoles.get(cast.role(part))) {
+        // Once that hole is erased, the role passes for an erased person's, and this would go then.
+        holes.addCopy(found, hole, Holes.EVERYONE);
       }
     }
   }

@@ -133,6 +133,10 @@ final class Cast {
     return parts.get(part, PERSON);
   }
 
+  int role(int part) {
+    return parts.get(part, SLOT) % roles;
+  }
+
   /** Whether a role with no wildcard has an id. */
   boolean isNamed(int role) {
     return role < slots.length && slots[role] != 0 && person(slots[role] - 1) >= 0;

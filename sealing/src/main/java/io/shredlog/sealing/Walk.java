@@ -49,6 +49,9 @@ final class Walk {
   /** The path of each hole found, kept only while an event is gone over again to name a finding. */
   @Nullable List<String> foundPaths;
 
+  /** The roles whose id has its place in a hole. Kept only when {@link #foundPaths} are. */
+  final BitSet idsInHoles = new BitSet();
+
   /** Takes each document that had to be rebuilt. If null, a damaged one is only noted. */
   @Nullable List<JsonRepair> repairs;
 
@@ -97,6 +100,7 @@ final class Walk {
     if (!empty.isEmpty()) {
       empty.clear();
     }
+    idsInHoles.clear();
     jsonHoles = 0;
     damage = null;
     int start = events.keyStart(event);
@@ -465,8 +469,7 @@ final class Walk {
     }
   }
 
-  /** An erased object may have held an id. Any id that is still there outranks that guess. */
-  private void offerGoneBelow(Place place, Rule owner, int depth) {
+  private static List<Place> namedBelow(Place place) {
     var below = new ArrayList<Place>();
     Place.Children children = place.children();
     if (children != null) {
@@ -475,7 +478,12 @@ final class Walk {
     if (place.inside() != null) {
       below.add(place.inside());
     }
-    for (Place child : below) {
+    return below;
+  }
+
+  /** An erased object may have held an id. Any id that is still there outranks that guess. */
+  private void offerGoneBelow(Place place, Rule owner, int depth) {
+    for (Place child : namedBelow(place)) {
       for (IdSource source : child.valueIds()) {
         boolean bound = Arrays.stream(source.bindingDepths()).allMatch(step -> step <= depth);
         if (bound && (owner.role() < 0 || owner.role() == source.role())) {
@@ -502,6 +510,14 @@ final class Walk {
     }
     found.add(kind, start, length, position, owner);
     notePath(rule.isUndeclared() ? place.path() : rule.path());
+    if (foundPaths != null && !kind.isName()) {
+      noteIdsIn(place);
+    }
+  }
+
+  private void noteIdsIn(Place place) {
+    Arrays.stream(place.valueIds()).forEach(source -> idsInHoles.set(source.role()));
+    namedBelow(place).forEach(this::noteIdsIn);
   }
 
   private void notePath(String path) {

@@ -124,6 +124,15 @@ class SealCheckTest {
   }
 
   @Example
+  void aScrubOfAnEventWithAnObjectForAnIdAndAnEmptyValueIsNoMismatch() {
+    Event odd =
+        Event.of(0, null, "{\"type\":\"order\",\"buyer\":1,\"seller\":{\"n\":2},\"shop\":\"\"}");
+    Event sealed = bench.seal(odd);
+    Event scrubbed = bench.erase("1").mask(odd, Form.PRODUCED);
+    assertThat(flaw(bench, scrubbed, Form.MASKED, sealed)).isNull();
+  }
+
+  @Example
   void anEventThatDoesNotOpenLeavesTheRestOfItsPageReadable() {
     var page = new SealedPage();
     page.events().add(ORDER);
@@ -150,12 +159,11 @@ class SealCheckTest {
       for (int erasures = 0; erasures < 3; erasures++) {
         sealings.add(bench.seal(event));
         Event masked = bench.mask(event, Form.PRODUCED);
-        // Masking twice also blanks an empty value whose owner's id was erased and was never an id.
-        // The streams then do differ.
-        if (show(bench.mask(masked, Form.MASKED)).equals(show(masked))) {
-          scrubbings.add(masked);
-          sealings.add(bench.seal(masked, Form.MASKED));
-        }
+        assertThat(show(bench.mask(masked, Form.MASKED)))
+            .as(() -> policy + show(event))
+            .isEqualTo(show(masked));
+        scrubbings.add(masked);
+        sealings.add(bench.seal(masked, Form.MASKED));
         for (Event sealed : sealings) {
           Supplier<String> context = () -> policy + show(event) + "\n" + show(sealed);
           assertThat(flaw(bench, event, Form.PRODUCED, sealed)).as(context).isNull();

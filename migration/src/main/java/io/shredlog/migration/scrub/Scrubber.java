@@ -126,10 +126,7 @@ public final class Scrubber {
     if (!migration.backfilling()) {
       return false;
     }
-    List<Range> unfinished =
-        AuditedSeals.ranges(copy)
-            .filter(range -> !range.verified())
-            .toList();
+    List<Range> unfinished = AuditedSeals.ranges(copy).filter(range -> !range.verified()).toList();
     return unfinished.isEmpty()
         || unfinished.stream().anyMatch(r -> r.blockedAtVersion() == 0 && r.mismatches().isEmpty());
   }
@@ -153,7 +150,14 @@ public final class Scrubber {
     long began = now();
     watch.busy = true;
     loop.when(
-        new ScrubPass(copy, keys, turns, watch.seals, pass.position, pass.policyVersion, () -> watch.yielding)
+        new ScrubPass(
+                copy,
+                keys,
+                turns,
+                watch.seals,
+                pass.position,
+                pass.policyVersion,
+                () -> watch.yielding)
             .run(),
         clean -> {
           watch.busy = false;
