@@ -139,7 +139,7 @@ class KeyRecoveryTest {
     site.eventually("the alarm is raised", () -> site.hasAlarm("keys-lost"));
 
     site.beginKeyRecovery(null).complete();
-    site.recoverPartitions();
+    site.recoverPartitions(2);
     site.visit(CROWD).erase("ada", ERASED);
     assertThat(site.read().stream().map(KeyRecoveryTest::fate)).startsWith("erased", "BEN");
     site.backUp(store);

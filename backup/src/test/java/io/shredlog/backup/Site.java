@@ -101,11 +101,8 @@ final class Site implements Admin, Host {
   final SimCluster<Optional<Services>> cluster;
   private Keys appendersKeys;
 
-  /** Where the log ended at a takeover, which is the one place that may have a gap. */
-  private long takenOverAt = -1;
-
-  /** Whether partitions were recovered, each time with a gap. */
-  private boolean recovered;
+  /** Where the log ended at a takeover or a recovery, which is the one place that may have a gap. */
+  private long gapAt = -1;
 
   private Site(SimWorld world, ClusterSettings settings, long segmentBytes) {
     this.world = world;
@@ -249,7 +246,7 @@ final class Site implements Admin, Host {
   }
 
   Site takeOver(MemoryStore newestKeys, Site survivors) {
-    takenOverAt = fetch(leader(), 0).highWatermark();
+    gapAt = fetch(leader(), 0).highWatermark();
     var repository = new Repository(newestKeys);
     var job = new TakeoverJob(this, this);
     job.fence(repository, repository.newest(), survivors);
@@ -267,11 +264,12 @@ final class Site implements Admin, Host {
     return job;
   }
 
-  void recoverPartitions() {
+  /** The survivor's log ends at that offset. */
+  void recoverPartitions(long end) {
     // A node opens its replicas a moment after it hears from a recovered controller.
     sleep(Duration.ofSeconds(3));
     call(PartitionRecovery.RECOVER_ALL, NOTHING);
-    recovered = true;
+    gapAt = end;
   }
 
   boolean hasAlarm(String kind) {
@@ -387,10 +385,8 @@ final class Site implements Admin, Host {
           Fetch.Part part = fetch(leader(), after(events));
           for (ByteBuffer batch : part.batches()) {
             long next = after(events);
-            if (!recovered) {
-              assertThat(BatchHeader.baseOffset(batch))
-                  .isEqualTo(next == takenOverAt ? next + LostOffsets.SKIP : next);
-            }
+            assertThat(BatchHeader.baseOffset(batch))
+                .isEqualTo(next == gapAt ? next + LostOffsets.SKIP : next);
             events.addAll(new EventBatch().read(batch.duplicate()).events());
           }
           return !events.isEmpty() && after(events) >= part.highWatermark();
