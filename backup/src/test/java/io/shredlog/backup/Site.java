@@ -101,7 +101,9 @@ final class Site implements Admin, Host {
   final SimCluster<Optional<Services>> cluster;
   private Keys appendersKeys;
 
-  /** Where the log ended at a takeover or a recovery, which is the one place that may have a gap. */
+  /**
+   * Where the log ended at a takeover or a recovery, which is the one place that may have a gap.
+   */
   private long gapAt = -1;
 
   private Site(SimWorld world, ClusterSettings settings, long segmentBytes) {

@@ -4,6 +4,7 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.ORDERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -132,6 +133,24 @@ class ErasureTest {
     // Reading it would have led to a repair.
     assertEquals(before.get(1), fileIds(quayside).get(1));
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(3900)));
+  }
+
+  @Test
+  void aFileIsNotSkippedForSomeoneWhoIsErasedUnderAnEarlierSpelling() {
+    var quayside = new Quayside(32, 1).declare("app", Reads.OPEN);
+    byte[] key = {0, 0, 0, (byte) 0x81};
+    byte[] value = "{\"name\":\"canary\"}".getBytes(UTF_8);
+    quayside.append(0, List.of(new Event(0, 1, key, value, List.of())));
+    quayside
+        .readers("entities: {e: {clear: [key], people: [{id: key, as: int32, owns: [$.name]}]}}")
+        .writers()
+        .erase(ERASED, "7");
+    assertEquals(LOG_NODES, quayside.disksShowing("canary"));
+
+    quayside.erase(ERASED, "0x00000081");
+
+    assertFalse(quayside.read("app", 0, 0).getFirst().valueText().contains("canary"));
+    assertEquals(List.of(), quayside.disksShowing("canary"));
   }
 
   private static List<Event> oneOrderEach() {

@@ -10,6 +10,7 @@ import io.shredlog.runtime.Release;
 import io.shredlog.runtime.StoredFormat;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -103,6 +104,22 @@ public final class PeopleFilter {
         set(people.lo(entry));
       }
     }
+  }
+
+  /** The same rules, which also add the earlier spellings whose tombstones they ask about. */
+  StreamRules noting(StreamRules rules, long cleanThrough) {
+    return new StreamRules(
+        rules.policy(),
+        rules.hasher(),
+        rules.quarantineKey(),
+        (hi, lo) -> {
+          long erasedAt = rules.tombstones().erasedAt(hi, lo);
+          if (erasedAt == 0 || erasedAt > cleanThrough) {
+            set(hi);
+            set(lo);
+          }
+          return erasedAt;
+        });
   }
 
   /** Whether the file may name anyone erased after one ledger position, up to another. */

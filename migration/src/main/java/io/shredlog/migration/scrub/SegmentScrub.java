@@ -139,6 +139,7 @@ final class SegmentScrub {
   /** One reading of the file, which makes its filter from the very ids that are looked up. */
   private final class Reading {
     final PeopleFilter filter = new PeopleFilter(segment);
+    private final StreamRules noting = filter.noting(rules, position);
     private final BatchScrubber scrubber;
 
     Reading(int largestEventBytes) {
@@ -151,7 +152,7 @@ final class SegmentScrub {
 
     CompletableFuture<List<StoredBatch>> scrub(List<StoredBatch> page) {
       requireWanted();
-      List<StoredBatch> result = page.stream().map(batch -> scrubber.scrub(rules, batch)).toList();
+      List<StoredBatch> result = page.stream().map(batch -> scrubber.scrub(noting, batch)).toList();
       if (scrubber.metNobodysEvent()) {
         filter.noteNobodysEvent();
       }
