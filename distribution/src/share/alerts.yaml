@@ -34,6 +34,21 @@ groups:
         for: 15s
         labels: {severity: page, promise: P5}
         annotations: {summary: "{{ $labels.instance }} has no lease, and refuses appends. See `shredlog keeper status`."}
+      - alert: ShredlogAppendsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(shredlog_append_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "On {{ $labels.instance }}, over 1% of appends take half a second. See `shredlog cluster status`."}
+      - alert: ShredlogConsumerBehind
+        expr: max by (stream) (shredlog_consumer_lag_seconds) > 300
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A consumer of {{ $labels.stream }} is over five minutes behind. See `shredlog consumer lag`."}
+      - alert: ShredlogErasuresSlow
+        expr: max(shredlog_erasure_waiting_seconds{state="key-destroyed"}) > 10
+        for: 5m
+        labels: {severity: ticket, promise: P3}
+        annotations: {summary: "Erasures keep waiting over 10 s for their keys' destruction. See `shredlog keeper status`."}
       - alert: ShredlogAlarm
         expr: max by (kind) (shredlog_alarms) > 0
         for: 5m

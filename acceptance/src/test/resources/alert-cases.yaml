@@ -114,3 +114,44 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No node gives complete cluster metrics, so the other rules are blind."}
       - {alertname: ShredlogNotWatched, eval_time: 7m, exp_alerts: []}
+
+  - name: appends that turn slow
+    interval: 1m
+    input_series:
+      - {series: 'shredlog_append_seconds_bucket{instance="a",le="0.5"}', values: "0+100x10 1090+90x9 2000+100x9"}
+      - {series: 'shredlog_append_seconds_bucket{instance="a",le="1.0"}', values: "0+100x30"}
+      - {series: 'shredlog_append_seconds_bucket{instance="a",le="+Inf"}', values: "0+100x30"}
+    alert_rule_test:
+      - {alertname: ShredlogAppendsSlow, eval_time: 13m, exp_alerts: []}
+      - alertname: ShredlogAppendsSlow
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "On a, over 1% of appends take half a second. See `shredlog cluster status`."}
+      - {alertname: ShredlogAppendsSlow, eval_time: 28m, exp_alerts: []}
+
+  - name: a consumer that falls behind
+    interval: 1m
+    input_series:
+      - {series: 'shredlog_consumer_lag_seconds{instance="a",stream="orders"}', values: "0+60x17 0"}
+    alert_rule_test:
+      - {alertname: ShredlogConsumerBehind, eval_time: 15m, exp_alerts: []}
+      - alertname: ShredlogConsumerBehind
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: ticket, stream: orders}
+            exp_annotations: {summary: "A consumer of orders is over five minutes behind. See `shredlog consumer lag`."}
+      - {alertname: ShredlogConsumerBehind, eval_time: 18m, exp_alerts: []}
+
+  - name: erasures that are slow, but finish
+    interval: 1m
+    input_series:
+      - {series: 'shredlog_erasure_waiting_seconds{instance="a",state="key-destroyed"}', values: "0 20x6 0"}
+    alert_rule_test:
+      - {alertname: ShredlogErasuresSlow, eval_time: 5m, exp_alerts: []}
+      - alertname: ShredlogErasuresSlow
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: ticket, promise: P3}
+            exp_annotations: {summary: "Erasures keep waiting over 10 s for their keys' destruction. See `shredlog keeper status`."}
+      - {alertname: ShredlogErasuresSlow, eval_time: 8m, exp_alerts: []}

@@ -15,6 +15,7 @@ import io.shredlog.log.watch.Survey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** Hosts a node's partitions, and joins the append path and the fetch path to them. */
 public final class LogService implements Partitions {
@@ -67,6 +68,11 @@ public final class LogService implements Partitions {
   @Override
   public Counters counters() {
     return replicas.meter.read();
+  }
+
+  @Override
+  public void timeAppends(LongConsumer timer) {
+    replicas.meter.timeAppends(timer);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.shredlog.consensus.GroupId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * The partitions on this node. Only a leader that holds its lease serves clients, and only with
@@ -42,6 +43,9 @@ public interface Partitions {
 
   /** This node's totals, for metrics. */
   Counters counters();
+
+  /** From now on tells a timer, which must not block, each append request's nanoseconds. */
+  void timeAppends(LongConsumer timer);
 
   /** This node's replica of a partition, whether or not it leads. */
   Optional<Partition> find(PartitionId partition);

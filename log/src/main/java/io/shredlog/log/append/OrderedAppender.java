@@ -59,6 +59,7 @@ final class OrderedAppender implements Appender {
             (_, _) -> {
               long now = path.env.clock().nanos();
               path.latency.add(now, now - arrivedNanos);
+              path.replicas.meter.appendTook(now - arrivedNanos);
             });
   }
 

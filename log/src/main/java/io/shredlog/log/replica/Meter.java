@@ -2,6 +2,7 @@ package io.shredlog.log.replica;
 
 import io.shredlog.log.Counters;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 
 /** Keeps a node's {@link Counters}. Thread-safe. */
 public final class Meter {
@@ -11,6 +12,7 @@ public final class Meter {
   private final LongAdder lateWrites = new LongAdder();
   private final LongAdder drifted = new LongAdder();
   private final LongAdder deliveredEvents = new LongAdder();
+  private volatile LongConsumer appendTimer = _ -> {};
 
   void committed(int events, Tally tally) {
     appendedEvents.add(events);
@@ -24,6 +26,14 @@ public final class Meter {
     } else {
       refusedBatches.increment();
     }
+  }
+
+  public void timeAppends(LongConsumer timer) {
+    appendTimer = timer;
+  }
+
+  public void appendTook(long nanos) {
+    appendTimer.accept(nanos);
   }
 
   public void delivered(int events) {

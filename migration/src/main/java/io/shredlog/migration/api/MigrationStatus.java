@@ -1,6 +1,7 @@
 package io.shredlog.migration.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a stream's latest migration stands.
@@ -15,6 +16,8 @@ import java.util.List;
  * @param findings events that the policy cannot attribute, which keep their ranges unfinished
  * @param quarantined events that the policy cannot attribute, and keeps anyway
  * @param mismatches how many differences stand, counting each entity type of each range
+ * @param maxRate the operator's limit on the backfill in events a second, if there is one
+ * @param partitionsSilent how many gave no answer, if any; the counts of events leave them out
  * @param waitingFor what the step still needs, in sentences
  */
 public record MigrationStatus(
@@ -31,6 +34,8 @@ public record MigrationStatus(
     long mismatches,
     int consumersTotal,
     int consumersMoved,
+    @Nullable Long maxRate,
+    @Nullable Integer partitionsSilent,
     List<String> waitingFor) {
 
   /** How a step is going. */
@@ -47,7 +52,7 @@ public record MigrationStatus(
   /** The status of a stream that has never been migrated. */
   public static MigrationStatus none(String stream) {
     return new MigrationStatus(
-        stream, Step.NONE, State.DONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        stream, Step.NONE, State.DONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, List.of());
   }
 
   /** Whether that step is done. */

@@ -84,6 +84,8 @@ record Survey(
         mismatches().size(),
         consumers.size(),
         (int) consumers.stream().filter(consumer -> consumer.moved(stream)).count(),
+        migration.orders().maxRate() == 0 ? null : migration.orders().maxRate(),
+        silent.isEmpty() ? null : silent.size(),
         waitingFor);
   }
 

@@ -4,19 +4,23 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.health.StatusRoutes.NodeState;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Erasures.Mark;
+import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keys.Keys;
 import io.shredlog.log.Counters;
@@ -32,9 +36,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prometheus metrics. {@code /metrics} is this node's, and cheap. {@code /metrics/cluster} is the
@@ -47,6 +55,15 @@ public final class MetricsHandler implements HttpHandler {
   private static final int MOST_STREAMS = 100;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private static final Duration[] APPEND_BUCKETS =
+      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10_000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  /** What is measured between scrapes. */
+  private final PrometheusMeterRegistry timers =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
   private final NodeContext node;
   private final Keys keys;
   private final Partitions partitions;
@@ -57,6 +74,12 @@ public final class MetricsHandler implements HttpHandler {
     this.node = node;
     this.keys = keys;
     this.ledger = new LedgerClient(node);
+    Timer appends =
+        Timer.builder("shredlog_append")
+            .description("From a produce request's arrival to its answer, refusals included")
+            .serviceLevelObjectives(APPEND_BUCKETS)
+            .register(timers);
+    partitions.timeAppends(nanos -> appends.record(nanos, TimeUnit.NANOSECONDS));
   }
 
   @Override
@@ -66,12 +89,14 @@ public final class MetricsHandler implements HttpHandler {
       return;
     }
     var scrape = new Scrape();
+    String timed = "";
     if (exchange.getRequestURI().getPath().equals(PATH + "/cluster")) {
       scrape.cluster();
     } else {
       scrape.node();
+      timed = timers.scrape();
     }
-    byte[] text = scrape.registry.scrape().getBytes(StandardCharsets.UTF_8);
+    byte[] text = (scrape.registry.scrape() + timed).getBytes(StandardCharsets.UTF_8);
     scrape.registry.close();
     AdminServer.respond(exchange, 200, "text/plain; version=0.0.4; charset=utf-8", text);
   }
@@ -104,8 +129,12 @@ public final class MetricsHandler implements HttpHandler {
     void cluster() {
       ask(call(StatusRoutes.STATUS, Nothing.NOTHING), this::status);
       ask(node.alarms().list(), this::alarms);
+      var watermarks =
+          ledger.call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(0, ErasureState.ACCEPTED));
+      erasureTimes("key-destroyed", watermarks.thenApply(p -> p.keyDestroyed()), Story::keyDestroyed);
+      erasureTimes("erased", watermarks.thenApply(p -> p.erased()), Story::erased);
       ask(
-          ledger.call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(0, ErasureState.ACCEPTED)),
+          watermarks,
           progress -> {
             String help = "People whose erasure has reached a state";
             gauge("erasures", help, progress.end(), "state", "accepted");
@@ -118,6 +147,36 @@ public final class MetricsHandler implements HttpHandler {
       long failed =
           asked.stream().filter(answer -> answer.handle((_, e) -> e != null).join()).count();
       gauge("scrape_failures", "Parts of this scrape that got no answer", failed);
+    }
+
+    /** Requests reach a state in order, so the two around its watermark tell both times. */
+    private void erasureTimes(
+        String state, CompletableFuture<Long> watermark, Function<Story, @Nullable Mark> reached) {
+      ask(
+          watermark.thenCompose(
+              at ->
+                  ledger.call(
+                      LedgerQueries.STORIES,
+                      new LedgerQueries.After(Math.max(0, at - 1), 2, false))),
+          around -> {
+            long waited = 0;
+            Long took = null;
+            for (Story story : around.stories()) {
+              Mark mark = reached.apply(story);
+              long accepted = story.run().atMillis();
+              if (mark == null) {
+                waited = Math.max(waited, node.env().clock().epochMillis() - accepted);
+              } else {
+                took = mark.atMillis() - accepted;
+              }
+            }
+            String help = "The age of the oldest request that has yet to reach a state, or 0";
+            gauge("erasure_waiting_seconds", help, waited / 1000.0, "state", state);
+            if (took != null) {
+              help = "How long the latest request to reach a state took";
+              gauge("erasure_last_seconds", help, took / 1000.0, "state", state);
+            }
+          });
     }
 
     private void status(ClusterStatus status) {
@@ -165,12 +224,40 @@ public final class MetricsHandler implements HttpHandler {
                   named);
             }
           });
+      ask(
+          ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
+              ? CompletableFuture.completedFuture(new LogRoutes.Lags(List.of(), List.of()))
+              : call(LogRoutes.LAG, new LogRoutes.OfConsumers(stream.name(), null)),
+          lags -> lag(lags, named));
       if (stream.migrating()) {
         ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
       }
     }
 
+    private void lag(LogRoutes.Lags lags, String... named) {
+      // Without a partition, the lag would look smaller than it is.
+      if (lags.unreachable().isEmpty()) {
+        gauge(
+            "consumer_lag_offsets",
+            "How far the furthest consumer is from the stream's ends",
+            lags.consumers().stream().mapToLong(LogRoutes.Lag::offsetsBehind).max().orElse(0),
+            named);
+        gauge(
+            "consumer_lag_seconds",
+            "The age of the oldest event that waits for any consumer, by its timestamp",
+            lags.consumers().stream()
+                .flatMap(lag -> lag.types().stream())
+                .mapToDouble(LogRoutes.TypeLag::lagSeconds)
+                .max()
+                .orElse(0),
+            named);
+      }
+    }
+
     private void migration(MigrationStatus status) {
+      if (status.partitionsSilent() != null) {
+        return;
+      }
       String[] named = {"stream", status.stream()};
       gauge("migration_events", "Events in history", status.eventsTotal(), named);
       gauge("migration_events_sealed", "Those sealed", status.eventsSealed(), named);
@@ -195,7 +282,7 @@ public final class MetricsHandler implements HttpHandler {
       asked.add(node.env().threads().controlLoop().within(PATIENCE, question, "").thenAccept(use));
     }
 
-    private void gauge(String name, String help, long value, String... labels) {
+    private void gauge(String name, String help, Number value, String... labels) {
       Gauge.builder("shredlog_" + name, () -> value)
           .description(help)
           .tags(labels)
