@@ -37,7 +37,7 @@ public final class ConsumerRoutes {
 
   public record Named(String name, String stream) {}
 
-  /** A consumer, as users see it. It is {@code moved} unless it reads a migration's old stream. */
+  /** A consumer, as users see it. It is {@code moved} once it reads a migration's new stream. */
   public record ConsumerView(
       String name,
       String stream,
@@ -48,6 +48,7 @@ public final class ConsumerRoutes {
       boolean moved) {
 
     static ConsumerView of(ConsumerInfo info, StreamInfo stream) {
+      int firstGeneration = stream.foundingPolicy() == null ? 0 : 1;
       return new ConsumerView(
           info.name(),
           stream.name(),
@@ -55,7 +56,7 @@ public final class ConsumerRoutes {
           info.reads(),
           info.types(),
           info.maxStallMillis(),
-          info.moved(stream));
+          stream.newestGeneration() > firstGeneration && info.moved(stream));
     }
   }
 

@@ -54,6 +54,8 @@ public final class ErasureDesk {
     node.admin().serve(ErasureRoutes.WAIT, (_, request) -> await(request));
     node.admin().serve(ErasureRoutes.SHOW, (_, request) -> show(request.ids()));
     node.admin().serve(ErasureRoutes.LIST, (_, request) -> list(request));
+    var search = new ErasureSearch(node, ledger);
+    node.admin().serve(ErasureSearch.SEARCH, (_, query) -> search.search(query));
   }
 
   private CompletableFuture<Accepted> erase(String principal, ErasureRoutes.Erase request) {
@@ -187,7 +189,7 @@ public final class ErasureDesk {
                     reply.next()));
   }
 
-  private static ErasureRoutes.Request requestOf(Erasures.Story story) {
+  static ErasureRoutes.Request requestOf(Erasures.Story story) {
     Erasures.Run run = story.run();
     Erasures.Mark destroyed = story.keyDestroyed();
     Erasures.Mark erased = story.erased();

@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.keeper.GrantLease;
-import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
+import io.shredlog.node.Documents;
 import io.shredlog.runtime.Futures;
 import io.shredlog.runtime.Refusal;
 import io.shredlog.runtime.Words;
@@ -57,6 +58,10 @@ public final class ApiHandler implements HttpHandler {
       respond(exchange, 200, OpenApi.describe(context.admin().routes()));
       return;
     }
+    if (exchange.getRequestURI().getPath().equals(PREFIX + "session")) {
+      respond(exchange, 200, Session.of(context, principal));
+      return;
+    }
     try {
       Object reply = call(exchange, principal, route(exchange));
       Encoding encoding = encodingOf(exchange);
@@ -89,14 +94,17 @@ public final class ApiHandler implements HttpHandler {
     if (!WITHOUT_LEASE.contains(route)) {
       grants.require(principal);
     }
-    if (!context.access().allows(principal, route.grant(), null)) {
+    boolean granted = context.access().allows(principal, route.grant(), null);
+    if (!granted
+        && !(OfficerView.covers(route) && context.access().allows(principal, Grant.ERASE, null))) {
       throw Refusal.denied(
           "User '%s' lacks the %s grant. See `shredlog grant`."
               .formatted(principal, Words.of(route.grant())));
     }
     var reply = AuditedCall.call(context, principal, route, request(exchange, route.request()));
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
-    return context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
+    Object whole = context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
+    return granted ? whole : OfficerView.narrow(whole, context.admin());
   }
 
   private <Q> Q request(HttpExchange exchange, Class<Q> type) throws IOException {

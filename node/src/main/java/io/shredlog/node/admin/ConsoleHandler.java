@@ -5,35 +5,32 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
-import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/**
- * Serves the console's three files. They hold no data: the page gets that with the user's token.
- */
+/** Serves the console's files. They hold no data: the page gets that with the user's token. */
 public final class ConsoleHandler implements HttpHandler {
-  private record Asset(String name, String type) {}
-
-  private static final Map<String, Asset> ASSETS =
-      Map.of(
-          "/", new Asset("index.html", "text/html"),
-          "/console.css", new Asset("console.css", "text/css"),
-          "/console.js", new Asset("console.js", "text/javascript"));
+  private static final Pattern FILE = Pattern.compile("/[a-z]+\\.(html|css|js)");
+  private static final Map<String, String> TYPES =
+      Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    Asset asset = ASSETS.get(exchange.getRequestURI().getPath());
-    if (asset == null) {
-      AdminServer.respond(exchange, 404, "text/plain", new byte[0]);
-      return;
-    }
-    exchange
-        .getResponseHeaders()
-        .set(
-            "Content-Security-Policy",
-            "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
+    String path = exchange.getRequestURI().getPath();
+    Matcher file = FILE.matcher(path.equals("/") ? "/index.html" : path);
     try (InputStream in =
-        Objects.requireNonNull(getClass().getResourceAsStream("/console/" + asset.name()))) {
-      AdminServer.respond(exchange, 200, asset.type() + "; charset=utf-8", in.readAllBytes());
+        file.matches() ? getClass().getResourceAsStream("/console" + file.group()) : null) {
+      if (in == null) {
+        AdminServer.respond(exchange, 404, "text/plain", new byte[0]);
+        return;
+      }
+      exchange
+          .getResponseHeaders()
+          .set(
+              "Content-Security-Policy",
+              "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
+      String type = TYPES.get(file.group(1)) + "; charset=utf-8";
+      AdminServer.respond(exchange, 200, type, in.readAllBytes());
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.shredlog.node.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.node.Documents;
 import io.shredlog.runtime.Words;
@@ -39,6 +40,9 @@ final class OpenApi {
             .putObject("post");
     post.put("operationId", route.path().replace('/', '-')).put("summary", route.summary());
     post.put("x-grant", Words.of(route.grant()));
+    if (OfficerView.covers(route)) {
+      post.put("x-partial-grant", Words.of(Grant.ERASE));
+    }
     post.put("x-changes", route.changes());
     content(post.putObject("requestBody"), route.request());
     content(
