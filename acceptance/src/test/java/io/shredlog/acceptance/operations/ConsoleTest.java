@@ -9,7 +9,6 @@ import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,10 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the console in Chromium. Screenshots are left in {@code target/}. */
 class ConsoleTest {
@@ -44,30 +39,27 @@ class ConsoleTest {
   private static final List<String> TYPES = List.of("order", "refund", "review", "shipment");
   private static final String HOSTILE_TYPE = "<img src=y>";
 
-  private ChromeDriver browser;
-
   @Test
   void showsAMigrationItsConsumersAndErasuresButNoPersonalValue() throws IOException {
     try (var cluster = Clusters.start()) {
       beginMigration(cluster);
-      browser = openBrowser();
-      try {
-        browser.get(cluster.profile().adminUrls().getFirst());
-        signIn("wrong");
-        awaitText("sign-in-problem", "The token is missing or wrong");
-        signIn(cluster.profile().token());
+      try (var browser = new Browser(cluster.scratch())) {
+        browser.driver.get(cluster.profile().adminUrls().getFirst());
+        browser.signIn("wrong");
+        browser.awaitText("sign-in-problem", "The token is missing or wrong");
+        browser.signIn(cluster.profile().token());
 
-        awaitText("migration", "writers: done");
+        browser.awaitText("migration", "writers: done");
         cluster.shredlog().run("migrate", "backfill", "events", "--max-rate", 3000, "--no-wait");
-        awaitText("migration", "backfill: running");
-        Time.within(Duration.ofMinutes(3), () -> !text("migration").contains("-time left"));
-        assertThat(text("migration")).containsPattern("\\devents a second.*\\d (s|min)time left");
-        awaitText("consumers", "consumer-stalled");
-        awaitText("findings", "malformed");
-        awaitText("erasures", "TICKET-2");
-        awaitText("nodes", "keeper-4");
-        assertThat(text("consumers")).contains("service-299");
-        screenshot("console");
+        browser.awaitText("migration", "backfill: running");
+        assertThat(browser.text("migration"))
+            .containsPattern("\\devents a second.*\\d (s|min)time left");
+        browser.awaitText("consumers", "consumer-stalled");
+        browser.awaitText("findings", "malformed");
+        browser.awaitText("erasures", "TICKET-2");
+        browser.awaitText("nodes", "keeper-4");
+        assertThat(browser.text("consumers")).contains("service-299");
+        browser.screenshot("console");
 
         cluster
             .shredlog()
@@ -81,31 +73,33 @@ class ConsoleTest {
                 "open",
                 "--types",
                 HOSTILE_TYPE);
-        awaitText("consumers", HOSTILE_TYPE);
-        awaitText("consumers", HOSTILE);
-        assertThat(browser.findElements(By.tagName("img"))).isEmpty();
-        assertThat(browser.getPageSource()).doesNotContain("canary");
+        browser.awaitText("consumers", HOSTILE_TYPE);
+        browser.awaitText("consumers", HOSTILE);
+        assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
+        assertThat(browser.driver.getPageSource()).doesNotContain("canary");
         assertThat(cluster.shredlog().run("migrate", "report", "events").out()).contains(HOSTILE);
 
-        browser.executeScript("document.querySelector('#erasures button').click()");
-        awaitText("receipt-text", "signature");
-        assertThat(text("receipt-text")).contains("TICKET-1").doesNotContain("canary");
-        screenshot("console-receipt");
-        browser.findElement(By.cssSelector("#receipt button")).click();
+        browser.driver.executeScript(
+            "document.querySelector('#erasures tr:last-child button').click()");
+        browser.awaitText("receipt-text", "signature");
+        assertThat(browser.text("receipt-text")).contains("TICKET-1").doesNotContain("canary");
+        browser.screenshot("console-receipt");
+        browser.driver.findElement(By.cssSelector("#receipt button")).click();
 
         addNodesThatNeverStart(new Http(cluster.profile()), 993);
-        awaitText("health", "7 of 1000 nodes up");
-        browser.executeScript("document.querySelector('#nodes [data-name=spare-992]').click()");
-        awaitText("nodes", "spare-992");
-        browser.executeScript("document.querySelector('#consumers [data-name=service-7]').click()");
-        Time.within(Duration.ofSeconds(90), () -> !text("consumers").contains("service-299"));
-        assertThat(text("consumers")).contains("service-7").doesNotContain("service-299");
-        assertThat(text("alarms"))
+        browser.awaitText("health", "7 of 1000 nodes up");
+        browser.driver.executeScript(
+            "document.querySelector('#nodes [data-name=spare-992]').click()");
+        browser.awaitText("nodes", "spare-992");
+        browser.driver.executeScript(
+            "document.querySelector('#consumers [data-name=service-7]').click()");
+        Time.within(
+            Duration.ofSeconds(90), () -> !browser.text("consumers").contains("service-299"));
+        assertThat(browser.text("consumers")).contains("service-7").doesNotContain("service-299");
+        assertThat(browser.text("alarms"))
             .as("not hidden by the nodes' alarms")
             .contains("consumer-stalled");
-        screenshot("console-large");
-      } finally {
-        browser.quit();
+        browser.screenshot("console-large");
       }
     }
   }
@@ -184,47 +178,5 @@ class ConsoleTest {
                         "z",
                         "host",
                         "127.0.0.1")));
-  }
-
-  private static ChromeDriver openBrowser() {
-    var options =
-        new ChromeOptions()
-            .setBinary(onPath("chromium"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-sync",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--window-size=1400,1540");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
-    }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
-        options);
-  }
-
-  private static File onPath(String program) {
-    return new File(Shredlog.execute("sh", "-c", "command -v " + program).orThrow().out().strip());
-  }
-
-  private void signIn(String token) {
-    browser.findElement(By.id("token")).sendKeys(token + "\n");
-  }
-
-  private String text(String id) {
-    return browser.findElement(By.id(id)).getDomProperty("textContent");
-  }
-
-  private void awaitText(String id, String wanted) {
-    Time.within(Duration.ofSeconds(90), () -> text(id).contains(wanted));
-    assertThat(text(id)).contains(wanted);
-  }
-
-  private void screenshot(String name) throws IOException {
-    Files.write(Path.of("target", name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
   }
 }

@@ -14,9 +14,9 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.health.StatusRoutes.NodeState;
-import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures.Mark;
@@ -131,7 +131,8 @@ public final class MetricsHandler implements HttpHandler {
       ask(node.alarms().list(), this::alarms);
       var watermarks =
           ledger.call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(0, ErasureState.ACCEPTED));
-      erasureTimes("key-destroyed", watermarks.thenApply(p -> p.keyDestroyed()), Story::keyDestroyed);
+      erasureTimes(
+          "key-destroyed", watermarks.thenApply(p -> p.keyDestroyed()), Story::keyDestroyed);
       erasureTimes("erased", watermarks.thenApply(p -> p.erased()), Story::erased);
       ask(
           watermarks,

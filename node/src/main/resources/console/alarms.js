@@ -1,0 +1,28 @@
+import { call } from "./api.js";
+import { count, element, matches, table } from "./view.js";
+
+const ALARMS_OF_A_KIND = 2;
+
+/** @typedef {{kind: string, message: string, stream?: string, entity_type?: string, consumer?: string}} Alarm */
+
+/** @type {Alarm[]} */
+export let alarms = [];
+
+export function forgetAlarms() {
+  alarms = [];
+}
+
+export async function alarmList() {
+  alarms = await call("alarms");
+  // A thousand alarms of one kind must not hide one of another, so the rarest kind comes first.
+  const wanted = alarms.filter((alarm) => matches("alarms", `${alarm.kind} ${alarm.message}`));
+  const kinds = [...new Set(wanted.map((alarm) => alarm.kind))].map((kind) => wanted.filter((alarm) => alarm.kind === kind));
+  const rows = kinds
+    .sort((a, b) => a.length - b.length)
+    .flatMap((all) =>
+      all
+        .slice(0, kinds.length > 1 ? ALARMS_OF_A_KIND : undefined)
+        .map((alarm, i) => [element("td", "bad kind", alarm.kind, all.length > 1 ? ` (${i + 1} of ${count(all.length)})` : ""), alarm.message]),
+    );
+  return table(["Kind", "Message"], rows, alarms.length > 0 ? "No alarms match." : "No alarms.");
+}
