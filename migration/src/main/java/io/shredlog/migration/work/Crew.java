@@ -111,6 +111,7 @@ public final class Crew {
   private int busy;
   private int turn;
   private long ordersVersion;
+  private long ordersHeardAtNanos;
 
   public Crew(NodeContext node, Loop loop, Histories histories, Jobs jobs, Throttle throttle) {
     this.node = node;
@@ -159,6 +160,7 @@ public final class Crew {
     }
     if (ordersVersion != image.versionOf(Migration.TABLE)) {
       ordersVersion = image.versionOf(Migration.TABLE);
+      ordersHeardAtNanos = now();
       // The leaders may learn of new orders a moment later than this node.
       posts.values().forEach(Post::reorder);
       loop.after(TICK, () -> posts.values().forEach(Post::reorder));
@@ -216,7 +218,8 @@ public final class Crew {
     loop.when(
         node.env().rpc().call(leader, Task.CLAIM, claim, CLAIM_TIMEOUT),
         offer -> {
-          post.dry = offer.task() == null && (maySeal || post.dry);
+          boolean ordersAreKnown = now() - ordersHeardAtNanos >= TICK.toNanos();
+          post.dry = offer.task() == null && ((maySeal && ordersAreKnown) || post.dry);
           answered(post, offer.task(), maySeal || !longest ? REST : TICK);
         },
         _ -> {
