@@ -319,6 +319,15 @@ class ConsoleJobsTest {
     assertThat(visible()).doesNotContainPattern("Node \\d+ can't");
   }
 
+  @Test
+  @Order(12)
+  void aStoppedNodeIsSaidToBeStaleToo() {
+    cluster.nodes().getFirst().kill();
+    browser.awaitText("stale", "has not answered since");
+    assertThat(browser.text("health")).contains("unknown since");
+    assertThat(browser.text("effects")).isEmpty();
+  }
+
   private String url() {
     return cluster.profile().adminUrls().getFirst();
   }

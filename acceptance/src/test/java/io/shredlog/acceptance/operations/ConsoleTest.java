@@ -50,7 +50,7 @@ class ConsoleTest {
         browser.signIn(cluster.profile().token());
 
         browser.awaitText("migration", "writers: done");
-        cluster.shredlog().run("migrate", "backfill", "events", "--max-rate", 3000, "--no-wait");
+        cluster.shredlog().run("migrate", "backfill", "events", "--max-rate", 20_000, "--no-wait");
         browser.awaitText("migration", "backfill: running");
         assertThat(browser.text("migration"))
             .containsPattern("\\devents a second.*\\d (s|min)time left");

@@ -172,6 +172,8 @@ class OperationsTest {
   void metricsNeedATokenAndHaveAllThatTheAlertRulesUse() throws IOException {
     assertThat(curl("/metrics", "wrong").err()).contains("401");
     assertThat(curl("/ready", "").exitCode()).isZero();
+    // Lag is given for each stream, so there must be one.
+    shredlog.run("stream", "create", "measured", "--partitions", 1, "--no-personal-data");
     String token = cluster.profile().token();
     String metrics =
         curl("/metrics", token).orThrow().out() + curl("/metrics/cluster", token).orThrow().out();
