@@ -65,14 +65,16 @@ class CrowdedFetchTest {
   @Test
   void anErasureWithdrawsACompressedAnswer() {
     var log = LogWorld.sealed(2);
-    List<Follower> crowd = some(4, "all", name -> Follower.eager(log, name, GZIP));
-    Follower.run(log, crowd, 1200);
-    var want = new Fetch.Want(LogWorld.ORDERS, 0, 1 << 20);
-    var fetch =
-        new Fetch(
-            new Fetch.Reader("slow", true, GZIP), List.of(want), 1, 1 << 20, Duration.ofSeconds(2));
-    var parked = log.partitions(log.leader()).fetch(fetch);
-    var inTheSocket = log.partitions(log.leader()).fetch(fetch);
+    var wants = List.of(new Fetch.Want(LogWorld.ORDERS, 0, 1 << 20));
+    // They arrive together, so they wait in one lane, whose page is then worth compressing.
+    var crowd =
+        IntStream.range(0, 5)
+            .mapToObj(n -> new Fetch.Reader("all-" + n, true, GZIP))
+            .map(reader -> new Fetch(reader, wants, 1, 1 << 20, Duration.ofSeconds(2)))
+            .map(fetch -> log.partitions(log.leader()).fetch(fetch))
+            .toList();
+    var parked = crowd.get(0);
+    var inTheSocket = crowd.get(1);
     log.offer(batch(MIXED.toArray(String[]::new)));
     assertThat(log.world.await(inTheSocket).release().getFirst().batches())
         .extracting(BatchHeader::codec)
