@@ -44,8 +44,10 @@ An erasure still waits for the slow node's lease to pass it. That node may be se
 - **One-second bursts of delay counted as losses.** A late answer now counts only if another peer answered promptly meanwhile. With two peers that rule first lost too many: 17 of 60 seeds took over 5 s.
   With a wider window and faster probing, 1 of 120 did. The first loss comes by chance, so no limit always holds.
 - **When every machine lost packets, one was blamed** because its peers had had three lucky seconds. Their figure now fades over 8 s.
-- **An idle controller's slow disk went unseen,** since only logs' syncs were timed. One seed in 300 showed it. The disk counter's writes now stand in. Their times were halved at first, since each has two syncs, and 2 seeds in 100 then took over 10 s.
+- **An idle controller's slow disk went unseen,** since only logs' syncs were timed. One seed in 300 showed it. The disk counter's writes now stand in. Their times were halved at first, since each has two syncs, and 2 seeds in 100 then took over 10 s. Their median also missed a disk whose saves were by chance 21, 25 and 43 ms among others of 380, so it is now their mean without the slowest.
 - **The floor for cores was 25 ms.** Cold nodes on shared cores waited 43 to 89 ms for up to 1.1 s, so it is 50.
+- **We timed the wait for a core on the Raft loop.** A new leader of the ledger does cold work there, for over 2 s on starved cores, while its followers are idle. So each leader in turn called itself slow, and the
+  promise check saw 8 terms in 25 s and no appends after a restart. It is now timed on the control loop alone. The table above is from before that change, and a node whose busy threads alone are starved may now go unnoticed.
 - **Moving the ledger held erasures up for 6.8 s,** while the new leader waited out leases that it knew nothing of. The last leader now passes them on.
 - **Two handovers kept a stalled consumer unreported for over a minute,** because each leader began its limit afresh. Followers now hear how long it has stood.
 

@@ -5,8 +5,9 @@ import io.shredlog.runtime.RecentTimes;
 import java.time.Duration;
 
 /**
- * Times how late a task reaches the Raft loop, by way of a timer. The workers' queues are left out,
- * because they show a node's load, which would follow its leaders to any other node.
+ * Times how late a timer runs on the control loop, which has little else to do. The Raft loop and
+ * the workers are left out, because their queues show a node's own work, which would follow its
+ * leaders to any other node.
  */
 final class CoreWaits {
   private static final long LEAST_REST_NANOS = Duration.ofMillis(20).toNanos();
@@ -24,18 +25,14 @@ final class CoreWaits {
   private static void sampleLater(Env env, RecentTimes times) {
     long rest = env.entropy().nextLong(LEAST_REST_NANOS, MOST_REST_NANOS);
     long dueNanos = env.clock().nanos() + rest;
-    Runnable arrive =
-        () -> {
-          times.end(dueNanos);
-          sampleLater(env, times);
-        };
+
     env.threads()
         .controlLoop()
         .after(
             Duration.ofNanos(rest),
             () -> {
-              times.begin();
-              env.threads().raftLoop().execute(arrive);
+              times.add(env.clock().nanos() - dueNanos);
+              sampleLater(env, times);
             });
   }
 }

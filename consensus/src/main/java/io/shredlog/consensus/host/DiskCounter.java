@@ -150,9 +150,12 @@ final class DiskCounter {
     return id;
   }
 
-  /** How long a count took to save, at the median of the last few. Called on the control loop. */
+  /**
+   * The mean time of the last few counts' saves, but for the slowest. Called on the control loop.
+   */
   long syncNanos() {
-    return LongStream.of(writeNanos).sorted().toArray()[writeNanos.length / 2];
+    int counted = writeNanos.length - 1;
+    return LongStream.of(writeNanos).sorted().limit(counted).sum() / counted;
   }
 
   /** The era, once the disk is durably trusted, or known to be old. */
