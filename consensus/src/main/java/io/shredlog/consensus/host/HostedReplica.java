@@ -292,7 +292,11 @@ final class HostedReplica<R> implements Replica<R> {
     List<NodeId> fit = commons.fitness().betterAmong(leadership.successors());
     if (now >= handOverAtNanos && !fit.isEmpty() && takesTurn(false)) {
       handOverAtNanos = now + HAND_OVER_EVERY_NANOS;
-      leadership.leader().transferTo(fit.get(env.entropy().nextInt(fit.size())));
+      try {
+        leadership.leader().transferTo(fit.get(env.entropy().nextInt(fit.size())));
+      } catch (Refusal _) {
+        // Being in sync is a matter of time, which has moved on since the successors were listed.
+      }
     }
   }
 
