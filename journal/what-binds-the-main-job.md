@@ -3,7 +3,7 @@
 ## Problem
 
 The first aim was 300,000 events a second with every gate passed. A run at half size passed. At full size the consumers fell a minute behind and stayed there, and the job
-took 126 and 225 s (4e04213). Four cures brought the lag down to seconds, and **full size still misses its gates**: see [the figures](../docs/benchmarks.md#figures).
+took 126 and 225 s (4e04213). Four cures brought the lag down to seconds, and **full size still misses its gates**: see [the figures](first-release-figures.md).
 
 Unless it says otherwise, a figure here is one run of each variant, on 32-core Zen 3 virtual machines, with timers added to each stage of an append and percentiles taken every 2 s. Those
 cores are about half as fast, with all of them busy, as the ones on which half size had passed.
