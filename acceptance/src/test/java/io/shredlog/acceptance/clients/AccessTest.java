@@ -42,6 +42,11 @@ class AccessTest {
       EnumSet.of(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED);
 
   private static LocalCluster cluster;
+
+  /** The erase grant opens the part of each that concerns erasure. */
+  private static final Set<String> SHARED_WITH_OFFICER =
+      Set.of("/v1/alarms", "/v1/audit/list", "/v1/migrate/report");
+
   private static Path authority;
   private static SSLContext tls;
   private static AdminHttp http;
@@ -137,6 +142,10 @@ class AccessTest {
   void everyAdminRouteNeedsATokenAndItsGrant() throws Exception {
     Map<String, JsonNode> operations = http.operations();
     assertThat(operations).containsKeys("/v1/erase", "/v1/grant", "/v1/stream/import");
+    var neither = GRANTS.stream().filter(grant -> !Set.of("admin", "erase").contains(grant));
+    addUser("neither", neither.toList());
+    String neitherToken = token("neither");
+    secrets.remove("neither");
     for (var operation : operations.entrySet()) {
       String path = operation.getKey();
       String needed = operation.getValue().path("x-grant").asString();
@@ -148,11 +157,15 @@ class AccessTest {
                   : List.of("admin", "erase", "export"));
       assertThat(http.post(null, path, "{").statusCode()).as(path).isEqualTo(401);
       assertThat(http.post(password("all"), path, "{").statusCode()).as(path).isEqualTo(401);
+      assertThat(http.post(token("none"), path, "{").statusCode()).as(path).isEqualTo(403);
+      if (SHARED_WITH_OFFICER.contains(path)) {
+        assertThat(http.post(neitherToken, path, "{").statusCode()).as(path).isEqualTo(403);
+      }
       for (String missing : GRANTS) {
         // The body is broken, so that a call which is let in does nothing.
         assertThat(http.post(token("no-" + missing), path, "{").statusCode())
             .as("%s without %s", path, missing)
-            .isEqualTo(missing.equals(needed) ? 403 : 400);
+            .isEqualTo(missing.equals(needed) && !SHARED_WITH_OFFICER.contains(path) ? 403 : 400);
       }
     }
     assertThat(operations.get("/v1/erase").path("x-grant").asString()).isEqualTo("erase");
