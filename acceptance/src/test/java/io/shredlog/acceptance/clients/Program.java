@@ -136,7 +136,10 @@ final class Program implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    // Once it has ended, onExit would wait for whichever process has its id by then.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private static String read(Path file) {

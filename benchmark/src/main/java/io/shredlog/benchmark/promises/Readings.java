@@ -53,7 +53,9 @@ public final class Readings {
 
   /** Appends, reads and commits between the keepers' leaving and their return. */
   public void checkAcross(Runnable leaving, Runnable returning) {
-    var producer = connection.producer(Map.of("linger.ms", 0));
+    // A producer that loses every node would otherwise forget its metadata, and block in send.
+    var producer =
+        connection.producer(Map.of("linger.ms", 0, "metadata.recovery.strategy", "none"));
     try {
       sendFor(producer, GAP);
       awaitAnswers();
