@@ -3,14 +3,15 @@ package io.shredlog.env;
 /**
  * A release that added stored formats or calls between nodes.
  *
- * @param level rises by one with each such release. A release works with the level before its own.
+ * @param level rises by one with each such release. A release works with every level before its own.
  */
 public record Release(int level, String version) {
   public static final Release V0_1 = new Release(1, "0.1.0");
   public static final Release V0_2 = new Release(2, "0.2.0");
+  public static final Release V0_3 = new Release(3, "0.3.0");
 
   /** This build. */
-  public static final Release CURRENT = V0_2;
+  public static final Release CURRENT = V0_3;
 
   /** Whether this release knows all that the other does. */
   public boolean covers(Release other) {
