@@ -3,7 +3,8 @@ package io.shredlog.env;
 /**
  * A release that added stored formats or calls between nodes.
  *
- * @param level rises by one with each such release. A release works with every level before its own.
+ * @param level rises by one with each such release. A release works with every level before its
+ *     own.
  */
 public record Release(int level, String version) {
   public static final Release V0_1 = new Release(1, "0.1.0");

@@ -11,6 +11,7 @@ import io.shredlog.cluster.health.HealthBoard;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.health.LeaderTable;
 import io.shredlog.cluster.health.LeaderlessWatch;
+import io.shredlog.cluster.health.ReleaseSwitch;
 import io.shredlog.cluster.health.RoleReach;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.metadata.Controller;
@@ -110,6 +111,7 @@ public final class ClusterMember {
       var board = new HealthBoard(env, loop, metadata);
       Balancer.start(loop, metadata, board, leaders);
       LeaderTable.start(loop, metadata, board);
+      ReleaseSwitch.start(loop, metadata, board);
       LeaderlessWatch.start(env, groups, metadata, leaders, health);
     }
   }

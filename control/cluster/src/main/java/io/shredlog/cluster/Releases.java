@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 /**
  * Which release each node runs, and the release whose formats and calls the cluster uses.
  *
- * <p>The cluster switches to a release once every node has started on it, keepers and nodes that
- * are now down included. It never switches back, and from then on turns older nodes away. So a
- * stale image errs only towards the older formats, which every node reads.
+ * <p>The cluster switches to a release once every node is running it, keepers included. It never
+ * switches back, and from then on turns older nodes away. So a stale image errs only towards the
+ * older formats, which every node reads.
  */
 public final class Releases {
   /** A node's release counts only for the disk on which it was started. */
@@ -43,8 +43,13 @@ public final class Releases {
               .limit(10)
               .collect(Collectors.joining(", "));
       throw Refusal.conflict(
-          "%s needs release %s on every node. Upgrade these first: %s."
-              .formatted(what, release.version(), names));
+          "%s needs release %s on every node. %s"
+              .formatted(
+                  what,
+                  release.version(),
+                  names.isEmpty()
+                      ? "Start or upgrade those that `shredlog cluster status` shows as down or older."
+                      : "Upgrade these first: " + names + "."));
     }
   }
 
@@ -74,12 +79,12 @@ public final class Releases {
     tx.delete(NODES, node.toString());
   }
 
-  /** Whether the cluster could switch to this build's release, and hasn't. */
+  /** Whether every node has recorded this build's release, and the cluster hasn't switched. */
   public static boolean switchIsDue(Rows rows) {
     return !allows(rows, Release.CURRENT) && behind(rows, Release.CURRENT).isEmpty();
   }
 
-  /** Switches the cluster to this build's release, if every node has it. */
+  /** Switches the cluster to this build's release, if every node has recorded it. */
   public static void switchIfDue(Transaction tx) {
     if (switchIsDue(tx)) {
       tx.put(CLUSTER, IN_USE, Release.CURRENT);

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.health.HealthCalls.Report;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
+import io.shredlog.env.Rpc;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import java.util.List;
@@ -70,6 +74,26 @@ class ReleasesTest {
     world.runFor(ofSeconds(5));
     assertThat(switched()).isTrue();
     world.await(cluster.context(1).streams().create(sealed));
+  }
+
+  @Test
+  void theSwitchWaitsForANodeThatRecordedTheReleaseButNoLongerSaysSo() {
+    cluster.machine(KEEPER).kill();
+    world.runFor(ofSeconds(3));
+    leaveBehind();
+    assertThat(switched()).isFalse();
+
+    Rpc rpc = cluster.machine(KEEPER).boot().rpc();
+    var call = Method.of("health.report", Method.Lane.LIVE, Report.class, Nothing.class);
+    var ofOlderRelease = new Report(List.of(), 1, 1, 0, List.of(), List.of(), 0, null);
+    for (int second = 0; second < 5; second++) {
+      List.of(1, 2, 3).forEach(id -> rpc.call(new NodeId(id), call, ofOlderRelease, ofSeconds(1)));
+      world.runFor(ofSeconds(1));
+    }
+    assertThat(switched()).isFalse();
+
+    restart(KEEPER);
+    assertThat(switched()).isTrue();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,7 +31,8 @@ public final class HealthBoard {
   /** A new leader has heard from every working node by then. */
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
-  private static final Report NO_REPORT = new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0);
+  private static final Report NO_REPORT =
+      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null);
 
   private record Heard(Report report, long atNanos) {}
 
@@ -76,6 +78,17 @@ public final class HealthBoard {
     return sizes;
   }
 
+  /**
+   * Whether a node has said, within that time, that it runs this build's release or a later one.
+   */
+  boolean isUpgraded(NodeId node, Duration within) {
+    Heard last = lastHeard(node);
+    Release release = last.report().release();
+    return release != null
+        && release.covers(Release.CURRENT)
+        && env.clock().nanos() - last.atNanos() < within.toNanos();
+  }
+
   boolean hasHeardFrom(NodeId node) {
     return heard.containsKey(node);
   }
@@ -112,7 +125,8 @@ public final class HealthBoard {
                         new NodeHealth(
                             id,
                             heard.containsKey(id) && !silent.contains(id),
-                            lastHeard(id).report()))
+                            lastHeard(id).report(),
+                            heard.containsKey(id) && lastHeard(id).report().release() == null))
                 .toList()));
   }
 

@@ -4,12 +4,18 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
 public final class HealthCalls {
-  /** One node's word. A group that it leads is {@code lagging} if a member is not in sync. */
+  /**
+   * One node's word. A group that it leads is {@code lagging} if a member is not in sync.
+   *
+   * @param release the one that it runs. Those before 0.3.0 name none.
+   */
   public record Report(
       List<Alarm> alarms,
       long freeBytes,
@@ -17,7 +23,8 @@ public final class HealthCalls {
       int lagging,
       List<GroupSize> led,
       List<Lead> leads,
-      int partitionCapacity) {}
+      int partitionCapacity,
+      @Nullable Release release) {}
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}
@@ -25,8 +32,12 @@ public final class HealthCalls {
   /** The bytes of one replica. */
   public record GroupSize(GroupId group, long bytes) {}
 
-  /** A node's last report, and whether it is recent. */
-  public record NodeHealth(NodeId node, boolean up, Report report) {}
+  /**
+   * A node's last report, and whether it is recent.
+   *
+   * @param older whether it named no release. The report can't tell, as an older leader drops that.
+   */
+  public record NodeHealth(NodeId node, boolean up, Report report, boolean older) {}
 
   /** Every node. */
   public record Overview(List<NodeHealth> nodes) {}

@@ -13,6 +13,7 @@ import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.Env;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Release;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
@@ -149,7 +150,8 @@ public final class HealthReporter implements Alarms {
             (int) lagging,
             sizes.latest(),
             led,
-            partitionCapacity);
+            partitionCapacity,
+            Release.CURRENT);
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
   }
 }

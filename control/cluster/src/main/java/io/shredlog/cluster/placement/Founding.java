@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * The controller's first duty: it lists the founders and, once all have enrolled, places the first
- * groups. Then, and after each upgrade, it switches the cluster to the release that all nodes run.
+ * groups. A cluster whose founders all run this release begins switched to it.
  */
 public final class Founding {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -51,8 +51,7 @@ public final class Founding {
   }
 
   private void proceed() {
-    Rows image = metadata.image();
-    if (!busy && (isDue(image) || (isOver(image) && Releases.switchIsDue(image)))) {
+    if (!busy && isDue(metadata.image())) {
       busy = true;
       loop.when(
           metadata.update(this::step), _ -> resume(), _ -> loop.after(RETRY_PAUSE, this::resume));
@@ -70,8 +69,6 @@ public final class Founding {
       settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));
     } else if (isDue(tx)) {
       placeFirstGroups(tx);
-    }
-    if (isOver(tx)) {
       Releases.switchIfDue(tx);
     }
   }

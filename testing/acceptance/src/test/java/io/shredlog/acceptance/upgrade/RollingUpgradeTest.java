@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Upgrades the last release one node at a time, under load and in mid-backfill. It needs that
+ * Upgrades an earlier release one node at a time, under load and in mid-backfill. It needs that
  * release's package, whose folder {@code -Dshredlog.release} names.
  */
 @EnabledIfSystemProperty(named = "shredlog.release", matches = ".+")
@@ -49,6 +49,7 @@ class RollingUpgradeTest {
   private LocalCluster cluster;
   private Shredlog shredlog;
   private boolean anyLogNodeIsUpgraded;
+  private String formerVersion;
 
   @ParameterizedTest
   @ValueSource(
@@ -65,7 +66,10 @@ class RollingUpgradeTest {
       former.run("consumer", "set", TAIL, "--stream", HALFWAY, "--reads", "sealed");
       former.run("migrate", "backfill", HALFWAY, "--max-rate", 5, "--no-wait", "--yes");
       former.run("hold", "add", Fixture.HELD, "--ref", Fixture.HOLD, "--yes");
-      assertThat(shredlog.attempt("erase", 1, "--yes").text()).contains("run 0.1.0");
+      formerVersion = switchedTo();
+      if (isFromFirstRelease()) {
+        assertThat(shredlog.attempt("erase", 1, "--yes").text()).contains("run 0.1.0");
+      }
       Process tail = startTail("live", TAIL);
       var done = new AtomicBoolean();
       var load = CompletableFuture.supplyAsync(() -> appendUntil(done), Thread::startVirtualThread);
@@ -109,7 +113,7 @@ class RollingUpgradeTest {
   }
 
   private void upgrade(String name, boolean last) {
-    if (last) {
+    if (last && isFromFirstRelease()) {
       assertThat(command().json("migrate", "status", HALFWAY).get("events_verified").asInt())
           .isLessThan(HISTORY);
     }
@@ -123,13 +127,19 @@ class RollingUpgradeTest {
     cluster.servers().forEach(Server::running);
     if (name.startsWith("node") && !last) {
       var status = shredlog.json("cluster", "status");
-      assertThat(status.get("version").asString()).isEqualTo("0.1.0");
+      assertThat(status.get("version").asString()).isEqualTo(formerVersion);
       assertThat(status.get("nodes").findValuesAsString("version"))
-          .contains("0.1.0", Release.CURRENT.version());
-      Path policy = cluster.scratch().resolve("policy.yaml");
-      assertThat(shredlog.attempt("stream", "create", "new", "--policy", policy).text())
-          .contains("on every node");
+          .contains(formerVersion, Release.CURRENT.version());
+      if (isFromFirstRelease()) {
+        Path policy = cluster.scratch().resolve("policy.yaml");
+        assertThat(shredlog.attempt("stream", "create", "new", "--policy", policy).text())
+            .contains("on every node");
+      }
     }
+  }
+
+  private boolean isFromFirstRelease() {
+    return formerVersion.equals(Release.V0_1.version());
   }
 
   private Shredlog command() {
@@ -158,7 +168,7 @@ class RollingUpgradeTest {
     assertThat(checksums(folder)).isEqualTo(before);
 
     Path aside = Files.move(folder, cluster.scratch().resolve("aside"));
-    assertThat(runFormer("node-2").text()).contains("This node runs release 0.1.0");
+    assertThat(runFormer("node-2").text()).contains("This node runs release " + formerVersion);
     Folders.delete(folder);
     Files.move(aside, folder);
     startAllThatAreDown();
