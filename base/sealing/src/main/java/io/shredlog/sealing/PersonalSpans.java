@@ -247,6 +247,15 @@ final class PersonalSpans {
     return cells[hole * COLUMNS + OWNER];
   }
 
+  /** Makes every hole from this one on everyone's. */
+  void shareFrom(int first) {
+    for (int hole = first; hole < size; hole++) {
+      if (owner(hole) != NOBODY) {
+        cells[hole * COLUMNS + OWNER] = EVERYONE;
+      }
+    }
+  }
+
   void truncate(int size) {
     this.size = size;
   }

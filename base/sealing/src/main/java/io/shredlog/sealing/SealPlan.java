@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
+import io.shredlog.sealing.StreamRules.Assigned;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,9 @@ public final class SealPlan {
   private final BitSet nameless = new BitSet();
   private final BitSet damaged = new BitSet();
 
+  // Whatever the policy finds in an assigned event, all that is personal in it is everyone's.
+  private final BitSet assigned = new BitSet();
+
   // In these events someone has a former id, so everyone has two rows, and is sealed under both.
   private final BitSet paired = new BitSet();
 
@@ -58,25 +61,16 @@ public final class SealPlan {
   final PersonalSpans holes = new PersonalSpans();
   private final EventRewriter editor = new EventRewriter(holes);
   private final EnvelopeWriter envelopes = new EnvelopeWriter(holes);
+  private @Nullable StreamRules rules;
   private @Nullable Attribution attribution;
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
   private long binaryBytes;
-  private LongFunction<List<KeyId>> assigned = _ -> List.of();
 
   // The holes of the event last visited.
   int editedFrom;
   int editedTo;
-
-  /**
-   * From now on, an event that would be sealed under the quarantine key is instead the people's
-   * that an operator has named for its offset, if any.
-   */
-  public SealPlan assigning(LongFunction<List<KeyId>> ownersByOffset) {
-    assigned = ownersByOffset;
-    return this;
-  }
 
   /** Reads history, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
@@ -85,7 +79,13 @@ public final class SealPlan {
 
   /** As {@link #scan}, for events that a producer is sending, and that can still be refused. */
   public void scanLive(StreamRules rules, EventBatch events, KeyBatch keys) {
-    scan(rules, events, Form.PRODUCED, keys, rules.policy().quarantinesLive());
+    // They have no offsets yet.
+    scan(
+        rules.assigning(Assigned.NONE),
+        events,
+        Form.PRODUCED,
+        keys,
+        rules.policy().quarantinesLive());
   }
 
   private void scan(
@@ -93,9 +93,11 @@ public final class SealPlan {
     if (form == Form.SEALED) {
       throw new IllegalArgumentException("Sealed events must be opened before they are planned");
     }
-    if (attribution == null || !attribution.rules().equals(rules)) {
-      attribution = new Attribution(rules);
+    StreamRules ofStream = rules.assigning(Assigned.NONE);
+    if (attribution == null || !attribution.rules().equals(ofStream)) {
+      attribution = new Attribution(ofStream);
     }
+    this.rules = rules;
     this.events = events;
     this.form = form;
     this.keys = keys;
@@ -112,6 +114,7 @@ public final class SealPlan {
     underQuarantineKey.clear();
     nameless.clear();
     damaged.clear();
+    assigned.clear();
     paired.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
@@ -137,34 +140,18 @@ public final class SealPlan {
     found.attribute(events, event, form, holes);
     String type = found.type();
     types.add(type);
-    if (found.drifted) {
+    KeyBatch named = found.people();
+    List<KeyId> owners = rules().assigned().ownersAt(events.offset(event));
+    if (!owners.isEmpty()) {
+      owners.forEach(named::add);
+      assigned.set(event);
+      holes.shareFrom(firstHole(event));
+    } else if (found.drifted) {
       drifted.set(event);
     }
-    KeyBatch named = found.people();
-    if (found.reason != null) {
-      // From version 2, nobody's values in a sound event may go with another's erasure.
-      boolean kept =
-          quarantines
-              && found.unknownSchema == null
-              && (found.rules().policy().version() == 1
-                  || found.reason.isDamage()
-                  || named.size() == 0);
-      findings.add(
-          new Finding(event, events.offset(event), type, found.reason, found.reasonPath, kept));
-      refused.set(event, !kept);
-      if (found.unknownSchema != null) {
-        unknownSchemas.add(found.unknownSchema);
-      }
-      nameless.set(event, named.size() == 0);
-      damaged.set(event, found.reason.isDamage() || found.mayHideSomeone);
-      if (kept && (named.size() == 0 || found.mayHideSomeone)) {
-        List<KeyId> owners = assigned.apply(events.offset(event));
-        owners.forEach(named::add);
-        if (owners.isEmpty()) {
-          named.add(found.rules().quarantineKey());
-          underQuarantineKey.set(event);
-        }
-      }
+    // Nobody can say what is personal in an event whose schema is missing, whoever's it is.
+    if (found.reason != null && (owners.isEmpty() || found.unknownSchema != null)) {
+      addFinding(found, found.reason, event, quarantines);
     }
     int first = keyEntries.size();
     int rows = found.formerIds().isEmpty() ? 1 : 2;
@@ -200,6 +187,28 @@ public final class SealPlan {
     }
   }
 
+  private void addFinding(
+      Attribution found, Finding.Reason reason, int event, boolean quarantines) {
+    KeyBatch named = found.people();
+    // From version 2, nobody's values in a sound event may go with another's erasure.
+    boolean kept =
+        quarantines
+            && found.unknownSchema == null
+            && (rules().policy().version() == 1 || reason.isDamage() || named.size() == 0);
+    findings.add(
+        new Finding(event, events.offset(event), type(event), reason, found.reasonPath, kept));
+    refused.set(event, !kept);
+    if (found.unknownSchema != null) {
+      unknownSchemas.add(found.unknownSchema);
+    }
+    nameless.set(event, named.size() == 0);
+    damaged.set(event, reason.isDamage() || found.mayHideSomeone);
+    if (kept && (named.size() == 0 || found.mayHideSomeone)) {
+      named.add(rules().quarantineKey());
+      underQuarantineKey.set(event);
+    }
+  }
+
   private boolean hasRoomForHoles(Attribution found, int event) {
     if (found.pathBytes() == 0) {
       return holes.size() <= events.sizeBytes() / EVENT_BYTES_A_KEPT_HOLE;
@@ -223,6 +232,9 @@ public final class SealPlan {
       holes.truncate(editedFrom);
       Objects.requireNonNull(attribution).attribute(events, event, form, holes);
       attribution.release();
+      if (assigned.get(event)) {
+        holes.shareFrom(editedFrom);
+      }
       editedTo = holes.size();
     }
   }
@@ -245,7 +257,7 @@ public final class SealPlan {
 
   /** The rules of the last scan. */
   public StreamRules rules() {
-    return Objects.requireNonNull(attribution).rules();
+    return Objects.requireNonNull(rules);
   }
 
   /** The keys of the last scan. */

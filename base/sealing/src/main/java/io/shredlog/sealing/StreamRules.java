@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.Schemas;
+import java.util.List;
 
 /**
  * All that planning needs to know of a stream.
@@ -9,13 +10,23 @@ import io.shredlog.sealing.schema.Schemas;
  * @param quarantineKey from {@link PersonHasher#quarantine}; looked up only if an event needs it
  * @param tombstones asked only about the id that a person had under an earlier spelling
  * @param schemas asked only if the policy {@linkplain Policy#readsFraming reads framing}
+ * @param assigned of one partition, so the events planned must have their offsets in it
  */
 public record StreamRules(
     Policy policy,
     PersonHasher hasher,
     KeyId quarantineKey,
     Tombstones tombstones,
-    Schemas schemas) {
+    Schemas schemas,
+    Assigned assigned) {
+
+  /** The people whom an operator has named as the owners of quarantined events. */
+  public interface Assigned {
+    Assigned NONE = _ -> List.of();
+
+    /** Those of the event at an offset; usually none. */
+    List<KeyId> ownersAt(long offset);
+  }
 
   /** Who is erased, as far as this node has heard. */
   public interface Tombstones {
@@ -36,6 +47,16 @@ public record StreamRules(
     this(policy, hasher, quarantineKey, tombstones, Schemas.NONE);
   }
 
+  /** With no assignments. */
+  public StreamRules(
+      Policy policy,
+      PersonHasher hasher,
+      KeyId quarantineKey,
+      Tombstones tombstones,
+      Schemas schemas) {
+    this(policy, hasher, quarantineKey, tombstones, schemas, Assigned.NONE);
+  }
+
   /** A new reader of keys or of values, which sees framing only if the policy does. */
   public Payload payload(boolean isKey) {
     return new Payload(policy.readsFraming() ? schemas : null, isKey);
@@ -43,6 +64,11 @@ public record StreamRules(
 
   /** The same rules, with these schemas. */
   public StreamRules with(Schemas schemas) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas);
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned);
+  }
+
+  /** The same rules, for a partition with these assignments. */
+  public StreamRules assigning(Assigned assigned) {
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned);
   }
 }

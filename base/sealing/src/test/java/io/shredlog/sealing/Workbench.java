@@ -26,6 +26,7 @@ final class Workbench {
 
   final StreamRules rules;
   boolean keysWereLost;
+  List<KeyId> assigned = List.of();
 
   Workbench(String policy) {
     rules =
@@ -50,7 +51,7 @@ final class Workbench {
   }
 
   private SealPlan scan(List<Event> events, Form form) {
-    plan.scan(rules, EventBatch.of(events), form, keys.clear());
+    plan.scan(rules.assigning(_ -> assigned), EventBatch.of(events), form, keys.clear());
     resolve(keys);
     return plan;
   }

@@ -78,6 +78,12 @@ public interface Partition {
   /** The people to whom the event at an offset was assigned, in any generation; usually none. */
   List<KeyId> assignedTo(long offset);
 
+  /**
+   * Rises whenever this replica may have taken an assignment. What was worked out of its events
+   * under a lower number may give one of them to the wrong people.
+   */
+  long assignmentChanges();
+
   /** Its changes, other than appends. */
   PartitionCommands commands();
 

@@ -15,7 +15,6 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,15 +46,10 @@ public final class Sealing {
   /** Plans events that are already history, so that an operator may have named their people. */
   public void scan(
       Partition partition, AttachedPolicy policy, EventBatch events, Form form, SealPlan plan) {
-    scan(
-        partition.streamId(),
-        partition.rules(policy),
-        events,
-        form,
-        plan.assigning(partition::assignedTo));
+    scan(partition.streamId(), partition.rules(policy), events, form, plan);
   }
 
-  /** The same, on any node. The plan has been told of any assignments. */
+  /** The same, on any node. The rules have any assignments. */
   public void scan(
       String streamId, StreamRules rules, EventBatch events, Form form, SealPlan plan) {
     plan.scan(rules, events, form, people);
@@ -66,7 +60,7 @@ public final class Sealing {
   public void scanLive(
       Partition partition, AttachedPolicy policy, EventBatch events, SealPlan plan) {
     StreamRules rules = partition.rules(policy);
-    plan.assigning(_ -> List.of()).scanLive(rules, events, people);
+    plan.scanLive(rules, events, people);
     scanned(partition.streamId(), rules, plan);
   }
 

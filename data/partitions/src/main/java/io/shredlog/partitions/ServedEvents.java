@@ -53,7 +53,10 @@ public final class ServedEvents {
       StreamRules rules = partition.rules(policy);
       KeyId first = keys.hasher().quarantine(partition.streamId(), 0);
       if (!first.equals(rules.quarantineKey())) {
-        all.add(new StreamRules(rules.policy(), rules.hasher(), first).with(rules.schemas()));
+        all.add(
+            new StreamRules(rules.policy(), rules.hasher(), first)
+                .with(rules.schemas())
+                .assigning(rules.assigned()));
       }
       all.add(rules);
     }
@@ -70,9 +73,16 @@ public final class ServedEvents {
     if (ours.equals(bodyAsSent(theirs))) {
       return true;
     }
+    Event placed =
+        new Event(
+            served.offset(event),
+            theirs.timestamp(),
+            theirs.key(),
+            theirs.value(),
+            theirs.headers());
     List<StreamRules> all = policies.get();
     for (StreamRules sealedBy : all) {
-      for (Event opened : maskings(sealedBy, theirs, Form.PRODUCED)) {
+      for (Event opened : maskings(sealedBy, placed, Form.PRODUCED)) {
         if (ours.equals(bodyAsSent(opened))
             || maskings(all.getLast(), opened, Form.MASKED).stream()
                 .anyMatch(masked -> ours.equals(bodyAsSent(masked)))) {

@@ -84,6 +84,30 @@ class QuarantineTest {
     assertThat(valueAt(300)).isNull();
   }
 
+  @Test
+  void aPageThatWasReadBeforeAnAssignmentIsNotServedAfterItsOwnersErasure() {
+    quayside.cutover().retire();
+    assertThat(valueAt(300)).isEqualTo(JUNK);
+
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+    quayside.erase(KEY_DESTROYED, "7");
+
+    assertThat(valueAt(300)).isNull();
+  }
+
+  @Test
+  void anAssignedEventIsNoFindingUnderALaterPolicyThatRefusesItsLike() {
+    quayside.cutover().retire();
+    for (long offset : listed()) {
+      quayside.call(QuarantineRoutes.ASSIGN, assignment(offset, offset == 300 ? "7" : "8"));
+    }
+    quayside.readers(Orders.STRICTER).writers().backfill().cutover().retire();
+
+    quayside.erase(KEY_DESTROYED, "7");
+    assertThat(valueAt(300)).isNull();
+    assertThat(valueAt(301)).isEqualTo("other junk");
+  }
+
   private static Assignment assignment(long offset, String... ids) {
     return new Assignment(STREAM, 0, offset, List.of(ids));
   }

@@ -96,7 +96,8 @@ final class SurveyHandler {
               keys.hasher(),
               request.policy() == null ? null : Policy.parse(request.policy()),
               request.typePaths(),
-              schemas);
+              schemas,
+              partition::assignedTo);
     }
 
     CompletableFuture<SurveyPage> step() {

@@ -300,7 +300,7 @@ final class Preparer {
     long next = BatchHeader.baseOffset(batch);
     while (next <= BatchHeader.lastOffset(batch) && people.size() <= MAX_PEOPLE) {
       next = window.events.clear().readWindow(batch, next, Long.MAX_VALUE, MAX_DECODED_BYTES);
-      window.plan.scan(partition.rules(policy), window.events, Form.PRODUCED, people);
+      window.plan.scanLive(partition.rules(policy), window.events, people);
     }
     return people.size() > MAX_PEOPLE;
   }

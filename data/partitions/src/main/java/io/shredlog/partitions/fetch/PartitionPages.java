@@ -40,10 +40,11 @@ final class PartitionPages {
    * A run of pages. Those with the same form hold the same bytes, whichever view they were made
    * for.
    *
+   * @param assignments how many times the partition's assignments had changed
    * @param quick the quick lane's small pages are kept from the crowd, which needs large ones
    * @param only the entity types that the pages have; none means all
    */
-  private record Series(long form, boolean quick, List<String> only) {}
+  private record Series(long form, long assignments, boolean quick, List<String> only) {}
 
   private record Key(Series series, long offset) {}
 
@@ -131,7 +132,8 @@ final class PartitionPages {
   private Series seriesOf(PartitionState state, View view, boolean quick, long offset) {
     boolean history = isHistory(offset);
     List<String> only = history && view.generation() > 0 ? view.types() : List.of();
-    return new Series(formOf(state, view, offset), quick && !history, only);
+    return new Series(
+        formOf(state, view, offset), partition.assignmentChanges(), quick && !history, only);
   }
 
   /** A cached page that holds the offset and has not been overtaken by an erasure. */
@@ -140,7 +142,7 @@ final class PartitionPages {
     OpenedPage page = cached(own, offset);
     return page != null || (!own.quick() && own.only().isEmpty())
         ? page
-        : cached(new Series(own.form(), false, List.of()), offset);
+        : cached(new Series(own.form(), own.assignments(), false, List.of()), offset);
   }
 
   private @Nullable OpenedPage cached(Series series, long offset) {

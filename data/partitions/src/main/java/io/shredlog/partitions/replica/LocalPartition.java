@@ -193,7 +193,7 @@ public final class LocalPartition implements Partition {
 
   @Override
   public StreamRules rules(AttachedPolicy policy) {
-    return host.policyCache.rules(streamId, policy.text());
+    return host.policyCache.rules(streamId, policy.text()).assigning(this::assignedTo);
   }
 
   /**
@@ -278,6 +278,11 @@ public final class LocalPartition implements Partition {
   @Override
   public List<KeyId> assignedTo(long offset) {
     return machine.assignments().ownersAt(offset);
+  }
+
+  @Override
+  public long assignmentChanges() {
+    return machine.assignmentChanges();
   }
 
   Repair.Found serveRepair(Repair.Wanted wanted) {

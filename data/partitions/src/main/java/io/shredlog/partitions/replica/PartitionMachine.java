@@ -10,6 +10,7 @@ import io.shredlog.raft.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   private final Owner owner;
   private volatile Applied applied;
   private volatile Assignments assignments = new Assignments(List.of());
+  private final AtomicLong assignmentChanges = new AtomicLong();
   private final Producers producers;
 
   PartitionMachine(Owner owner, Applied initial, ProducerBudget room) {
@@ -61,6 +63,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   /** Any thread may ask. */
   Assignments assignments() {
     return assignments;
+  }
+
+  /** Any thread may ask. It rises after the change. */
+  long assignmentChanges() {
+    return assignmentChanges.get();
   }
 
   Producers producers() {
@@ -87,6 +94,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       owner.history().apply(note.bytes());
     } else if (control instanceof Control.Assign assign) {
       assignments.add(assign, before.state());
+      assignmentChanges.incrementAndGet();
     } else if (control instanceof Control.Forget forget) {
       producers.forgetIdleSince(forget.offset());
     }
@@ -116,6 +124,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     return () -> {
       producers.restore(saved.producers(), saved.forgotProducers());
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
+      assignmentChanges.incrementAndGet();
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

@@ -4,7 +4,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.EventPage;
-import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.View;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
@@ -51,12 +50,11 @@ final class OldSide {
   private long unopenable = Extent.END;
 
   OldSide(Extent extent, Keys keys, StreamRules rules, Scratch scratch) {
-    Partition partition = extent.partition();
     this.extent = extent;
     this.keys = keys;
     this.rules = rules;
     this.page = scratch.page.clear();
-    this.plan = scratch.plan.assigning(partition::assignedTo);
+    this.plan = scratch.plan;
     this.people = scratch.people;
     this.plaintext = new StoredCursor(extent, 0, READ_BYTES);
     this.next = extent.from();

@@ -174,7 +174,7 @@ final class StretchSealer {
       Part part = scratch.part(parts++);
       var form = source.decode(part.events.clear(), PART_BYTES);
       scratch.sealing.scan(
-          order.streamId(), rules(), part.events, form, part.plan.assigning(assigned));
+          order.streamId(), rules().assigning(assigned::apply), part.events, form, part.plan);
       record(part.plan);
       blocked |= !part.plan.sealable();
       bytes += part.events.heldBytes();

@@ -107,7 +107,7 @@ final class PartitionSearch {
   private void take() {
     EventBatch events = page.events();
     next = page.endOffset();
-    plan.assigning(partition::assignedTo).scan(rules, events, Form.MASKED, people.clear());
+    plan.scan(rules, events, Form.MASKED, people.clear());
     var unclear = new BitSet();
     plan.findings().stream()
         .filter(f -> !f.quarantined())

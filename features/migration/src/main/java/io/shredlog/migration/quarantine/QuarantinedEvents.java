@@ -18,6 +18,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.EventBatch;
+import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
@@ -130,15 +131,12 @@ final class QuarantinedEvents {
     if (owners.equals(partition.assignedTo(offset))) {
       return CompletableFuture.completedFuture(Nothing.NOTHING);
     }
-    var plan = new SealPlan().assigning(_ -> owners);
+    var plan = new SealPlan();
     return open(offset)
         .thenCompose(
             _ -> {
-              plan.scan(rules, page.events(), Form.MASKED, people.clear());
-              if (!plan.sealable() || !plan.names(0, owners.getFirst())) {
-                throw Refusal.conflict(
-                    "The stream's policy has changed, and no longer quarantines such an event. Migrate the stream again.");
-              }
+              plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, people.clear());
+              MissingSchemas.requireNone(plan);
               return keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK);
             })
         .thenComposeAsync(

@@ -128,7 +128,8 @@ public final class PeopleFilter {
           }
           return erasedAt;
         },
-        rules.schemas());
+        rules.schemas(),
+        rules.assigned());
   }
 
   /** Whether the file may name anyone erased after one ledger position, up to another. */

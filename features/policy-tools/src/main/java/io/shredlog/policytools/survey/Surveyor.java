@@ -53,16 +53,28 @@ public final class Surveyor {
 
   private int newRows;
 
-  /** Sorts events by the policy's types or, with no policy, by the first type's path they have. */
+  /** For events of which none is assigned. */
   public Surveyor(
       PersonHasher hasher, @Nullable Policy policy, List<FieldPath> typePaths, Schemas schemas) {
+    this(hasher, policy, typePaths, schemas, StreamRules.Assigned.NONE);
+  }
+
+  /** Sorts events by the policy's types or, with no policy, by the first type's path they have. */
+  public Surveyor(
+      PersonHasher hasher,
+      @Nullable Policy policy,
+      List<FieldPath> typePaths,
+      Schemas schemas,
+      StreamRules.Assigned assigned) {
     this.typePlaces =
         (policy == null ? typePaths : policy.compiled().typePaths())
             .stream().map(path -> new TypePlace(path, path.nameTables())).toList();
     this.rules =
         policy == null
             ? null
-            : new StreamRules(policy, hasher, hasher.quarantine("", 0)).with(schemas);
+            : new StreamRules(policy, hasher, hasher.quarantine("", 0))
+                .with(schemas)
+                .assigning(assigned);
     this.framed = policy == null || policy.readsFraming() ? new FramedJson(schemas) : null;
     this.typedBySchema = typePlaces.stream().anyMatch(place -> place.path.equals(FieldPath.SCHEMA));
     this.row = new RowWriter(hasher);
