@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -87,6 +88,9 @@ final class SimRegistry {
 
   /** A planted fault: the shards say that nobody had a key, so nothing is punctured. */
   boolean shardsLie;
+
+  /** What a keeper that starts from now on is given in place of its context. */
+  UnaryOperator<NodeContext> keeperView = UnaryOperator.identity();
 
   /** Before a name: that person in the streams that ignore letter case. */
   static final String ANY_CASE = "any case of ";
@@ -270,7 +274,7 @@ final class SimRegistry {
   private Holder start(NodeContext node) {
     var holder = new Holder();
     if (node.self().has(Role.KEEPER)) {
-      KeeperService.start(node);
+      KeeperService.start(keeperView.apply(node));
       return holder;
     }
     int shard = node.env().self().value() - 1;

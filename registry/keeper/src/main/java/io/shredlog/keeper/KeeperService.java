@@ -10,7 +10,6 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.Adoption;
 import io.shredlog.keeper.custody.LedgerRecovery;
 import io.shredlog.keeper.custody.ShareHolder;
@@ -47,7 +46,7 @@ public final class KeeperService {
                 node.settings().clusterId(),
                 node.settings().keyShards(),
                 node.memoryBytes(),
-                () -> Releases.allows(node.metadata().image(), Release.V0_2),
+                () -> Releases.inUse(node.metadata().image()),
                 () -> intended(node.metadata().image()),
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));

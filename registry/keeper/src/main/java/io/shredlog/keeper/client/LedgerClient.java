@@ -5,6 +5,8 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
@@ -206,6 +208,10 @@ public final class LedgerClient implements Ledger {
 
   @Override
   public CompletableFuture<Identity> takeOver() {
-    return submit(new Command.TakeOver()).thenCompose(_ -> identity());
+    // The new owner will send whatever this release has, and a leader may be too old to object.
+    return call(LedgerQueries.STATUS, Nothing.NOTHING)
+        .thenAccept(status -> status.require(Release.CURRENT, "A takeover"))
+        .thenCompose(_ -> submit(new Command.TakeOver()))
+        .thenCompose(_ -> identity());
   }
 }

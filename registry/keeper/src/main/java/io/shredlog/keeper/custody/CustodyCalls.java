@@ -6,6 +6,7 @@ import static io.shredlog.env.Method.Lane.CONTROL;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.keyring.Share;
 import io.shredlog.keeper.ledger.Root;
@@ -33,8 +34,17 @@ public final class CustodyCalls {
 
   public record Settle(@Nullable Root root) {}
 
-  /** The disk holds no share up to that generation, other than that of its committed root. */
-  public record Settled(DiskId disk, long generation, boolean holdsRoot, long keyringBytes) {}
+  /**
+   * The disk holds no share up to that generation, other than that of its committed root.
+   *
+   * @param release absent before 0.3.0
+   */
+  public record Settled(
+      DiskId disk,
+      long generation,
+      boolean holdsRoot,
+      long keyringBytes,
+      @Nullable Release release) {}
 
   /** The pages are a head start; the keeper fetches any others that it lacks. */
   public record Deposit(DiskId disk, Root root, Share share, List<byte[]> pages) {}

@@ -2,11 +2,9 @@ package io.shredlog.keeper.custody;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.keeper.ledger.Root;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
 import io.shredlog.raft.Standing;
@@ -14,7 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -24,21 +22,11 @@ import java.util.function.Supplier;
  */
 public final class LedgerRecovery {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final Method<Nothing, Survey> SURVEY =
-      Method.of("keeper.survey", Method.Lane.CONTROL, Nothing.class, Survey.class);
   private static final Method<Nothing, Nothing> RECOVER =
       Method.of("keeper.recover", Method.Lane.CONTROL, Nothing.class, Nothing.class);
 
   /** The keeper whose log the ledger goes on from, and those that were taken as lost. */
   public record Recovered(String from, List<String> lost) {}
-
-  private record Survey(
-      boolean knowsLeader,
-      boolean intact,
-      long lastTerm,
-      long lastIndex,
-      long settledGeneration,
-      List<Root> shares) {}
 
   private record Answer(NodeInfo keeper, Survey survey) {}
 
@@ -47,24 +35,31 @@ public final class LedgerRecovery {
   /** Answers on a keeper. */
   public static void serve(Env env, Supplier<Replica<?>> replica, ShareFile vault) {
     env.rpc()
-        .serve(SURVEY, (_, _) -> env.threads().disk().submit(() -> survey(replica.get(), vault)));
+        .serve(
+            Survey.ASK, (_, _) -> env.threads().disk().submit(() -> survey(replica.get(), vault)));
     env.rpc()
         .serve(RECOVER, (_, _) -> replica.get().recoverAlone().thenApply(_ -> Nothing.NOTHING));
   }
 
   /** Recovers, or refuses and changes nothing. */
   public static CompletableFuture<Recovered> run(Env env, List<NodeInfo> keepers) {
-    return Futures.all(keepers.stream().map(keeper -> ask(env, keeper)).toList())
+    return Survey.of(env, keepers.stream().map(NodeInfo::id).toList(), TIMEOUT)
         .thenCompose(
             answers -> {
-              List<Answer> heard = answers.stream().flatMap(Optional::stream).toList();
-              List<Answer> survivors = heard.stream().filter(a -> a.survey.intact).toList();
+              List<Answer> heard =
+                  keepers.stream()
+                      .filter(keeper -> answers.containsKey(keeper.id()))
+                      .map(
+                          keeper ->
+                              new Answer(keeper, Objects.requireNonNull(answers.get(keeper.id()))))
+                      .toList();
+              List<Answer> survivors = heard.stream().filter(a -> a.survey.intact()).toList();
               check(keepers.size(), heard, survivors);
               NodeInfo best =
                   Collections.max(
                           survivors,
-                          Comparator.comparingLong((Answer a) -> a.survey.lastTerm)
-                              .thenComparingLong(a -> a.survey.lastIndex))
+                          Comparator.comparingLong((Answer a) -> a.survey.lastTerm())
+                              .thenComparingLong(a -> a.survey.lastIndex()))
                       .keeper;
               List<String> lost =
                   keepers.stream()
@@ -78,7 +73,7 @@ public final class LedgerRecovery {
   }
 
   private static void check(int keepers, List<Answer> heard, List<Answer> survivors) {
-    if (heard.stream().anyMatch(answer -> answer.survey.knowsLeader)) {
+    if (heard.stream().anyMatch(answer -> answer.survey.knowsLeader())) {
       throw Refusal.conflict(
           "The ledger has a leader, so there is nothing to recover. See `shredlog keeper status`.");
     }
@@ -87,22 +82,10 @@ public final class LedgerRecovery {
           "Only %d of %d keepers answer with their data, and recovery needs half. Start the others."
               .formatted(survivors.size(), keepers));
     }
-    long settled = heard.stream().mapToLong(a -> a.survey.settledGeneration).max().orElseThrow();
-    List<Root> shares = heard.stream().flatMap(a -> a.survey.shares.stream()).toList();
-    if (shares.stream()
-        .noneMatch(
-            root ->
-                root.generation() >= settled
-                    && Collections.frequency(shares, root) >= root.threshold())) {
+    if (Survey.newestOpenable(heard.stream().map(Answer::survey).toList()).isEmpty()) {
       throw Refusal.conflict(
           "The keepers that answer hold too few shares to open the master key. Start another.");
     }
-  }
-
-  private static CompletableFuture<Optional<Answer>> ask(Env env, NodeInfo keeper) {
-    return env.rpc()
-        .call(keeper.id(), SURVEY, Nothing.NOTHING, TIMEOUT)
-        .handle((survey, _) -> Optional.ofNullable(survey).map(s -> new Answer(keeper, s)));
   }
 
   private static Survey survey(Replica<?> replica, ShareFile vault) {

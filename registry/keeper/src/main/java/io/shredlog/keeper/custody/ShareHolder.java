@@ -7,6 +7,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.custody.CustodyCalls.Deposit;
 import io.shredlog.keeper.custody.CustodyCalls.Settled;
@@ -102,7 +103,8 @@ public final class ShareHolder {
       vault.settle(root);
       holdsRoot = vault.holds(root) && pages.seemsWhole(root.top());
     }
-    return new Settled(diskId, vault.settledGeneration(), holdsRoot, pages.bytes());
+    return new Settled(
+        diskId, vault.settledGeneration(), holdsRoot, pages.bytes(), Release.CURRENT);
   }
 
   private Share shareOf(Root root) {

@@ -6,8 +6,10 @@ import io.shredlog.keeper.keyring.Keyring;
 import io.shredlog.keeper.keyring.Share;
 import io.shredlog.keeper.ledger.Custody;
 import io.shredlog.keeper.ledger.Root;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A root that this leader drew, and who has stored it so far. Not thread-safe. */
 final class CandidateRoot {
@@ -17,6 +19,7 @@ final class CandidateRoot {
 
   private final List<Share> shares;
   private List<byte[]> pages;
+  private @Nullable Long waitingSinceNanos;
 
   CandidateRoot(Root root, Custody custody, Keyring.Change change, Entropy entropy) {
     this.root = root;
@@ -28,6 +31,14 @@ final class CandidateRoot {
 
   boolean safe() {
     return custody.safeWith(holders);
+  }
+
+  /** The time since this was first asked. */
+  Duration waited(long nowNanos) {
+    if (waitingSinceNanos == null) {
+      waitingSinceNanos = nowNanos;
+    }
+    return Duration.ofNanos(nowNanos - waitingSinceNanos);
   }
 
   Deposit depositFor(Custody.Keeper keeper) {

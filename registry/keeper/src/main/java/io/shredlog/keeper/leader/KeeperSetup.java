@@ -3,9 +3,9 @@ package io.shredlog.keeper.leader;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.ShareHolder;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -14,14 +14,14 @@ import java.util.function.Supplier;
  *
  * @param cluster the cluster that owns the registry, if this keeper comes to found it
  * @param intended the nodes that should be the keepers, as far as this node knows
- * @param upgraded whether no keeper has release 0.1.0 any more
+ * @param inUse the release to which the keepers' own cluster has switched
  */
 public record KeeperSetup(
     Env env,
     String cluster,
     int shards,
     long memoryBytes,
-    BooleanSupplier upgraded,
+    Supplier<Release> inUse,
     Supplier<List<NodeInfo>> intended,
     ShareHolder custodian,
     Consumer<Alarm> alarms) {}

@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's dealings with each keeper: it tells them the committed root, and brings them their
- * shares of its latest candidate. One call of each kind is in flight to a keeper, so one that is
- * slow skips generations and delays nobody.
+ * shares of its latest candidate. One call of each kind is in flight to a keeper.
  */
 final class Keepers {
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DEPOSIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private static final class Peer {
     @Nullable Settled answer;
@@ -36,6 +36,12 @@ final class Keepers {
     boolean depositing;
     // After a failure, the next try waits for the next poll.
     boolean resting;
+    // Its last call failed. One that has yet to answer its first is not silent.
+    boolean silent;
+    // A root was committed without it, and it has not stored the latest since.
+    boolean passedOver;
+    // When it was last silent, or held the committed root.
+    long excusedAtNanos;
   }
 
   private final Term term;
@@ -83,6 +89,41 @@ final class Keepers {
     return peer(node).answer;
   }
 
+  /** Whether a node has yet to answer this leader, or to fail to. */
+  boolean isUnheard(NodeId node) {
+    return peer(node).answer == null && !peer(node).silent;
+  }
+
+  /** How long a node has been answering without a share of the committed root. */
+  Duration lackingFor(NodeId node) {
+    Peer peer = peer(node);
+    return peer.answer == null || peer.answer.holdsRoot()
+        ? Duration.ZERO
+        : Duration.ofNanos(term.nanos() - peer.excusedAtNanos);
+  }
+
+  /**
+   * Whether a candidate may be committed. Any half of the keepers can open it only if all hold it,
+   * so it waits for every one that answers. One that is too slow is passed over, and not waited for
+   * again until it has caught up.
+   */
+  boolean haveStored(CandidateRoot candidate) {
+    if (!candidate.safe()) {
+      return false;
+    }
+    List<Peer> awaited =
+        candidate.custody.keepers().stream()
+            .filter(keeper -> !candidate.holders.contains(keeper))
+            .map(keeper -> peer(keeper.node()))
+            .filter(peer -> !peer.silent && !peer.passedOver)
+            .toList();
+    if (!awaited.isEmpty() && candidate.waited(term.nanos()).compareTo(PATIENCE) < 0) {
+      return false;
+    }
+    awaited.forEach(peer -> peer.passedOver = true);
+    return true;
+  }
+
   /** Tells every keeper the committed root. */
   void poll() {
     nodes().forEach(this::settle);
@@ -108,7 +149,7 @@ final class Keepers {
     }
     peer.settling = true;
     // Only a root that has been opened condemns the ones before it: they may be all that is left.
-    Root root = master.root();
+    Root root = master.committedRoot();
     boolean believedToHold = latest != null && latest.root.equals(root) && holds(latest, node);
     term.when(
         term.env()
@@ -117,13 +158,17 @@ final class Keepers {
         answer -> {
           peer.settling = false;
           peer.resting = false;
+          if (root == null || answer.holdsRoot() || peer.answer == null) {
+            peer.excusedAtNanos = term.nanos();
+          }
+          peer.silent = false;
           peer.answer = answer;
           peer.disk = answer.disk();
           settled.merge(answer.disk(), answer.generation(), Math::max);
           if (believedToHold && !answer.holdsRoot() && latest != null && latest.root.equals(root)) {
             latest.holders.removeIf(holder -> holder.node().equals(node));
           }
-          if (!Objects.equals(root, master.root())) {
+          if (!Objects.equals(root, master.committedRoot())) {
             settle(node);
           }
           deliver();
@@ -131,7 +176,9 @@ final class Keepers {
         },
         _ -> {
           peer.settling = false;
+          peer.silent = true;
           peer.answer = null;
+          term.changed();
         });
   }
 
@@ -158,6 +205,7 @@ final class Keepers {
           peer.depositing = false;
           deposit.share().wipe();
           candidate.holders.add(keeper);
+          peer.passedOver &= !candidate.equals(latest);
           deliver();
           term.changed();
         },

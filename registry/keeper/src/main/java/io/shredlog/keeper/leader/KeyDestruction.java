@@ -26,6 +26,7 @@ final class KeyDestruction {
   final Punctures punctures;
   final MasterKey master;
   final StatusReporter reporter;
+  final KeeperReleases releases;
 
   private final LedgerState state;
   private final Keepers keepers;
@@ -50,6 +51,7 @@ final class KeyDestruction {
     this.keepers = new Keepers(term, master);
     this.changer = new RootChanger(term, keepers, master, punctures);
     this.reporter = new StatusReporter(term, keepers, master, changer, punctures, leases);
+    this.releases = new KeeperReleases(term, keepers, reporter);
   }
 
   void start() {
@@ -94,7 +96,8 @@ final class KeyDestruction {
 
   private void noteDestroyedRoots() {
     Roots roots = state.roots();
-    Root root = roots.root();
+    // A root that has not been opened proves nothing: the next may be drawn from an earlier one.
+    Root root = master.committedRoot();
     if (root != null && !root.equals(sole) && !unconfirmed.contains(root)) {
       // The oldest is kept so that a run of quick changes can't starve it of confirmations.
       if (unconfirmed.size() == 2) {

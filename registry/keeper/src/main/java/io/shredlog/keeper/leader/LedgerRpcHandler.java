@@ -169,6 +169,7 @@ final class LedgerRpcHandler {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
+    leadership.releases.requireFor(request);
     new LedgerCapacity(term.setup().memoryBytes()).require(state.erasures(), request);
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))

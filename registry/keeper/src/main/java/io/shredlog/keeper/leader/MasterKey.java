@@ -5,19 +5,25 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.custody.CustodyCalls;
 import io.shredlog.keeper.custody.ShareHolder;
+import io.shredlog.keeper.custody.Survey;
 import io.shredlog.keeper.keyring.Keyring;
 import io.shredlog.keeper.keyring.PageKey;
 import io.shredlog.keeper.keyring.Share;
+import io.shredlog.keeper.ledger.LedgerState;
 import io.shredlog.keeper.ledger.Root;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The committed root, whole, in the leader's memory and nowhere else. */
+/**
+ * The committed root, whole, in the leader's memory and nowhere else. If too many of its shares are
+ * lost, another root stands in for it until the next is committed: all reach the living alike.
+ */
 final class MasterKey {
   private static final Duration SHARE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -25,6 +31,7 @@ final class MasterKey {
   private final ShareHolder custodian;
   private @Nullable Root root;
   private @Nullable PageKey top;
+  private boolean standIn;
   private boolean locked;
 
   MasterKey(Term term) {
@@ -37,6 +44,11 @@ final class MasterKey {
     return root;
   }
 
+  /** The root that is held, unless it only stands in. */
+  @Nullable Root committedRoot() {
+    return standIn ? null : root;
+  }
+
   /** Whether the last attempt to open the root found too few shares. */
   boolean isLocked() {
     return locked;
@@ -47,6 +59,7 @@ final class MasterKey {
     wipe();
     root = committed;
     top = key;
+    standIn = false;
     locked = false;
   }
 
@@ -58,21 +71,49 @@ final class MasterKey {
     root = null;
   }
 
+  /**
+   * Opens the committed root or, failing that, the newest that these nodes' shares do open. It
+   * gives the root that is then held.
+   */
+  CompletableFuture<Root> open(Root committed, List<NodeId> nodes) {
+    return combine(committed, nodes, false)
+        .exceptionallyCompose(
+            _ ->
+                Survey.of(term.env(), nodes, SHARE_TIMEOUT)
+                    .thenComposeAsync(
+                        surveys -> openNewest(committed, surveys.values(), nodes),
+                        term.replica().loop()))
+        .whenCompleteAsync((_, error) -> locked = error != null, term.replica().loop());
+  }
+
+  private CompletableFuture<Root> openNewest(
+      Root committed, Collection<Survey> surveys, List<NodeId> nodes) {
+    LedgerState state = term.state();
+    // A root that reaches a key which was reported destroyed would bring that key back.
+    Root newest =
+        Survey.newestOpenable(surveys)
+            .filter(root -> root.puncturedThrough() >= state.erasures().keyDestroyedThrough())
+            .filter(root -> root.cuts() >= state.cutsDestroyed())
+            .orElseThrow(MasterKey::locked);
+    return combine(newest, nodes, !newest.equals(committed));
+  }
+
   /** Puts a root together from the first shares that these nodes give. */
-  CompletableFuture<Void> open(Root committed, List<NodeId> nodes) {
-    var opened = new CompletableFuture<Void>();
+  private CompletableFuture<Root> combine(Root wanted, List<NodeId> nodes, boolean asStandIn) {
+    var opened = new CompletableFuture<Root>();
     var shares = new ArrayList<Share>();
     var calls = new ArrayList<CompletableFuture<Share>>();
     for (NodeId node : nodes) {
-      var call = term.env().rpc().call(node, CustodyCalls.SHARE, committed, SHARE_TIMEOUT);
+      var call = term.env().rpc().call(node, CustodyCalls.SHARE, wanted, SHARE_TIMEOUT);
       calls.add(call);
       term.when(
           call,
           share -> {
             shares.add(share);
-            if (shares.size() == committed.threshold()) {
-              replace(committed, new PageKey(committed.top(), Share.combine(shares)));
-              opened.complete(null);
+            if (shares.size() == wanted.threshold() && !opened.isDone()) {
+              replace(wanted, new PageKey(wanted.top(), Share.combine(shares)));
+              standIn = asStandIn;
+              opened.complete(wanted);
             }
             if (opened.isDone()) {
               shares.forEach(Share::wipe);
@@ -81,12 +122,11 @@ final class MasterKey {
           _ -> {});
     }
     term.when(
-        Futures.all(calls)
-            .handle((_, _) -> true)
+        Futures.all(calls.stream().map(call -> call.handle((_, _) -> true)).toList())
             .thenCompose(_ -> term.replica().loop().sleep(Duration.ZERO)),
         _ -> {
           shares.forEach(Share::wipe);
-          locked = opened.completeExceptionally(locked());
+          opened.completeExceptionally(locked());
         },
         _ -> {});
     return opened;

@@ -33,7 +33,13 @@ final class Punctures {
 
   Punctures(int shards, long puncturedThrough) {
     reported = new long[shards];
+    restartFrom(puncturedThrough);
+  }
+
+  /** Has the shards report everything after a position again. No batch may have been taken. */
+  void restartFrom(long puncturedThrough) {
     Arrays.fill(reported, puncturedThrough);
+    arrived = LongStream.builder();
     through = puncturedThrough;
   }
 

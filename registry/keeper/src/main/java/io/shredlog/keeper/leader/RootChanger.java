@@ -69,17 +69,17 @@ final class RootChanger {
       found(intended);
     } else if (drawn != null && roots.generation() >= drawn.candidate.root.generation()) {
       conclude(drawn, root);
-    } else if (root != null && !root.equals(master.root())) {
-      run(master.open(root, keepers.nodes()), _ -> keepers.poll());
+    } else if (root != null && master.root() == null) {
+      run(master.open(root, keepers.nodes()), this::goOnFrom);
     } else if (intended != null && !intended.equals(roots.custody())) {
       LOG.info("The keepers are now {}", intended.keepers());
       run(term.propose(new Command.ChangeCustody(roots.generation() + 1, intended)), _ -> {});
     } else if (drawn != null) {
-      if (drawn.candidate.safe()) {
+      if (keepers.haveStored(drawn.candidate)) {
         run(term.propose(new Command.CommitRoot(drawn.candidate.root)), _ -> {});
       }
     } else if (root == null || changeIsDue(roots, root)) {
-      draw(roots, root);
+      draw(roots, master.root());
     }
   }
 
@@ -87,6 +87,14 @@ final class RootChanger {
     if (drawn != null) {
       drawn.top.wipe();
     }
+  }
+
+  private void goOnFrom(Root opened) {
+    if (master.committedRoot() == null) {
+      LOG.warn("The last root can't be opened, so root {} takes its place", opened.generation());
+      punctures.restartFrom(opened.puncturedThrough());
+    }
+    keepers.poll();
   }
 
   private void found(@Nullable Custody custody) {

@@ -8,6 +8,7 @@ import io.shredlog.keeper.ledger.Custody;
 import io.shredlog.keeper.ledger.LedgerQueries.KeeperRow;
 import io.shredlog.keeper.ledger.LedgerQueries.Status;
 import io.shredlog.keeper.ledger.Root;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ record StatusReporter(
     RootChanger changer,
     Punctures punctures,
     LeaseTable leases) {
+  private static final Duration BEHIND_AFTER = Duration.ofSeconds(3);
+
   /** What keeps a position from {@code key-destroyed}, in words. */
   List<String> waitingFor(long position) {
     if (position <= term.state().erasures().keyDestroyedThrough()) {
@@ -29,7 +32,7 @@ record StatusReporter(
     punctures.shardsBehind(position).forEach(shard -> reasons.add("key shard " + shard));
     Root root = term.state().roots().root();
     CandidateRoot candidate = changer.candidate();
-    if (root != null && !root.equals(master.root())) {
+    if (root != null && master.root() == null) {
       reasons.add("enough keepers to open the master key");
     } else if (candidate != null) {
       candidate.custody.keepers().stream()
@@ -52,13 +55,14 @@ record StatusReporter(
               node.zone(),
               answer != null,
               answer != null && answer.holdsRoot(),
-              answer == null ? 0 : answer.keyringBytes()));
+              answer == null ? 0 : answer.keyringBytes(),
+              answer == null ? null : answer.release()));
     }
     return new Status(
         nameOf(term.env().self()),
         root == null ? 0 : root.generation(),
         root == null ? 0 : root.threshold(),
-        root != null && root.equals(master.root()),
+        master.root() != null,
         term.state().roots().eras().size() == 1
             && term.state().roots().custody().equals(keepers.intended()),
         rows,
@@ -73,6 +77,14 @@ record StatusReporter(
       if (!keeper.up()) {
         String message = " is out of reach. Start it, or see `shredlog keeper replace --help`.";
         raise(Alarm.of("keeper-down", keeper.name() + message).about(keeper.name()));
+      }
+    }
+    for (NodeInfo keeper : term.keepers()) {
+      if (keepers.lackingFor(keeper.id()).compareTo(BEHIND_AFTER) > 0) {
+        String message =
+            " has no share of the present root yet, so fewer keepers may be lost. Leave the others"
+                + " running, and check its disk and network.";
+        raise(Alarm.of("keeper-behind", keeper.name() + message).about(keeper.name()));
       }
     }
     if (master.isLocked()) {

@@ -5,6 +5,8 @@ import static io.shredlog.env.Method.Lane.LIVE;
 
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyIds;
 import java.util.List;
@@ -90,8 +92,33 @@ public final class LedgerQueries {
       List<KeeperRow> keepers,
       List<String> unconfirmedShares,
       int leases,
-      long tombstones) {}
+      long tombstones) {
+    /**
+     * Refuses while a running keeper is not known to have a release. One that is down holds nothing
+     * up, since it may be lost for good.
+     *
+     * @param what begins the refusal, such as "A takeover"
+     */
+    public void require(Release needed, String what) {
+      List<String> older =
+          keepers.stream()
+              .filter(row -> row.up && (row.release == null || !row.release.covers(needed)))
+              .map(KeeperRow::name)
+              .toList();
+      if (!older.isEmpty()) {
+        throw Refusal.conflict(
+            "%s needs release %s on every keeper. Upgrade these first, unless they have it: %s."
+                .formatted(what, needed.version(), String.join(", ", older)));
+      }
+    }
+  }
 
+  /** The {@code release} is absent if the keeper is down, or it or the leader is before 0.3.0. */
   public record KeeperRow(
-      String name, String zone, boolean up, boolean holdsRoot, long keyringBytes) {}
+      String name,
+      String zone,
+      boolean up,
+      boolean holdsRoot,
+      long keyringBytes,
+      @Nullable Release release) {}
 }

@@ -1,0 +1,40 @@
+package io.shredlog.keeper.leader;
+
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.keeper.ledger.Command;
+
+/**
+ * Keeps out of the ledger what a running keeper could not read. A cluster that has taken the
+ * keepers over switches releases by its own nodes alone, so its word is not enough.
+ */
+record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
+  void requireFor(Command.Request request) {
+    Release needed = releaseOf(request);
+    // Keepers of 0.2.0 don't name their release, but only they or later ones record extents.
+    if (term.setup().inUse().get().covers(needed)
+        || (Release.V0_2.covers(needed) && term.state().hasExtents())) {
+      return;
+    }
+    if (term.keepers().stream().anyMatch(keeper -> keepers.isUnheard(keeper.id()))) {
+      throw Refusal.unavailable("The ledger's new leader is still calling the keepers. Try again.");
+    }
+    reporter.status().require(Release.CURRENT, "This change to the ledger");
+  }
+
+  private static Release releaseOf(Command.Request request) {
+    return switch (request) {
+      case Command.Erase _,
+          Command.Hold _,
+          Command.Release _,
+          Command.Erased _,
+          Command.DestroySecret _,
+          Command.DestroySlots _,
+          Command.Note _,
+          Command.TakeOver _,
+          Command.WriteOffShares _ ->
+          Release.V0_1;
+      case Command.Witness _, Command.RecoverShards _ -> Release.V0_2;
+    };
+  }
+}
