@@ -269,6 +269,24 @@ class BackupTest {
   }
 
   @Test
+  void aDrillFollowsASecondPolicyAndCanTakeOver() {
+    Site owner = Site.owner(40, null).visit("ada", "ben");
+    owner.backUp(store);
+    owner.migrate(POLICY, Step.READERS, Step.RETIRE);
+    Site drill = owner.attached().restore(store);
+    owner.migrate(Site.STRICTER, Step.READERS, Step.READERS);
+    owner.erase("ada", KEY_DESTROYED);
+
+    assertThat(
+            drill.restore(store).read().stream().map(event -> event.valueText().contains("Hull")))
+        .containsExactly(false, true);
+
+    owner.loseLogNodes();
+    drill.takeOver(store, null).visit("cat");
+    assertThat(drill.backUp(new MemoryStore()).backup().plaintext()).isEmpty();
+  }
+
+  @Test
   void aBackupSharesNoChunkThatIsDamaged() {
     Site owner = Site.owner(19, POLICY).visit("ada");
     owner.backUp(store);

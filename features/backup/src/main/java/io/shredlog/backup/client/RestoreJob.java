@@ -12,7 +12,6 @@ import io.shredlog.backup.api.Manifest.Run;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.client.Repository.Stored;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Refusal;
@@ -147,7 +146,8 @@ public final class RestoreJob {
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */
   private void attach(StreamInfo stream, String policy) {
-    MigrationStatus status = order(stream.name(), policy);
+    MigrationStatus status =
+        admin.call(MigrationRoutes.MASK, new MigrationRoutes.Amend(stream.name(), policy));
     for (int polls = 0; !status.hasFinished(Step.READERS); polls++) {
       if (polls == MAX_POLLS) {
         throw Refusal.timedOut(
@@ -157,15 +157,5 @@ public final class RestoreJob {
       host.sleep(POLL);
       status = admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name()));
     }
-  }
-
-  /** An earlier run may have attached the policy as it was before an amendment. */
-  private MigrationStatus order(String stream, String policy) {
-    boolean attached =
-        admin.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream)).step() != Step.NONE;
-    return attached
-        ? admin.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(stream, policy))
-        : admin.call(
-            MigrationRoutes.READERS, new MigrationRoutes.Readers(stream, policy, Reads.OPEN));
   }
 }

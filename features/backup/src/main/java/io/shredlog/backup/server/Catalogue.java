@@ -137,7 +137,7 @@ final class Catalogue {
     return later;
   }
 
-  private Optional<BackupFact.PolicyAttached> laterPolicy(Held held) {
+  Optional<BackupFact.PolicyAttached> laterPolicy(Held held) {
     return policies.stream()
         .filter(policy -> policy.streamId().equals(held.streamId()))
         .filter(policy -> policy.generation() > held.generation())

@@ -61,10 +61,17 @@ final class Drills {
   }
 
   CompletableFuture<Void> open() {
-    return node.metadata()
-        .update(
-            tx -> tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(mark(tx).backup(), false)))
+    return Catalogue.read(ledger)
+        .thenCompose(catalogue -> node.metadata().update(tx -> open(tx, catalogue)))
         .thenCompose(_ -> node.metadata().awaitSpread());
+  }
+
+  private static void open(Transaction tx, Catalogue catalogue) {
+    String backup = mark(tx).backup();
+    for (BackupFact.Held held : catalogue.require(backup).held()) {
+      catalogue.laterPolicy(held).ifPresent(policy -> RestoredGenerations.masked(tx, policy));
+    }
+    tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(backup, false));
   }
 
   /** Withdraws all that this cluster declared as a drill, since an owner lists its own disks. */

@@ -23,4 +23,15 @@ record RestoredGenerations(int shift) {
       tx.put(TABLE, stream.streamId(), new RestoredGenerations(stream.generation() - 1));
     }
   }
+
+  /** A drill passes in one generation over all the policies that have come since its backup. */
+  static void masked(Transaction tx, BackupFact.PolicyAttached later) {
+    StreamInfo stream = StreamInfo.withId(tx, later.streamId());
+    if (stream != null && later.policy().equals(stream.policy())) {
+      tx.put(
+          TABLE,
+          stream.id(),
+          new RestoredGenerations(later.generation() - stream.newestGeneration()));
+    }
+  }
 }

@@ -75,6 +75,9 @@ public final class MigrationRoutes {
   public static final Route<Amend, MigrationStatus> AMEND =
       action("policy/apply", "Amend a stream's policy.", Amend.class);
 
+  public static final Route<Amend, MigrationStatus> MASK =
+      action("restore/mask", "Replace the policy that masks a drill's stream.", Amend.class);
+
   public static final Route<Of, MigrationStatus> STATUS =
       Route.query(
           "migrate/status",

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -61,7 +62,8 @@ public final class MigrationAdmin {
     admin.serve(MigrationRoutes.PAUSE, (by, of) -> take(by, of.stream(), s -> s.pause(true)));
     admin.serve(MigrationRoutes.RESUME, (by, of) -> take(by, of.stream(), s -> s.pause(false)));
     admin.serve(MigrationRoutes.ROLLBACK, this::rollback);
-    admin.serve(MigrationRoutes.AMEND, this::amend);
+    admin.serve(MigrationRoutes.AMEND, (by, request) -> attach(by, request, Steps::amend));
+    admin.serve(MigrationRoutes.MASK, (by, request) -> attach(by, request, Steps::mask));
     admin.serve(MigrationRoutes.STATUS, (_, of) -> latest(of.stream(), this::status));
     admin.serve(MigrationRoutes.DISK_NEEDS, (_, of) -> latest(of.stream(), this::diskNeeds));
     admin.serve(MigrationRoutes.REPORT, (_, of) -> whole(of.stream()).thenApply(Reports::of));
@@ -187,9 +189,10 @@ public final class MigrationAdmin {
         });
   }
 
-  private CompletableFuture<MigrationStatus> amend(String by, MigrationRoutes.Amend request) {
+  private CompletableFuture<MigrationStatus> attach(
+      String by, MigrationRoutes.Amend request, BiConsumer<Steps, Policy> step) {
     Policy policy = Policy.parse(request.policy()).requireSettled();
-    return take(by, request.stream(), steps -> steps.amend(policy))
+    return take(by, request.stream(), steps -> step.accept(steps, policy))
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
         .thenCompose(_ -> latest(request.stream(), this::status));
   }

@@ -11,6 +11,7 @@ import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
@@ -65,6 +66,32 @@ final class Steps {
     if (stream.policy() != null) {
       policy.checkSucceeds(Policy.parse(stream.policy()));
     }
+    begin(policy);
+  }
+
+  /**
+   * Masks a drill's stream by the policy that the original now has, whatever came between. A drill
+   * has sealed nothing under the one that it replaces.
+   */
+  void mask(Policy policy) {
+    if (Restoring.find(tx) == null) {
+      throw conflict("is not in a drill. Use `shredlog policy apply` or `shredlog migrate run`.");
+    }
+    if (policy.text().equals(stream.policy())) {
+      return;
+    }
+    declare(ConsumerInfo.Reads.OPEN, false);
+    Migration migration = Migration.find(tx, stream.id());
+    if (migration == null) {
+      begin(policy);
+    } else if (migration.stage().isBefore(Stage.MARKING)) {
+      order(stream.amended(policy.text()), policy.text(), policy.text());
+    } else {
+      amend(policy);
+    }
+  }
+
+  private void begin(Policy policy) {
     StreamInfo migrating = stream.migratingTo(policy.text());
     order(migrating, policy.text(), policy.text());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
@@ -72,6 +99,9 @@ final class Steps {
   }
 
   void writers() {
+    if (Restoring.find(tx) != null) {
+      throw conflict("is in a drill, which seals nothing. Take over first.");
+    }
     Migration migration = after(Stage.ATTACHED);
     if (migration.stage() == Stage.ATTACHED) {
       save(migration.at(Stage.MARKING), "began the writers step");
