@@ -21,13 +21,17 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A real folder. */
+/**
+ * A real folder. The node halts if the folder is moved, deleted or unmounted: its files would seem
+ * to be gone, and it would report as destroyed what is whole elsewhere.
+ */
 public final class FolderDisk implements Disk {
   /** The JDK copies a heap buffer through a native one of its size, which each thread keeps. */
   static final int CHUNK_BYTES = 512 << 10;
@@ -41,12 +45,14 @@ public final class FolderDisk implements Disk {
   }
 
   private final Path root;
+  private final Object rootKey;
   private final Env.Halt halt;
   private volatile @Nullable Path unsyncedFolder;
 
   /** Over a folder that exists. */
   public FolderDisk(Path root, Env.Halt halt) {
     this.root = root.toAbsolutePath().normalize();
+    this.rootKey = reading(this::presentRootKey);
     this.halt = halt;
   }
 
@@ -74,6 +80,7 @@ public final class FolderDisk implements Disk {
       root.getFileSystem().provider().checkAccess(resolve(path));
       return true;
     } catch (NoSuchFileException _) {
+      requireSameRoot();
       return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -82,10 +89,9 @@ public final class FolderDisk implements Disk {
 
   @Override
   public List<String> list(String folder) {
-    return reading(() -> children(resolve(folder))).stream()
-        .map(child -> child.getFileName().toString())
-        .sorted()
-        .toList();
+    List<Path> children = reading(() -> children(resolve(folder)));
+    requireSameRoot();
+    return children.stream().map(child -> child.getFileName().toString()).sorted().toList();
   }
 
   @Override
@@ -101,6 +107,7 @@ public final class FolderDisk implements Disk {
   @Override
   public void delete(String path) {
     reading(() -> deleteTree(resolve(path)));
+    requireSameRoot();
   }
 
   @Override
@@ -122,6 +129,7 @@ public final class FolderDisk implements Disk {
 
   @Override
   public long freeBytes() {
+    requireSameRoot();
     return root.toFile().getUsableSpace();
   }
 
@@ -141,7 +149,26 @@ public final class FolderDisk implements Disk {
     if (!resolved.startsWith(root)) {
       throw new IllegalArgumentException("a path leaves the data folder");
     }
+    requireSameRoot();
     return resolved;
+  }
+
+  private void requireSameRoot() {
+    IOException cause;
+    try {
+      if (rootKey.equals(presentRootKey())) {
+        return;
+      }
+      cause = new IOException("another folder has its name");
+    } catch (IOException e) {
+      cause = e;
+    }
+    throw halt.now("The data folder " + root + " was moved or deleted, or can't be read", cause);
+  }
+
+  private Object presentRootKey() throws IOException {
+    return Objects.requireNonNullElse(
+        Files.readAttributes(root, BasicFileAttributes.class).fileKey(), root);
   }
 
   private static Path parent(Path path) {
@@ -154,10 +181,10 @@ public final class FolderDisk implements Disk {
       return;
     }
     synchronized (this) {
-      if (!Files.isDirectory(folder)) {
+      if (!Files.isDirectory(folder) && !folder.equals(root)) {
         createFolder(parent(folder));
         unsyncedFolder = folder;
-        Files.createDirectories(folder, PrivateFiles.FOLDER);
+        Files.createDirectory(folder, PrivateFiles.FOLDER);
         sync(parent(folder));
         unsyncedFolder = null;
       }
@@ -169,6 +196,7 @@ public final class FolderDisk implements Disk {
       PrivateFiles.syncFolder(folder);
     } catch (NoSuchFileException _) {
       // A folder that isn't there has no names to keep.
+      requireSameRoot();
     } catch (IOException e) {
       throw halt.now("A sync of " + folder + " failed", e);
     }
@@ -283,6 +311,7 @@ public final class FolderDisk implements Disk {
     public void sync() {
       try {
         channel.force(false);
+        requireSameRoot();
       } catch (ClosedChannelException e) {
         throw new UncheckedIOException(e);
       } catch (IOException e) {

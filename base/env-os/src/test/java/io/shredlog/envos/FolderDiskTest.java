@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -124,5 +125,31 @@ class FolderDiskTest {
 
   private static String mode(Path path) throws IOException {
     return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+
+  @Test
+  void aFolderThatIsMovedOrReplacedHaltsTheNodeAndIsNotMadeAgain(@TempDir Path parent)
+      throws IOException {
+    Path root = Files.createDirectory(parent.resolve("data"));
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    disk.replace("a/file", new byte[1]);
+    try (DiskFile open = disk.open("a/file")) {
+      List<ThrowingCallable> uses =
+          List.of(
+              () -> disk.exists("a/file"),
+              () -> disk.list("a"),
+              () -> disk.delete("a/file"),
+              () -> disk.syncFolder("a"),
+              () -> disk.replace("a/file", new byte[1]),
+              open::sync);
+
+      Files.move(root, parent.resolve("moved"));
+      uses.forEach(use -> assertThatThrownBy(use).hasMessageContaining("moved or deleted"));
+      assertThat(root).doesNotExist();
+
+      Files.createDirectory(root);
+      uses.forEach(use -> assertThatThrownBy(use).hasMessageContaining("moved or deleted"));
+      assertThat(root).isEmptyDirectory();
+    }
   }
 }

@@ -304,11 +304,11 @@ class BlockTest {
                       return new Event(2L * n, times[n], one.key(), one.value(), one.headers());
                     })));
 
-    assertThat(new BlockReader(block, _ -> false).firstAt(55, 0))
+    assertThat(new BlockReader(block, _ -> false).firstAt(time -> time >= 55, 0))
         .isEqualTo(new BlockReader.Stamp(4, 70));
-    assertThat(new BlockReader(block, _ -> false).firstAt(55, 5))
+    assertThat(new BlockReader(block, _ -> false).firstAt(time -> time >= 55, 5))
         .isEqualTo(new BlockReader.Stamp(6, 60));
-    assertThat(new BlockReader(block, _ -> false).firstAt(91, 0)).isNull();
+    assertThat(new BlockReader(block, _ -> false).firstAt(time -> time >= 91, 0)).isNull();
   }
 
   /** Checksums find damage first. Behind them, the reader must still stop cleanly. */

@@ -208,6 +208,7 @@ public final class ClusterMember {
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
     var hosting = new ReplicaKeeper(env, groups, metadata);
+    health.countLackingBy(hosting::lacking);
     hosting.register(
         GroupKind.CONTROLLER,
         (_, _) -> (foundingController != null ? foundingController : openController())::replica);

@@ -32,6 +32,14 @@ public interface Hosting {
       return replica().delete();
     }
 
+    /**
+     * Whether nothing is lacking here that the log's progress does not show. The cluster is not
+     * healthy otherwise. Any thread may ask, every second.
+     */
+    default boolean isWhole() {
+      return true;
+    }
+
     /** Asked on the leader before a learner is promoted: has it all that lies outside the log? */
     default CompletableFuture<Boolean> mayPromote(NodeId learner) {
       return CompletableFuture.completedFuture(true);

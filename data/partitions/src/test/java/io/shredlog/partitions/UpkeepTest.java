@@ -11,6 +11,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -217,5 +222,56 @@ class UpkeepTest {
 
     log.world.runFor(Duration.ofSeconds(20));
     assertThat(log.onAnyDisk("Secret")).isFalse();
+  }
+
+  @Test
+  void anUndatedEventAmongOldOnesStaysUntilItHasBeenHereForThePeriod() {
+    var log = LogWorld.plaintext(1);
+    Stream.of(MANY).forEach(value -> log.offer(batchOf(at(0, 1000, value))));
+    log.offer(batchOf(at(0, 1000, order("old")), at(1, -1, order("undated"))));
+    Stream.of(MANY).forEach(value -> log.offer(batchOf(at(0, 1000, value))));
+
+    retainFor(log, log.leader(), 60_000);
+    log.world.runFor(Duration.ofSeconds(30));
+    assertThat(log.replica(log.leader()).state().startOffset()).isBetween(1L, 61L);
+
+    log.world.runFor(Duration.ofSeconds(100));
+    assertThat(log.onAnyDisk("Secret")).isFalse();
+  }
+
+  @Test
+  void aLeaderThatHearsNothingOfTheControllerDeletesNothingByALiftedRetention() {
+    var log = LogWorld.retaining(30_000, 0);
+    log.world.runFor(Duration.ofSeconds(10));
+    int leader = log.leader();
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    log.offer(batchOf(at(0, now, order("ada"))));
+    int controller = log.follower();
+    var group = log.cluster.context(leader).groups().find(GroupKind.CONTROLLER.group(0));
+    if (group.orElseThrow().status().leading()) {
+      log.world.await(group.orElseThrow().transferLeadership(new NodeId(controller)));
+    }
+    log.world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                (from.value() == leader || to.value() == leader) && method.startsWith("metadata.")
+                    ? null
+                    : Duration.ZERO);
+    log.world.runFor(Duration.ofSeconds(10));
+
+    retainFor(log, controller, 0);
+    log.world.runFor(Duration.ofSeconds(40));
+    assertThat(
+            StreamInfo.require(log.cluster.context(leader).metadata().image(), "orders")
+                .retentionMillis())
+        .isEqualTo(30_000);
+    assertThat(log.leader()).isEqualTo(leader);
+    assertThat(log.replica(leader).state().startOffset()).isZero();
+  }
+
+  private static void retainFor(LogWorld log, int through, long millis) {
+    var change = new Streams.Alteration("orders", null, millis, null, null, true);
+    log.world.await(log.cluster.context(through).admin().call("admin", StreamRoutes.ALTER, change));
   }
 }

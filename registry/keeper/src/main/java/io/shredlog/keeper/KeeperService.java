@@ -60,6 +60,7 @@ public final class KeeperService {
             (placement, foundedHere) ->
                 new HostedLedger(
                     machine,
+                    custodian,
                     node.groups()
                         .open(
                             GroupSpec.of(LEDGER, placement.founders(), foundedHere, machine)
@@ -83,7 +84,13 @@ public final class KeeperService {
         .toList();
   }
 
-  private record HostedLedger(LedgerMachine machine, Replica<?> replica) implements Hosting.Hosted {
+  private record HostedLedger(LedgerMachine machine, ShareHolder custodian, Replica<?> replica)
+      implements Hosting.Hosted {
+    @Override
+    public boolean isWhole() {
+      return custodian.holdsLatest();
+    }
+
     @Override
     public CompletableFuture<Boolean> mayRemove(List<NodeId> leaving) {
       return machine.canDoWithout(leaving);

@@ -12,6 +12,7 @@ import io.shredlog.node.Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -57,14 +58,28 @@ record LocalProcess(ClusterFolder files, NodeInfo node, Process process, Path st
 
   /** Goes by the command line, since a pid file may be gone, or name a process that isn't ours. */
   static Optional<ProcessHandle> find(ClusterFolder files, NodeInfo node) {
-    String config = files.configFile(node.name()).toString();
+    Path config = files.configFile(node.name());
     Predicate<ProcessHandle> runsIt =
-        process -> arguments(process).containsAll(List.of("node", "run", config));
+        process -> {
+          List<String> words = arguments(process);
+          return words.containsAll(List.of("node", "run"))
+              && words.stream().anyMatch(word -> names(word, config));
+        };
     // A script that started the node by hand has the same arguments.
     return ProcessHandle.allProcesses()
         .filter(runsIt)
         .filter(process -> !isScriptFor(process, runsIt))
         .findAny();
+  }
+
+  /** The folder may be reached by several paths, through links. */
+  private static boolean names(String word, Path file) {
+    try {
+      Path named = Path.of(word);
+      return named.isAbsolute() && Files.isSameFile(named, file);
+    } catch (IOException | InvalidPathException _) {
+      return false;
+    }
   }
 
   private static boolean isScriptFor(ProcessHandle process, Predicate<ProcessHandle> runsIt) {

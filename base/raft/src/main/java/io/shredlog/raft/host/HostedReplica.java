@@ -69,6 +69,9 @@ final class HostedReplica<R> implements Replica<R> {
   private final boolean endedInDoubt;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
+  // The host lists a replica before its first step has run, and a message may be ahead of that
+  // step.
+  private boolean started;
   private boolean eraKnown;
   private boolean appendQueued;
   private long handOverAtNanos = Long.MIN_VALUE;
@@ -110,6 +113,7 @@ final class HostedReplica<R> implements Replica<R> {
           }
           machine.attach(this);
           snapshots.restore();
+          started = true;
         });
     counter
         .era(oneOfMany)
@@ -147,14 +151,14 @@ final class HostedReplica<R> implements Replica<R> {
 
   /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    if (!(message instanceof Message.VoteRequest) || mayVote()) {
+    if (started && (!(message instanceof Message.VoteRequest) || mayVote())) {
       executor.run(() -> core.receive(from, message));
     }
   }
 
   /** Called on the loop. */
   void noteCommitted(CommitMarks marks) {
-    if (!executor.isClosed()) {
+    if (started && !executor.isClosed()) {
       marks.set(id().name(), core.committedEntries().latest());
     }
   }

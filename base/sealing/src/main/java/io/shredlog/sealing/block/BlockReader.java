@@ -11,6 +11,7 @@ import io.shredlog.sealing.cipher.Gcm;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,11 +95,11 @@ public final class BlockReader {
     }
   }
 
-  /** The first event from an offset on that is no older than a time, if there is one. */
-  public @Nullable Stamp firstAt(long time, long from) {
+  /** The first event from an offset on whose timestamp passes a test, if there is one. */
+  public @Nullable Stamp firstAt(LongPredicate time, long from) {
     unpack();
     while (next()) {
-      if (offset >= from && timestamp >= time) {
+      if (offset >= from && time.test(timestamp)) {
         return new Stamp(offset, timestamp);
       }
     }

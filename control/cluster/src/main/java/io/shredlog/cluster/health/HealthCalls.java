@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
 public final class HealthCalls {
   /**
-   * One node's word. A group that it leads is {@code lagging} if a member is not in sync.
+   * One node's word. A group that it leads is {@code lagging} if a member is not in sync, and so is
+   * a replica here that is not open or not whole.
    *
    * @param release the one that it runs. Those before 0.3.0 name none.
    */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,8 @@ public final class HealthReporter implements Alarms {
 
   private List<Lead> leads = List.of();
   private long reportDueNanos;
+  // A node that has yet to host anything lacks all of it.
+  private volatile LongSupplier lacking = () -> 1;
 
   public HealthReporter(
       Env env, GroupHost groups, Metadata metadata, Leaders leaders, int partitionCapacity) {
@@ -61,6 +64,11 @@ public final class HealthReporter implements Alarms {
     this.leaders = leaders;
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
+  }
+
+  /** Says how to count the replicas that lack something which their logs don't show. */
+  public void countLackingBy(LongSupplier count) {
+    lacking = count;
   }
 
   @Override
@@ -147,7 +155,7 @@ public final class HealthReporter implements Alarms {
             own(),
             env.disk().freeBytes(),
             env.disk().totalBytes(),
-            (int) lagging,
+            (int) (lagging + lacking.getAsLong()),
             sizes.latest(),
             led,
             partitionCapacity,

@@ -59,7 +59,8 @@ public final class StatusRoutes {
 
   /**
    * It is {@code ready} when every group has a leader, and {@code healthy} when also every node is
-   * up and every replica in sync. Its {@code version} is the release whose formats it writes.
+   * up, every replica in sync and whole, and the root on every keeper. Its {@code version} is the
+   * release whose formats it writes.
    */
   public record ClusterStatus(
       String clusterId,

@@ -22,9 +22,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
 /** Opens and deletes a node's replicas, one pass at a time, until they match the placements. */
@@ -43,7 +43,8 @@ public final class ReplicaKeeper implements Hosting {
   private final Metadata metadata;
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
-      new TreeMap<>(Comparator.comparing(GroupId::name));
+      new ConcurrentSkipListMap<>(Comparator.comparing(GroupId::name));
+  private volatile int unopened;
   private long placementsSeen;
   private boolean opening;
   private boolean openAgain;
@@ -67,6 +68,11 @@ public final class ReplicaKeeper implements Hosting {
           openAgain = true;
           proceed();
         });
+  }
+
+  /** How many replicas are being opened, or are not whole. Any thread may ask. */
+  public long lacking() {
+    return unopened + open.values().stream().filter(each -> !each.hosted().isWhole()).count();
   }
 
   private void imageChanged(Image image) {
@@ -99,6 +105,7 @@ public final class ReplicaKeeper implements Hosting {
           openMissing(),
           _ -> {
             opening = false;
+            unopened = 0;
             proceed();
           },
           error -> {
@@ -135,6 +142,7 @@ public final class ReplicaKeeper implements Hosting {
             .filter(p -> factories.containsKey(p.kind()) && !open.containsKey(p.group()))
             .sorted(Comparator.comparing(Placement::kind))
             .toList();
+    unopened = missing.size();
     // Partitions come last, and give way to whatever has been placed or registered meanwhile.
     return inTurns(
         missing, p -> openAgain && p.kind() == GroupKind.PARTITION ? Futures.done() : open(p));

@@ -63,6 +63,7 @@ public final class LocalPartition implements Partition {
   private @Nullable Trimmer trimmer;
 
   private volatile long leasedEnd;
+  private long loadedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
   private CompletableFuture<Void> compaction = Futures.done();
 
@@ -289,12 +290,22 @@ public final class LocalPartition implements Partition {
     return repair.serve(wanted, appliedIndex());
   }
 
+  /** Whether a file is known to be damaged, and has not been mended. */
+  boolean isDamaged() {
+    return repair.isPending();
+  }
+
   long appliedIndex() {
     return machine.applied().index();
   }
 
   boolean hasLogThrough(long index) {
     return appliedIndex() >= index && log.lastIndex() >= index;
+  }
+
+  /** Where the last load that this process applied ends. Call it on the replica's loop. */
+  long loadedEnd() {
+    return loadedEnd;
   }
 
   SegmentLog log() {
@@ -343,6 +354,9 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void committed(EventsEntry events) {
+      if (events.loaded()) {
+        loadedEnd = events.endOffset();
+      }
       if (host.keys.leased()) {
         leasedEnd = events.endOffset();
       }
@@ -371,7 +385,13 @@ public final class LocalPartition implements Partition {
               () -> LostOffsets.marked(host.node.metadata().image(), streamId));
       trimmer =
           new Trimmer(
-              env, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
+              host.node.metadata(),
+              env,
+              LocalPartition.this,
+              machine,
+              leader,
+              host.holds,
+              host.layout.segmentBytes());
       sequencer = leader;
       host.onEvents.run();
     }

@@ -71,6 +71,10 @@ final class Repair {
     }
   }
 
+  boolean isPending() {
+    return damaged.get() != 0;
+  }
+
   /** Starts or retries a repair, if one is needed. */
   synchronized void tick() {
     long index = damaged.get();

@@ -172,8 +172,7 @@ public final class Replicas {
     var partition = new LocalPartition(this, placement, stream);
     partition.open(histories, foundedOnThisDisk);
     open.put(key, partition);
-    Timer upkeep = partition.replica().loop().every(Duration.ofSeconds(1), () -> tick(partition));
-    return new Hosted(key, partition, upkeep);
+    return new Hosted(key, partition);
   }
 
   private void tick(LocalPartition partition) {
@@ -184,12 +183,28 @@ public final class Replicas {
   private final class Hosted implements Hosting.Hosted {
     private final Key key;
     private final LocalPartition partition;
+    private final HistoryWatch history;
     private final Timer upkeep;
 
-    Hosted(Key key, LocalPartition partition, Timer upkeep) {
+    Hosted(Key key, LocalPartition partition) {
       this.key = key;
       this.partition = partition;
-      this.upkeep = upkeep;
+      history = new HistoryWatch(partition, this::isComplete);
+      upkeep =
+          partition
+              .replica()
+              .loop()
+              .every(
+                  Duration.ofSeconds(1),
+                  () -> {
+                    tick(partition);
+                    history.tick();
+                  });
+    }
+
+    @Override
+    public boolean isWhole() {
+      return history.isWhole() && !partition.isDamaged();
     }
 
     @Override

@@ -13,37 +13,64 @@ import java.util.Optional;
 
 /**
  * Decides how much of a partition has outlived its stream's retention. It drops whole files. One
- * with no timestamp, or one far in the future, goes by how long it has been here instead.
+ * with an event that has no timestamp, or one far in the future, goes by how long it has been here
+ * instead.
  */
 final class Retention {
   private final OffsetAge age = new OffsetAge();
+  private final UndatedEvents undated;
+
+  Retention(UndatedEvents undated) {
+    this.undated = undated;
+  }
 
   /** The trim that is due, if any. */
   Optional<Control.Trim> due(
       StreamInfo stream, Applied applied, List<Span> files, PartitionHistory history, Clock clock) {
     PartitionState state = applied.state();
-    long cutoff = Layout.NONE;
-    long future = clock.epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
-    long aged = 0;
-    if (stream.retentionMillis() > 0) {
-      cutoff = clock.epochMillis() - stream.retentionMillis();
-      Duration period = Duration.ofMillis(stream.retentionMillis());
-      aged = age.olderThan(period, clock.nanos(), state.endOffset());
-    } else if (stream.retentionBytes() == 0 && !applied.trimOwed()) {
-      return Optional.empty();
+    undated.noteRefused(stream.retentionMillis() > 0);
+    if (stream.retentionMillis() <= 0) {
+      return stream.retentionBytes() == 0 && !applied.trimOwed()
+          ? Optional.empty()
+          : due(stream, applied, files, history, Expiry.NEVER);
     }
+    long cutoff = clock.epochMillis() - stream.retentionMillis();
+    long future = clock.epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
+    Duration period = Duration.ofMillis(stream.retentionMillis());
+    long aged = age.olderThan(period, clock.nanos(), state.endOffset());
+    return due(stream, applied, files, history, new Expiry(cutoff, future, aged, Long.MAX_VALUE))
+        .map(wanted -> undated.datedThrough(Math.max(aged, state.expiredOffset()), wanted.offset()))
+        .flatMap(
+            dated -> due(stream, applied, files, history, new Expiry(cutoff, future, aged, dated)));
+  }
+
+  /**
+   * What has expired by time.
+   *
+   * @param cutoff earlier timestamps are too old
+   * @param future later ones are not believed
+   * @param aged the events before this offset have been here for the period
+   * @param limit nothing from this offset on has expired
+   */
+  private record Expiry(long cutoff, long future, long aged, long limit) {
+    static final Expiry NEVER = new Expiry(Layout.NONE, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+  }
+
+  private static Optional<Control.Trim> due(
+      StreamInfo stream,
+      Applied applied,
+      List<Span> files,
+      PartitionHistory history,
+      Expiry expiry) {
+    PartitionState state = applied.state();
     long limit = stream.retentionBytes() > 0 ? stream.retentionBytes() : Long.MAX_VALUE;
     long marker = state.marker(state.generation());
     long offset = state.expiredOffset();
-    if (offset < marker && cutoff != Layout.NONE) {
-      long unexpired = history.offsetNear(state.generation(), cutoff);
-      boolean misdated = unexpired == history.offsetNear(state.generation(), future);
-      boolean undated = history.offsetNear(state.generation(), 0) > offset;
-      if (misdated && aged >= marker) {
-        offset = marker;
-      } else if (!undated || aged >= marker) {
-        offset = Math.clamp(unexpired, offset, marker);
-      }
+    if (offset < marker && expiry.cutoff != Layout.NONE) {
+      long unexpired = history.offsetNear(state.generation(), expiry.cutoff);
+      boolean misdated = unexpired == history.offsetNear(state.generation(), expiry.future);
+      long reach = misdated && expiry.aged >= marker ? marker : unexpired;
+      offset = Math.clamp(Math.min(reach, expiry.limit), offset, marker);
     }
     long index = applied.keepFrom();
     long bytes =
@@ -52,9 +79,9 @@ final class Retention {
     for (Span file : files) {
       bytes -= file.bytes() - keptBytes(applied, file);
       boolean misdated =
-          file.maxTime() > future || (file.maxTime() < 0 && file.endOffset() > offset);
-      boolean old = misdated ? file.endOffset() <= aged : file.maxTime() < cutoff;
-      boolean expired = offset >= marker && old;
+          file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > offset);
+      boolean old = misdated ? file.endOffset() <= expiry.aged : file.maxTime() < expiry.cutoff;
+      boolean expired = offset >= marker && old && file.endOffset() <= expiry.limit;
       if (file.lastIndex() > applied.index() || !(expired || bytes >= limit)) {
         break;
       }

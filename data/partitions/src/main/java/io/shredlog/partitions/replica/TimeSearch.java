@@ -13,6 +13,7 @@ import io.shredlog.records.RecordStream;
 import io.shredlog.sealing.block.BlockReader;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the first event at or after a time. Times need not rise, so it looks inside batches. */
@@ -91,7 +92,9 @@ final class TimeSearch {
   private CompletableFuture<FoundOffset> within(StoredPage page, long start) {
     for (StoredBatch batch : page.batches()) {
       FoundOffset found =
-          BatchHeader.maxTimestamp(batch.bytes()) < timestamp ? null : within(batch.bytes(), start);
+          BatchHeader.maxTimestamp(batch.bytes()) < timestamp
+              ? null
+              : within(batch.bytes(), start, time -> time >= timestamp);
       if (found != null) {
         return CompletableFuture.completedFuture(found);
       }
@@ -99,14 +102,15 @@ final class TimeSearch {
     return from(page.endOffset());
   }
 
-  private @Nullable FoundOffset within(ByteBuffer batch, long start) {
+  /** A batch's first event from an offset on whose timestamp passes a test. */
+  static @Nullable FoundOffset within(ByteBuffer batch, long start, LongPredicate time) {
     if (BlockBatch.isBlock(batch)) {
-      BlockReader.Stamp first = new BlockReader(batch, _ -> false).firstAt(timestamp, start);
+      BlockReader.Stamp first = new BlockReader(batch, _ -> false).firstAt(time, start);
       return first == null ? null : new FoundOffset(Outcome.OK, first.offset(), first.timestamp());
     }
     try (var records = new RecordStream(batch)) {
       while (records.next()) {
-        if (records.offset() >= start && records.timestamp() >= timestamp) {
+        if (records.offset() >= start && time.test(records.timestamp())) {
           return new FoundOffset(Outcome.OK, records.offset(), records.timestamp());
         }
       }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ final class Trimmer {
   private static final int REST_PER_WORK = 2;
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private final Metadata metadata;
   private final Env env;
   private final LocalPartition partition;
   private final PartitionMachine machine;
@@ -39,7 +42,7 @@ final class Trimmer {
   /** New held events join a copy that is smaller than this, so that copies stay few. */
   private final long smallCopyBytes;
 
-  private final Retention retention = new Retention();
+  private final Retention retention;
 
   /** Every kept event is one of these people's, if that is known. */
   private @Nullable Map<KeyId, List<String>> keptFor;
@@ -51,6 +54,7 @@ final class Trimmer {
   private long restNanos;
 
   Trimmer(
+      Metadata metadata,
       Env env,
       LocalPartition partition,
       PartitionMachine machine,
@@ -58,7 +62,9 @@ final class Trimmer {
       LegalHolds holds,
       long segmentBytes) {
     smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, segmentBytes / 8);
+    this.metadata = metadata;
     this.env = env;
+    retention = new Retention(new UndatedEvents(partition, env.threads().bulk()));
     this.partition = partition;
     this.machine = machine;
     this.sequencer = sequencer;
@@ -84,7 +90,12 @@ final class Trimmer {
     Optional<Control.Trim> due =
         retention.due(stream, applied, partition.log().spans(), partition.history(), env.clock());
     if (applied.state().policy() == null) {
-      due.ifPresent(sequencer::propose);
+      due.ifPresent(
+          trim ->
+              lastPass =
+                  confirm(stream)
+                      .thenComposeAsync(_ -> sequencer.propose(trim), loop)
+                      .whenCompleteAsync((_, error) -> end(began, error), loop));
     } else if (due.isPresent()
         || (!applied.kept().isEmpty() && began - endedAtNanos >= LOOK_FOR_RELEASES_NANOS)) {
       lastPass =
@@ -93,7 +104,12 @@ final class Trimmer {
               .thenComposeAsync(
                   held ->
                       canKeep || held.people().isEmpty()
-                          ? new Pass(held.people(), applied.state()).run(due).thenAccept(_ -> {})
+                          ? new Pass(
+                                  held.people(),
+                                  applied.state(),
+                                  due.isEmpty() ? Futures::done : () -> confirm(stream))
+                              .run(due)
+                              .thenAccept(_ -> {})
                           : Futures.done(),
                   loop)
               .whenCompleteAsync((_, error) -> end(began, error), loop);
@@ -124,7 +140,23 @@ final class Trimmer {
           ? Futures.done()
           : sequencer.propose(trim.get()).thenAccept(after -> requireSame(after, 0));
     }
-    return new Pass(held.people(), state).run(trim);
+    return new Pass(held.people(), state, Futures::done).run(trim);
+  }
+
+  /** Fails unless the retention is still the same: this node's metadata may be of any age. */
+  private CompletableFuture<Void> confirm(StreamInfo believed) {
+    return metadata
+        .latest()
+        .thenAccept(
+            image -> {
+              StreamInfo stream = StreamInfo.withId(image, believed.id());
+              if (stream == null
+                  || stream.migrating()
+                  || stream.retentionMillis() != believed.retentionMillis()
+                  || stream.retentionBytes() != believed.retentionBytes()) {
+                throw Refusal.unavailable("The stream's retention has changed.");
+              }
+            });
   }
 
   private static void requireSame(PartitionState state, int generation) {
@@ -146,8 +178,13 @@ final class Trimmer {
   private final class Pass {
     private final Map<KeyId, List<String>> held;
     private final int generation;
+    private final Supplier<CompletableFuture<Void>> stillDue;
 
-    Pass(Map<KeyId, List<String>> held, PartitionState state) {
+    Pass(
+        Map<KeyId, List<String>> held,
+        PartitionState state,
+        Supplier<CompletableFuture<Void>> stillDue) {
+      this.stillDue = stillDue;
       this.held = held;
       generation = state.oldestGeneration();
     }
@@ -214,8 +251,9 @@ final class Trimmer {
 
     /** Proposes a command, unless the holds have changed or a migration has begun. */
     private CompletableFuture<Void> propose(Control command) {
-      return holds
-          .recent()
+      return stillDue
+          .get()
+          .thenCompose(_ -> holds.recent())
           .thenComposeAsync(
               now -> {
                 if (!holds.isGood(now) || !held.keySet().containsAll(now.people().keySet())) {

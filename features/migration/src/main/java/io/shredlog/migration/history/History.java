@@ -230,6 +230,15 @@ public final class History implements PartitionHistory {
     rangeFiles().close();
   }
 
+  void raiseMissing(Refusal why) {
+    String where = partition.id() + " on " + node.self().name();
+    String message =
+        "A file of the new stream (%s) is missing, and can't be fetched from any peer. Start the other replicas, and empty no disk. The last try said: %s"
+            .formatted(where, why.getMessage());
+    node.alarms()
+        .raise(Alarm.of("missing-range", message).onStream(partition.id().stream()).about(where));
+  }
+
   private void raiseDamage(String fileName) {
     String where = partition.id() + " on " + node.self().name();
     String message =

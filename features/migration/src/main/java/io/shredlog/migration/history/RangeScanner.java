@@ -1,5 +1,7 @@
 package io.shredlog.migration.history;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -9,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,6 +31,7 @@ public final class RangeScanner {
   private static final Logger LOG = LoggerFactory.getLogger(RangeScanner.class);
   private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(30);
   private static final Duration TICK = Duration.ofSeconds(1);
+  private static final Duration ALARM_AFTER = Duration.ofSeconds(20);
   private static final long USUAL_BYTES_PER_SECOND = 8 << 20;
   private static final int FETCHES_AT_ONCE = 4;
   private static final int FILES_PER_TICK = 2000;
@@ -39,6 +44,7 @@ public final class RangeScanner {
   private final Histories histories;
   private final RangeTransfer shipping;
   private final Predicate<History> retiring;
+  private final Map<RangeRef, Long> failingSinceNanos = new ConcurrentHashMap<>();
 
   /** Bytes that may be read now. It goes negative after a file larger than a tick's share. */
   private long allowanceBytes;
@@ -82,6 +88,7 @@ public final class RangeScanner {
     histories.all().forEach(History::sweep);
     List<Held> missing =
         held().stream().filter(held -> !held.history.rangeFiles().has(held.file)).toList();
+    failingSinceNanos.keySet().retainAll(missing.stream().map(Held::file).collect(toSet()));
     return Repeat.forEach(loop, FETCHES_AT_ONCE, missing, this::fetch);
   }
 
@@ -91,6 +98,11 @@ public final class RangeScanner {
         .exceptionally(
             error -> {
               LOG.debug("Could not fetch {}: {}", held.file.fileName(), error.toString());
+              long now = env.clock().nanos();
+              if (now - failingSinceNanos.computeIfAbsent(held.file, _ -> now)
+                  > ALARM_AFTER.toNanos()) {
+                held.history.raiseMissing(Refusal.of(error));
+              }
               return null;
             });
   }

@@ -45,6 +45,7 @@ public final class ShareHolder {
   // Settling is not among them: destruction never waits for a transfer.
   private CompletableFuture<Void> lastJob = Futures.done();
   private int jobsWaiting;
+  private volatile boolean holdsLatest;
 
   /** Blocks on the disk, then serves the keepers that the supplier names, and no other node. */
   public ShareHolder(Env env, DiskId diskId, Supplier<List<NodeId>> keepers) {
@@ -75,6 +76,11 @@ public final class ShareHolder {
     return vault;
   }
 
+  /** Whether this keeper could help to open the root that a leader last told this process of. */
+  public boolean holdsLatest() {
+    return holdsLatest;
+  }
+
   /** Completes once this keeper holds every page that a root reaches. */
   public CompletableFuture<Void> gather(Root root) {
     return enqueue(() -> fetchMissing(root.top(), keepers.get()));
@@ -103,6 +109,7 @@ public final class ShareHolder {
       vault.settle(root);
       holdsRoot = vault.holds(root) && pages.seemsWhole(root.top());
     }
+    holdsLatest = holdsRoot;
     return new Settled(
         diskId, vault.settledGeneration(), holdsRoot, pages.bytes(), Release.CURRENT);
   }
