@@ -1,5 +1,8 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.kafka.Guard;
+import org.apache.kafka.common.internals.Plugin;
+import org.apache.kafka.server.authorizer.Authorizer;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -50,7 +53,9 @@ public final class EmbeddedCoordinator implements AutoCloseable {
           "group.coordinator.threads", 1,
           "group.initial.rebalance.delay.ms", 300,
           // A consumer may sleep through a whole migration, and must wake at its offset.
-          "offsets.retention.minutes", Integer.MAX_VALUE);
+          "offsets.retention.minutes", Integer.MAX_VALUE,
+          // A pattern also gains a stream when its user is granted one.
+          "group.consumer.regex.refresh.interval.ms", 10_000);
 
   private final ShardLogs logs = new ShardLogs();
   private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
@@ -64,14 +69,14 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   private long topicsVersion = -1;
 
   /** Starts the coordinator, and hosts the shards that are placed on this node. */
-  public EmbeddedCoordinator(NodeContext node) {
+  public EmbeddedCoordinator(NodeContext node, Guard guard) {
     var config = GroupCoordinatorConfig.fromProps(SETTINGS);
     var metrics = new Metrics();
     kafka =
         new GroupCoordinatorService.Builder(node.self().id().value(), config)
             .withWriter(logs)
             .withLoader(logs)
-            .withTime(Time.SYSTEM)
+            .withTime(new SteadyTime())
             .withTimer(new SystemTimerReaper("group-reaper", new SystemTimer("groups")))
             .withCoordinatorRuntimeMetrics(new GroupCoordinatorRuntimeMetrics(metrics))
             .withGroupCoordinatorMetrics(
@@ -79,7 +84,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
             .withGroupConfigManager(
                 new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of())))
             .withPersister(new NoOpStatePersister())
-            .withAuthorizerPlugin(Optional.empty())
+            .withAuthorizerPlugin(Optional.of(Plugin.<Authorizer>wrapInstance(new GrantAuthorizer(guard), metrics, "grants")))
             .withPartitionMetadataClient(new NoShareGroups())
             .build();
     kafka.startup(node.settings()::groupShards);
@@ -125,7 +130,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   private synchronized void showTopics(Image image) {
     long version = image.versionOf(StreamInfo.TABLE);
-    if (closed || version <= topicsVersion) {
+    if (closed || version == topicsVersion) {
       return;
     }
     topicsVersion = version;

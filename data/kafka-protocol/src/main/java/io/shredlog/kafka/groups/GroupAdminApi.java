@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import java.util.function.Predicate;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.env.Futures;
@@ -78,7 +79,22 @@ public final class GroupAdminApi {
                 new ConsumerGroupDescribeResponseData.DescribedGroup()
                     .setGroupId(group)
                     .setErrorCode(error.code()))
-        .thenApply(new ConsumerGroupDescribeResponseData()::setGroups);
+        .thenApply(
+            groups -> {
+              groups.forEach(group -> group.members().forEach(one -> hideStreams(request, one)));
+              return new ConsumerGroupDescribeResponseData().setGroups(groups);
+            });
+  }
+
+  private void hideStreams(Request<?> request, ConsumerGroupDescribeResponseData.Member member) {
+    Predicate<String> visible = stream -> gate.guard().maySee(request, stream);
+    member.setSubscribedTopicNames(member.subscribedTopicNames().stream().filter(visible).toList());
+    for (var assignment : List.of(member.assignment(), member.targetAssignment())) {
+      assignment.setTopicPartitions(
+          assignment.topicPartitions().stream()
+              .filter(topic -> visible.test(topic.topicName()))
+              .toList());
+    }
   }
 
   private CompletableFuture<ApiMessage> delete(Request<DeleteGroupsRequest> request) {

@@ -1,5 +1,10 @@
 package io.shredlog.kafka.groups;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.errors.RetriableException;
+import io.shredlog.kafka.Directions;
+import io.shredlog.kafka.wire.Reply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -42,7 +47,7 @@ public final class MembershipApi {
 
   public List<Api<?>> apis() {
     return List.of(
-        Api.of(ApiKeys.FIND_COORDINATOR, 0, 4, FindCoordinatorRequest.class, this::find),
+        new Api<>(ApiKeys.FIND_COORDINATOR, 0, 4, FindCoordinatorRequest.class, this::find),
         Api.of(ApiKeys.JOIN_GROUP, 0, 9, JoinGroupRequest.class, this::join),
         Api.of(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequest.class, this::sync),
         Api.of(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequest.class, this::heartbeat),
@@ -55,26 +60,28 @@ public final class MembershipApi {
             this::consumerHeartbeat));
   }
 
-  private CompletableFuture<ApiMessage> find(Request<FindCoordinatorRequest> request) {
+  private CompletableFuture<Reply> find(Request<FindCoordinatorRequest> request) {
     var data = request.body().data();
     boolean batched = request.requestVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION;
     List<String> keys = batched ? data.coordinatorKeys() : List.of(data.key());
     return node.leaders()
         .locate(keys.stream().map(this::shardOf).distinct().toList())
-        .thenApply(
+        .thenCompose(
             leaders -> {
               var found = keys.stream().map(key -> find(request, key, leaders)).toList();
               var response = new FindCoordinatorResponseData();
               if (batched) {
-                return response.setCoordinators(found);
-              }
+                response.setCoordinators(found);
+              } else {
               var only = found.getFirst();
-              return response
+              response
                   .setErrorCode(only.errorCode())
                   .setErrorMessage(only.errorMessage())
                   .setNodeId(only.nodeId())
                   .setHost(only.host())
                   .setPort(only.port());
+              }
+              return Directions.give(node, response, !keys.isEmpty() && leaders.isEmpty());
             });
   }
 
@@ -145,6 +152,46 @@ public final class MembershipApi {
       return completedFuture(
           request.refuse(gate.guard().denial(Errors.TOPIC_AUTHORIZATION_FAILED)));
     }
-    return gate.pass(request, data.groupId(), () -> kafka.consumerGroupHeartbeat(request, data));
+    String pattern = data.subscribedTopicRegex();
+    if (pattern != null && !Patterns.isAffordable(pattern)) {
+      return completedFuture(
+          new ConsumerGroupHeartbeatResponseData()
+              .setErrorCode(Errors.INVALID_REGULAR_EXPRESSION.code())
+              .setErrorMessage(Patterns.TOO_COSTLY));
+    }
+    return gate.pass(
+        request,
+        data.groupId(),
+        () ->
+            kafka
+                .consumerGroupHeartbeat(request, data)
+                .thenCompose(reply -> rejoinIfItsOwnRival(request, reply)));
+  }
+
+  /**
+   * A static member that never heard that it had joined is refused in favour of itself. It leaves,
+   * which the coordinator allows only to the member that has the instance, and joins again.
+   */
+  private CompletableFuture<ConsumerGroupHeartbeatResponseData> rejoinIfItsOwnRival(
+      Request<ConsumerGroupHeartbeatRequest> request, ConsumerGroupHeartbeatResponseData reply) {
+    if (reply.errorCode() != Errors.UNRELEASED_INSTANCE_ID.code()) {
+      return completedFuture(reply);
+    }
+    var join = request.body().data();
+    var leave =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(join.groupId())
+            .setMemberId(join.memberId())
+            .setInstanceId(join.instanceId())
+            .setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH);
+    return kafka
+        .consumerGroupHeartbeat(request, leave)
+        .thenCompose(
+            left -> {
+              Errors error = Errors.forCode(left.errorCode());
+              return error == Errors.NONE
+                  ? kafka.consumerGroupHeartbeat(request, join)
+                  : completedFuture(error.exception() instanceof RetriableException ? left : reply);
+            });
   }
 }

@@ -1,5 +1,11 @@
 package io.shredlog.kafka.groups;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.shredlog.kafka.wire.Reply;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.Grant;
@@ -34,6 +40,9 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
  * stored with its stream's id, so that a later stream of the same name doesn't inherit it.
  */
 public final class OffsetsApi {
+  /** An id that no stream has. To the coordinator, zero would match any. */
+  private static final Uuid NO_STREAM = Uuid.ONE_UUID;
+
   private final NodeContext node;
   private final Guard guard;
   private final GroupGate gate;
@@ -51,7 +60,7 @@ public final class OffsetsApi {
   public List<Api<?>> apis() {
     return List.of(
         Api.of(ApiKeys.OFFSET_COMMIT, 1, 9, OffsetCommitRequest.class, this::commit),
-        Api.of(ApiKeys.OFFSET_FETCH, 1, 9, OffsetFetchRequest.class, this::fetch),
+        new Api<>(ApiKeys.OFFSET_FETCH, 1, 9, OffsetFetchRequest.class, this::fetch),
         Api.of(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequest.class, this::delete));
   }
 
@@ -62,7 +71,10 @@ public final class OffsetsApi {
         data.groupId(),
         () -> {
           OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(false);
-          var allowed = data.duplicate().setTopics(sift(request, response));
+          var allowed =
+              data.duplicate()
+                  .setTopics(sift(request, response))
+                  .setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME);
           if (allowed.topics().isEmpty()) {
             return CompletableFuture.completedFuture(response.build().data());
           }
@@ -105,30 +117,94 @@ public final class OffsetsApi {
     return guard.allows(request, Grant.READ, stream) || guard.allows(request, Grant.ADMIN, null);
   }
 
-  private CompletableFuture<ApiMessage> fetch(Request<OffsetFetchRequest> request) {
+  /** Whatever is named twice is answered once, so that no reply outgrows what is stored. */
+  private CompletableFuture<Reply> fetch(Request<OffsetFetchRequest> request) {
     short version = request.body().version();
-    return Futures.all(request.body().groups().stream().map(g -> fetch(request, g)).toList())
-        .thenApply(groups -> new OffsetFetchResponse.Builder(groups).build(version).data());
+    Map<String, OffsetFetchRequestGroup> asked = new LinkedHashMap<>();
+    request.body().groups().forEach(group -> asked.putIfAbsent(group.groupId(), group));
+    return Futures.all(asked.values().stream().map(group -> fetch(request, group)).toList())
+        .thenApply(
+            groups ->
+                request.peer().isLibrdkafka() && groups.stream().anyMatch(OffsetsApi::hasMoved)
+                    ? new Reply.HangUp()
+                    : Reply.of(new OffsetFetchResponse.Builder(groups).build(version).data()));
+  }
+
+  /** Told this, librdkafka finds the new coordinator and never asks it. Cut off, it asks again. */
+  private static boolean hasMoved(OffsetFetchResponseGroup group) {
+    return group.errorCode() == Errors.NOT_COORDINATOR.code()
+        || group.errorCode() == Errors.COORDINATOR_NOT_AVAILABLE.code();
   }
 
   private CompletableFuture<OffsetFetchResponseGroup> fetch(
       Request<OffsetFetchRequest> request, OffsetFetchRequestGroup group) {
-    if (group.topics() != null) {
-      for (var topic : group.topics()) {
-        StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
-        topic.setTopicId(stream == null ? Uuid.ZERO_UUID : Topics.idOf(stream));
-      }
-    }
     int version = request.requestVersion();
     return gate.pass(
         request,
         group.groupId(),
         () ->
             awaitPositions(request, group)
-                .thenCompose(
-                    _ -> kafka.fetchOffsets(request, group, request.body().requireStable()))
+                .thenCompose(_ -> group.topics() == null ? all(request, group) : some(request, group))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
+  }
+
+  private CompletableFuture<OffsetFetchResponseGroup> some(
+      Request<OffsetFetchRequest> request, OffsetFetchRequestGroup group) {
+    Map<String, Set<Integer>> asked = new LinkedHashMap<>();
+    for (var topic : group.topics()) {
+      asked
+          .computeIfAbsent(topic.name(), _ -> new LinkedHashSet<>())
+          .addAll(topic.partitionIndexes());
+    }
+    Image image = node.metadata().image();
+    List<OffsetFetchRequestTopics> topics = new ArrayList<>();
+    asked.forEach(
+        (name, partitions) -> {
+          StreamInfo stream = image.get(StreamInfo.TABLE, name);
+          topics.add(
+              new OffsetFetchRequestTopics()
+                  .setName(name)
+                  .setTopicId(stream == null ? NO_STREAM : Topics.idOf(stream))
+                  .setPartitionIndexes(List.copyOf(partitions)));
+        });
+    return kafka.fetchOffsets(
+        request, group.duplicate().setTopics(topics), request.body().requireStable());
+  }
+
+  /** The coordinator compares streams' ids only for what is asked by name, so it is asked twice. */
+  private CompletableFuture<OffsetFetchResponseGroup> all(
+      Request<OffsetFetchRequest> request, OffsetFetchRequestGroup group) {
+    return kafka
+        .fetchOffsets(request, group, request.body().requireStable())
+        .thenCompose(
+            listed ->
+                listed.topics().isEmpty()
+                    ? CompletableFuture.completedFuture(listed)
+                    : some(request, group.duplicate().setTopics(namesIn(listed)))
+                        .thenApply(OffsetsApi::committedOnly));
+  }
+
+  private static List<OffsetFetchRequestTopics> namesIn(OffsetFetchResponseGroup listed) {
+    return listed.topics().stream()
+        .map(
+            topic ->
+                new OffsetFetchRequestTopics()
+                    .setName(topic.name())
+                    .setPartitionIndexes(
+                        topic.partitions().stream().map(one -> one.partitionIndex()).toList()))
+        .toList();
+  }
+
+  private static OffsetFetchResponseGroup committedOnly(OffsetFetchResponseGroup found) {
+    for (var topic : found.topics()) {
+      topic.setPartitions(
+          topic.partitions().stream()
+              .filter(one -> one.committedOffset() != OffsetFetchResponse.INVALID_OFFSET || one.errorCode() != Errors.NONE.code())
+              .toList());
+    }
+    return found.setTopics(
+        found.topics().stream().filter(topic -> !topic.partitions().isEmpty()).toList());
   }
 
   /**

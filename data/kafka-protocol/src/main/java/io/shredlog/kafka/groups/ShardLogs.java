@@ -1,5 +1,9 @@
 package io.shredlog.kafka.groups;
 
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import static org.apache.kafka.common.requests.OffsetCommitRequest.DEFAULT_TIMESTAMP;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +29,6 @@ import org.apache.kafka.storage.internals.log.VerificationGuard;
 /** Shows the shards that this node leads to Kafka's coordinator, as the logs that it expects. */
 final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
   private final LogConfig config = new LogConfig(Map.of("max.message.bytes", 8 << 20));
-  private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
 
   // The coordinator hears of an election some time after it. Until it has loaded the new tenure,
   // its writes come from its old memory, and so must go to the old tenure, which refuses them.
@@ -61,7 +64,7 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
             offset++,
             RecordBatch.NO_PRODUCER_ID,
             RecordBatch.NO_PRODUCER_EPOCH,
-            serde.deserialize(ByteBuffer.wrap(row.key()), Utils.wrapNullable(row.value())));
+            timeless(row.decoded()));
       }
       if (offset > 0) {
         playback.updateLastWrittenOffset(offset);
@@ -72,6 +75,20 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /**
+   * Takes out of a record what only its writer's clock and count of images gave a meaning, so that
+   * nothing waits for this node's to catch up. Offsets that earlier releases let expire are kept.
+   */
+  static CoordinatorRecord timeless(CoordinatorRecord record) {
+    switch (record.value() == null ? null : record.value().message()) {
+      case ConsumerGroupRegularExpressionValue pattern -> pattern.setVersion(0).setTimestamp(0);
+      case ConsumerGroupTargetAssignmentMetadataValue target -> target.setAssignmentTimestamp(0);
+      case OffsetCommitValue offset -> offset.setExpireTimestamp(DEFAULT_TIMESTAMP);
+      case null, default -> {}
+    }
+    return record;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.shredlog.kafka.topics;
 
+import io.shredlog.kafka.Directions;
+import io.shredlog.kafka.wire.Reply;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
@@ -41,7 +43,6 @@ import org.apache.kafka.common.requests.MetadataRequest;
  */
 public final class MetadataApi {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
-  private static final Duration CONTROLLER_WAIT = Duration.ofSeconds(1);
 
   private final NodeContext node;
   private final Guard guard;
@@ -54,10 +55,10 @@ public final class MetadataApi {
   }
 
   public List<Api<?>> apis() {
-    return List.of(Api.of(ApiKeys.METADATA, 0, 12, MetadataRequest.class, this::metadata));
+    return List.of(new Api<>(ApiKeys.METADATA, 0, 12, MetadataRequest.class, this::metadata));
   }
 
-  private CompletableFuture<ApiMessage> metadata(Request<MetadataRequest> request) {
+  private CompletableFuture<Reply> metadata(Request<MetadataRequest> request) {
     Image image = node.metadata().image();
     if (request.body().isAllTopics()
         || request.body().topics().stream()
@@ -67,17 +68,12 @@ public final class MetadataApi {
       return answer(request, image, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     // Some clients give up on an unknown topic, and this node may only be late to hear of it.
-    return node.env()
-        .threads()
-        .controlLoop()
-        .within(CONTROLLER_WAIT, node.metadata().latest(), "")
-        .handle(
-            (_, failure) ->
-                failure == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE)
+    return Directions.reachesController(node)
+        .thenApply(near -> near ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE)
         .thenCompose(ifMissing -> answer(request, node.metadata().image(), ifMissing));
   }
 
-  private CompletableFuture<ApiMessage> answer(
+  private CompletableFuture<Reply> answer(
       Request<MetadataRequest> request, Image image, Errors ifMissing) {
     // Any node does topic administration, so each names itself as the controller.
     var response =
@@ -96,8 +92,9 @@ public final class MetadataApi {
               listBrokers(image, dead, response);
               streams.forEach(
                   stream -> response.topics().add(describe(image, stream, leaders, dead)));
-              return response;
-            });
+              return Directions.give(node, response, !groups.isEmpty() && leaders.isEmpty());
+            })
+        .thenCompose(reply -> reply);
   }
 
   /**

@@ -16,4 +16,14 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
    * @param salt that of the password which was proved, so that a new password ends the login
    */
   public record Login(String user, byte[] salt) {}
+
+  /** Whether the client is Apache Kafka's own. */
+  public boolean isJava() {
+    return library.equals("apache-kafka-java");
+  }
+
+  /** Whether the client is librdkafka, under any of the names that its bindings give. */
+  public boolean isLibrdkafka() {
+    return library.contains("rdkafka") || library.startsWith("confluent-kafka-");
+  }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -368,6 +369,28 @@ class AccessTest {
       }
     }
     return text.toString();
+  }
+
+  @Test
+  void aPatternMatchesOnlyTheStreamsThatItsUserMaySee() throws Exception {
+    for (String stream : List.of("matched", "matched-hidden")) {
+      cluster.shredlog().run("stream", "create", stream, "--partitions", 1, "--no-personal-data");
+    }
+    addUser("matcher", List.of(GROUP));
+    call("grant", Map.of("user", "matcher", "grants", List.of("read"), "stream", "matched"));
+
+    try (var consumer = account("matcher").consumer("group.protocol=consumer");
+        var admin = account("matcher").admin()) {
+      consumer.subscribe(new SubscriptionPattern("matched.*"));
+      Program.await(
+          () -> consumer.poll(Polls.BRIEFLY).isEmpty() && !consumer.assignment().isEmpty(),
+          () -> "an assignment");
+
+      assertThat(consumer.assignment()).map(partition -> partition.topic()).containsExactly("matched");
+      assertThat(admin.describeConsumerGroups(List.of("matcher")).all().get().toString())
+          .contains("matched-0")
+          .doesNotContain("hidden");
+    }
   }
 
   private static void addUser(String user, List<String> rights) throws Exception {
