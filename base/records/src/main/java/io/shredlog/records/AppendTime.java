@@ -15,17 +15,14 @@ public final class AppendTime {
 
   /** Gives a producer's events this time. A batch that is unsound stays so, to be refused. */
   public static void stamp(ByteBuffer batch, long epochMillis) {
-    try {
-      BatchHeader.check(batch);
-    } catch (BadBatchException unsound) {
-      return;
+    if (BatchHeader.isSound(batch)) {
+      mark(batch.slice(), epochMillis);
     }
-    mark(batch.slice(), epochMillis);
   }
 
   /** The same events and offsets as an uncompressed batch, in one marked batch for each time. */
   public static List<ByteBuffer> split(ByteBuffer batch) {
-    if (BatchHeader.count(batch) == 0) {
+    if (BatchHeader.count(batch) == 0 || BatchHeader.isControl(batch)) {
       return List.of(batch);
     }
     EventBatch events = new EventBatch().read(batch.duplicate());

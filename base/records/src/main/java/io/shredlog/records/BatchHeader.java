@@ -74,6 +74,16 @@ public final class BatchHeader {
     }
   }
 
+  /** Whether {@link #check} passes. */
+  public static boolean isSound(ByteBuffer batch) {
+    try {
+      check(batch);
+      return true;
+    } catch (BadBatchException unsound) {
+      return false;
+    }
+  }
+
   static int checksum(ByteBuffer batch) {
     var crc = new CRC32C();
     crc.update(batch.slice(batch.position() + ATTRIBUTES_AT, size(batch) - ATTRIBUTES_AT));

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The batches that only a filter or a gap makes: some of another's records, and none at all. */
 public final class FilteredBatches {
+  private static final short TRANSACTIONAL_CONTROL = 16 | 32;
+
   private FilteredBatches() {}
 
   /** Corrects the header of a batch whose records were picked from the header's own batch. */
@@ -31,6 +33,19 @@ public final class FilteredBatches {
   public static ByteBuffer placeholder(long fromOffset, long endOffset) {
     var blank = EventBatch.of(List.of(new Event(fromOffset - 1, 0, null, null, List.of())));
     return ByteBuffer.wrap(BatchWriter.uncompressed(blank, endOffset - 1));
+  }
+
+  /**
+   * The marker that commits a transaction, as Kafka ends one with. A client that knows markers
+   * gives its application nothing, and moves past the offset.
+   */
+  public static ByteBuffer marker(long offset) {
+    byte[] commit = {0, 0, 0, 1};
+    byte[] coordinatorEpoch = new byte[Short.BYTES + Integer.BYTES];
+    var marker = EventBatch.of(List.of(new Event(offset, 0, commit, coordinatorEpoch, List.of())));
+    var out = ByteBuffer.wrap(BatchWriter.uncompressed(marker, offset));
+    out.putShort(BatchHeader.ATTRIBUTES_AT, TRANSACTIONAL_CONTROL);
+    return out.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(out));
   }
 
   /** A batch with no records, which moves its reader from one offset to another. */

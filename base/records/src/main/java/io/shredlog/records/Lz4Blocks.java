@@ -19,6 +19,10 @@ final class Lz4Blocks implements Chunks {
   /** Version 1, independent blocks and no dictionary. */
   private static final int OTHER_FLAGS = 0x60;
 
+  private static final int PLAUSIBLE_RATIO = 8;
+  private static final int LEAST_MATCH = 4;
+  private static final int LONG_RUN = 15;
+
   private static final LZ4SafeDecompressor LZ4 = LZ4Factory.fastestInstance().safeDecompressor();
 
   private final ByteBuffer from;
@@ -67,10 +71,38 @@ final class Lz4Blocks implements Chunks {
     if (header < 0) {
       to.put(from.array(), start, length);
     } else {
-      // No byte of LZ4 stands for more than 255.
-      expand(from.array(), start, length, (int) Math.min(mostBytes, 255L * length), to);
+      expand(from.array(), start, length, roomFor(from.array(), start, length), to);
     }
     return true;
+  }
+
+  /** What is reserved stays allocated, so it is never much more than the block needs. */
+  private int roomFor(byte[] block, int start, int length) {
+    if (mostBytes <= (long) PLAUSIBLE_RATIO * length) {
+      return mostBytes;
+    }
+    var in = ByteBuffer.wrap(block, start, length);
+    long size = 0;
+    while (in.hasRemaining()) {
+      int token = in.get() & 0xff;
+      int literals = runLength(token >> 4, in);
+      skip(in, literals);
+      size += literals;
+      if (in.hasRemaining()) {
+        skip(in, Short.BYTES);
+        size += LEAST_MATCH + runLength(token & LONG_RUN, in);
+      }
+    }
+    return (int) Math.min(mostBytes, size);
+  }
+
+  private int runLength(int inToken, ByteBuffer in) {
+    int length = inToken;
+    for (int more = inToken == LONG_RUN ? 255 : 0; more == 255; length += more) {
+      require(in.hasRemaining() && length <= mostBytes);
+      more = in.get() & 0xff;
+    }
+    return length;
   }
 
   private static void expand(byte[] block, int start, int length, int room, Bytes to) {

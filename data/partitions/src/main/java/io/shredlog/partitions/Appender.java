@@ -29,9 +29,16 @@ public interface Appender {
    * Requests are prepared in parallel and enter each log in call order, so don't wait for one
    * before giving the next; bound the bytes in flight instead.
    *
+   * @param renumbers the client takes {@link Outcome#OUT_OF_ORDER} for a sign that it must number
+   *     its batches afresh, and does so only once none before them is in doubt
    * @return one result for each batch, in order, once a majority has synced it. It never fails.
    */
-  CompletableFuture<List<Result>> append(List<Batch> request);
+  CompletableFuture<List<Result>> append(List<Batch> request, boolean renumbers);
+
+  /** The same, for a client that doesn't renumber. */
+  default CompletableFuture<List<Result>> append(List<Batch> request) {
+    return append(request, false);
+  }
 
   /**
    * Adds events that keep their own offsets, for an import or a restore, in order with this
@@ -57,8 +64,17 @@ public interface Appender {
       long endOffset,
       boolean stored) {}
 
-  /** One Kafka v2 record batch in a heap buffer, which the caller gives up. */
-  record Batch(PartitionId partition, ByteBuffer bytes) {}
+  /**
+   * One Kafka v2 record batch in a heap buffer, which the caller gives up.
+   *
+   * @param refusal why the caller won't have it written. It still takes its turn, since what its
+   *     producer may be told of it, and of later batches, depends on the earlier ones.
+   */
+  record Batch(PartitionId partition, ByteBuffer bytes, @Nullable Result refusal) {
+    public Batch(PartitionId partition, ByteBuffer bytes) {
+      this(partition, bytes, null);
+    }
+  }
 
   /** With {@link Outcome#OK}, the batch's first offset; otherwise both offsets are -1. */
   record Result(
@@ -70,6 +86,11 @@ public interface Appender {
 
     public static final Result NOT_LEADER =
         failed(Outcome.NOT_LEADER, "This node does not lead the partition.");
+
+    public static final Result REUSED =
+        failed(
+            Outcome.TRY_AGAIN,
+            "The producer has written other events with this sequence, and must repeat them first.");
 
     /** A batch that was not acknowledged. */
     public static Result failed(Outcome outcome, String message) {

@@ -12,18 +12,26 @@ import java.util.List;
  */
 public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes, Duration maxWait) {
 
+  /** How a client is moved over offsets that have no event for it. */
+  public enum Skipping {
+    /** By a batch with no records. */
+    EMPTY_BATCH,
+    /** By a transaction's marker at the last such offset, which the client also commits past. */
+    MARKER,
+    /** Only at the log's end, where it is given its own offset as the stable one. */
+    AT_THE_END
+  }
+
   /**
    * Who is asking.
    *
    * @param name the consumer, whose declaration and grants decide what it is served
-   * @param takesEmptyBatches the client moves past a batch that has no records, as all do that use
-   *     Fetch version 12. A filtered consumer's position then advances over unwanted events.
    * @param codec what the client can surely read, if compressing for it pays
    */
-  public record Reader(String name, boolean takesEmptyBatches, FetchCodec codec) {
-    /** A reader of uncompressed batches. */
+  public record Reader(String name, Skipping skipping, FetchCodec codec) {
+    /** A reader of uncompressed batches, which knows nothing of transactions. */
     public Reader(String name, boolean takesEmptyBatches) {
-      this(name, takesEmptyBatches, FetchCodec.NONE);
+      this(name, takesEmptyBatches ? Skipping.EMPTY_BATCH : Skipping.AT_THE_END, FetchCodec.NONE);
     }
   }
 
@@ -34,7 +42,7 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
    * One partition's events, as whole v2 batches, uncompressed or in the reader's codec. The first
    * may start before the offset asked for. The buffers are shared: don't change their bytes.
    *
-   * @param stableOffset the high watermark or, for a reader that takes no empty batches and has
+   * @param stableOffset the high watermark or, for a reader that skips only at the end and has
    *     nothing left to read, its own offset, from which it may be moved to the high watermark
    */
   public record Part(

@@ -7,6 +7,8 @@ public enum Outcome {
   OFFSET_OUT_OF_RANGE(1),
   /** The batch fails its checksum or cannot be decoded. */
   CORRUPT_BATCH(2),
+  /** This node knows of no such partition. Nothing was written. */
+  UNKNOWN_PARTITION(3),
   /** This node does not lead the partition. Nothing was written. */
   NOT_LEADER(6),
   /** The batch may or may not have been written. */
@@ -31,6 +33,11 @@ public enum Outcome {
 
   Outcome(int kafkaCode) {
     this.kafkaCode = (short) kafkaCode;
+  }
+
+  /** Whether a producer gives its batch up for this, since its events are at fault. */
+  public boolean isFinal() {
+    return this == TOO_LARGE || this == INVALID_TIMESTAMP || this == INVALID_RECORD;
   }
 
   /** The Kafka error code that stock clients handle safely in this case. */

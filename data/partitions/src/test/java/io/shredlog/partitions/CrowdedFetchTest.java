@@ -70,7 +70,7 @@ class CrowdedFetchTest {
     // They arrive together, so they wait in one lane, whose page is then worth compressing.
     var crowd =
         IntStream.range(0, 5)
-            .mapToObj(n -> new Fetch.Reader("all-" + n, true, GZIP))
+            .mapToObj(n -> new Fetch.Reader("all-" + n, Fetch.Skipping.EMPTY_BATCH, GZIP))
             .map(reader -> new Fetch(reader, wants, 1, 1 << 20, Duration.ofSeconds(2)))
             .map(fetch -> log.partitions(log.leader()).fetch(fetch))
             .toList();

@@ -27,7 +27,7 @@ final class Follower {
 
   Follower(LogWorld log, String name, FetchCodec codec, int minBytes, int maxWaitMillis) {
     this.log = log;
-    this.reader = new Fetch.Reader(name, true, codec);
+    this.reader = new Fetch.Reader(name, Fetch.Skipping.EMPTY_BATCH, codec);
     this.minBytes = minBytes;
     this.maxWait = Duration.ofMillis(maxWaitMillis);
   }

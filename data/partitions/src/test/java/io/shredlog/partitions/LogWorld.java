@@ -264,6 +264,11 @@ final class LogWorld {
     assertThat(accepted.state()).isIn(ErasureState.KEY_DESTROYED, ErasureState.ERASED);
   }
 
+  void hold(String person) {
+    var request = new ErasureRoutes.AddHold(List.of(person), "case");
+    world.await(cluster.context(leader()).admin().call("admin", ErasureRoutes.HOLD_ADD, request));
+  }
+
   void declare(String consumer, ConsumerInfo.Reads reads, int generation, String... types) {
     NodeContext node = cluster.context(leader());
     String streamId = StreamInfo.require(node.metadata().image(), "orders").id();

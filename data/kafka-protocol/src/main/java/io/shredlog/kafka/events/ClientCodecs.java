@@ -11,19 +11,16 @@ final class ClientCodecs {
   private ClientCodecs() {}
 
   static FetchCodec of(Peer peer) {
-    String library = peer.library();
     if (peer.address().isLoopbackAddress()) {
       // Bytes that stay on the machine cost less to send than to compress.
       return FetchCodec.NONE;
     }
-    if (library.equals("apache-kafka-java")) {
+    if (peer.isJava()) {
       // It is in the JDK. The other codecs' jars can be left out, and zstd's must unpack native
       // code.
       return FetchCodec.GZIP;
     }
     // librdkafka carries its own lz4, and can be built without zlib or zstd.
-    return library.contains("rdkafka") || library.startsWith("confluent-kafka-")
-        ? FetchCodec.LZ4
-        : FetchCodec.NONE;
+    return peer.isLibrdkafka() ? FetchCodec.LZ4 : FetchCodec.NONE;
   }
 }

@@ -20,6 +20,7 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.records.AppendTime;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.FilteredBatches;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -53,7 +54,8 @@ public final class FetchApi {
 
   private static final int MAX_WAIT_MILLIS = 4_000;
 
-  private static final int FIRST_VERSION_TO_SKIP_EMPTY_BATCHES = 12;
+  /** The first version of ListOffsets whose clients know {@code OFFSET_NOT_AVAILABLE}. */
+  private static final int FIRST_VERSION_TO_AWAIT_OFFSETS = 5;
 
   // kafka-python fails on a null, so a partition with nothing has zero bytes.
   private static final Batches NOTHING = new Batches(List.of());
@@ -103,7 +105,7 @@ public final class FetchApi {
     if (wants.isEmpty()) {
       return completedFuture(Reply.of(reply(data, List.of(), otherwise)));
     }
-    boolean takesEmptyBatches = request.requestVersion() >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES;
+    Fetch.Skipping skipping = ClientSkipping.of(request.peer(), request.requestVersion());
     // Batches with append times are cut up for each reader, so nothing compressed could be shared.
     boolean recut =
         wants.stream()
@@ -114,7 +116,7 @@ public final class FetchApi {
             data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes(request.consumer())));
     var fetch =
         new Fetch(
-            new Fetch.Reader(request.consumer(), takesEmptyBatches, codec),
+            new Fetch.Reader(request.consumer(), skipping, codec),
             wants,
             Math.clamp(data.minBytes(), 0, maxBytes),
             maxBytes,
@@ -132,7 +134,7 @@ public final class FetchApi {
                                     answer.release().stream()
                                         .map(part -> forClient(part, image))
                                         .toList(),
-                                    request.consumer()),
+                                    fetch),
                                 otherwise)
                             : denial(data),
                     answer::stillValid));
@@ -167,21 +169,27 @@ public final class FetchApi {
   }
 
   /**
-   * Drops the batches for which there is no longer room, as when many fetches end together. Only a
-   * partition's last batches go, so the client just asks for them again.
+   * Drops the batches for which there is no longer room, as when many fetches end together, or when
+   * the headers that append times need have outgrown what the client asked for. Only a partition's
+   * last batches go, so the client just asks for them again.
    */
-  private List<Fetch.Part> fit(List<Fetch.Part> parts, String consumer) {
-    long room = replies.roomBytes(consumer);
+  private List<Fetch.Part> fit(List<Fetch.Part> parts, Fetch fetch) {
+    String consumer = fetch.reader().name();
+    long spare = replies.roomBytes(consumer);
+    long room = Math.min(spare, fetch.maxBytes());
     boolean first = true;
     List<Fetch.Part> fitted = new ArrayList<>(parts.size());
     for (Fetch.Part part : parts) {
+      long partitionRoom = fetch.wants().get(fitted.size()).maxBytes();
       int kept = 0;
       for (ByteBuffer batch : part.batches()) {
-        if (batch.remaining() > room && !(first && replies.hasSpare(consumer))) {
+        if (batch.remaining() > (kept == 0 ? room : Math.min(room, partitionRoom))
+            && !(first && (batch.remaining() <= spare || replies.hasSpare(consumer)))) {
           break;
         }
         room -= batch.remaining();
-        first = false;
+        partitionRoom -= batch.remaining();
+        first &= BatchHeader.count(batch) == 0 || BatchHeader.isControl(batch);
         kept++;
       }
       fitted.add(
@@ -254,8 +262,14 @@ public final class FetchApi {
         .offsetAt(new PartitionId(topic, asked.partitionIndex()), asked.timestamp())
         .thenApply(
             found ->
-                line.setErrorCode(found.outcome().kafkaCode())
+                line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))
                     .setOffset(found.offset())
                     .setTimestamp(found.timestamp()));
+  }
+
+  static short codeOf(Outcome outcome, int version) {
+    return outcome == Outcome.OFFSET_NOT_AVAILABLE && version < FIRST_VERSION_TO_AWAIT_OFFSETS
+        ? Errors.NOT_LEADER_OR_FOLLOWER.code()
+        : outcome.kafkaCode();
   }
 }

@@ -14,15 +14,18 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.AppendTime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -37,10 +40,22 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
 
 /** One connection's appends, which enter each partition's log in the order in which they came. */
 public final class ProduceApi {
   private static final int FIRST_VERSION_WITH_EPOCHS = 3;
+
+  /** Retriable, so that producers can be moved here first, and wait for the promotion. */
+  private static final Result MIRROR =
+      Result.failed(Outcome.TRY_AGAIN, "The stream is an import that has not been promoted.");
+
+  private static final Result UNKNOWN =
+      Result.failed(Outcome.UNKNOWN_PARTITION, "There is no such partition.");
+  private static final Result TOO_LARGE =
+      Result.failed(Outcome.TOO_LARGE, "The batch is larger than the topic's max.message.bytes.");
+  private static final Result HELD_BACK =
+      Result.failed(Outcome.TRY_AGAIN, "Another batch of the request was refused.");
 
   /** One partition's line in the reply. */
   private record Line(String topic, PartitionProduceResponse response) {
@@ -92,44 +107,45 @@ public final class ProduceApi {
   private CompletableFuture<Reply> produce(Request<ProduceRequest> request) {
     ProduceRequestData data = request.body().data();
     Image image = metadata.image();
-    List<Appender.Batch> batches = new ArrayList<>();
+    List<Appender.Batch> checked = new ArrayList<>();
     List<Line> lines = new ArrayList<>();
+    Set<PartitionId> named = new HashSet<>();
     long now = env.clock().epochMillis();
     for (var topic : data.topicData()) {
-      Errors refusal = check(request, image, topic.name());
+      Errors denial = check(request, topic.name());
       for (var partition : topic.partitionData()) {
         var id = new PartitionId(topic.name(), partition.index());
-        if (refusal != Errors.NONE) {
-          lines.add(failed(id, refusal));
-        } else if (!Topics.hasPartition(image, id.stream(), id.index())) {
-          lines.add(failed(id, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        if (!named.add(id)) {
+          // Each batch costs more than its bytes, and the node's partitions bound their number.
+          return CompletableFuture.completedFuture(new Reply.HangUp());
+        } else if (denial != Errors.NONE) {
+          lines.add(failed(id, denial));
         } else {
           ByteBuffer bytes =
               partition.records() instanceof MemoryRecords records
                   ? records.buffer()
                   : ByteBuffer.allocate(0);
-          StreamInfo stream = StreamInfo.require(image, id.stream());
-          if (TopicConfigs.isTooLarge(stream, bytes.remaining())) {
-            lines.add(failed(id, Errors.MESSAGE_TOO_LARGE));
-            continue;
-          }
-          if (stream.appendTime()) {
+          Result refusal = refusalOf(image, id, bytes);
+          if (refusal == null && hasAppendTime(image, id)) {
             AppendTime.stamp(bytes, now);
           }
-          batches.add(new Appender.Batch(id, bytes));
+          checked.add(new Appender.Batch(id, bytes, refusal));
         }
       }
     }
-    // After a final error kafkajs reuses the sequences of every partition in the request, for other
-    // events. Had we written any, those events would be acknowledged as duplicates, and lost.
-    if (batches.isEmpty() || lines.stream().anyMatch(Line::failedForGood)) {
-      batches.forEach(batch -> lines.add(failed(batch.partition(), Errors.NOT_ENOUGH_REPLICAS)));
+    if (checked.isEmpty()) {
       return CompletableFuture.completedFuture(reply(data.acks(), lines));
     }
+    // After a final error kafkajs reuses the sequences of every partition in the request, for other
+    // events. Had we written any, those events would be acknowledged as duplicates, and lost.
+    boolean refused =
+        !lines.isEmpty() || checked.stream().anyMatch(batch -> TOO_LARGE.equals(batch.refusal()));
+    List<Appender.Batch> batches =
+        refused ? checked.stream().map(ProduceApi::heldBack).toList() : checked;
     short acks = data.acks();
     boolean takesHints = request.requestVersion() >= LeaderHints.FIRST_VERSION;
     return appender
-        .append(batches)
+        .append(batches, request.peer().isJava())
         .thenCompose(
             results -> {
               for (int i = 0; i < results.size(); i++) {
@@ -150,20 +166,34 @@ public final class ProduceApi {
   }
 
   private static boolean hasAppendTime(Image image, PartitionId id) {
-    return StreamInfo.require(image, id.stream()).appendTime();
+    StreamInfo stream = image.get(StreamInfo.TABLE, id.stream());
+    return stream != null && stream.appendTime();
   }
 
-  private Errors check(Request<ProduceRequest> request, Image image, String topic) {
+  private @Nullable Result refusalOf(Image image, PartitionId id, ByteBuffer bytes) {
+    if (streams.isMirror(image, id.stream())) {
+      return MIRROR;
+    }
+    if (!Topics.hasPartition(image, id.stream(), id.index())) {
+      return UNKNOWN;
+    }
+    StreamInfo stream = StreamInfo.require(image, id.stream());
+    return TopicConfigs.isTooLarge(stream, bytes.remaining()) ? TOO_LARGE : null;
+  }
+
+  private static Appender.Batch heldBack(Appender.Batch batch) {
+    return batch.refusal() != null
+        ? batch
+        : new Appender.Batch(batch.partition(), batch.bytes(), HELD_BACK);
+  }
+
+  private Errors check(Request<ProduceRequest> request, String topic) {
     ProduceRequestData data = request.body().data();
     if (!guard.allows(request, Grant.WRITE, topic)) {
       return guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
     if (data.transactionalId() != null) {
       return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
-    }
-    // Retriable, so that producers can be moved here first, and wait for the promotion.
-    if (streams.isMirror(image, topic)) {
-      return Errors.NOT_ENOUGH_REPLICAS;
     }
     return data.acks() < -1 || data.acks() > 1 ? Errors.INVALID_REQUIRED_ACKS : Errors.NONE;
   }
@@ -177,7 +207,7 @@ public final class ProduceApi {
             .setBaseOffset(-1));
   }
 
-  private static Line line(PartitionId id, Appender.Result result) {
+  private static Line line(PartitionId id, Result result) {
     var response =
         new PartitionProduceResponse()
             .setIndex(id.index())

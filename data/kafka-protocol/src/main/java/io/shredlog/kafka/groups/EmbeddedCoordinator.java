@@ -1,8 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import io.shredlog.kafka.Guard;
-import org.apache.kafka.common.internals.Plugin;
-import org.apache.kafka.server.authorizer.Authorizer;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -10,6 +7,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
+import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.raft.GroupSpec;
@@ -25,11 +23,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -41,6 +39,7 @@ import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.MetadataProvenance;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
@@ -84,7 +83,9 @@ public final class EmbeddedCoordinator implements AutoCloseable {
             .withGroupConfigManager(
                 new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of())))
             .withPersister(new NoOpStatePersister())
-            .withAuthorizerPlugin(Optional.of(Plugin.<Authorizer>wrapInstance(new GrantAuthorizer(guard), metrics, "grants")))
+            .withAuthorizerPlugin(
+                Optional.of(
+                    Plugin.<Authorizer>wrapInstance(new GrantAuthorizer(guard), metrics, "grants")))
             .withPartitionMetadataClient(new NoShareGroups())
             .build();
     kafka.startup(node.settings()::groupShards);

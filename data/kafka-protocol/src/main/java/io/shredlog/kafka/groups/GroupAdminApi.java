@@ -1,6 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import java.util.function.Predicate;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.env.Futures;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;

@@ -1,10 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.errors.RetriableException;
-import io.shredlog.kafka.Directions;
-import io.shredlog.kafka.wire.Reply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -12,12 +7,17 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.wire.Api;
+import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.raft.GroupId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -73,13 +73,13 @@ public final class MembershipApi {
               if (batched) {
                 response.setCoordinators(found);
               } else {
-              var only = found.getFirst();
-              response
-                  .setErrorCode(only.errorCode())
-                  .setErrorMessage(only.errorMessage())
-                  .setNodeId(only.nodeId())
-                  .setHost(only.host())
-                  .setPort(only.port());
+                var only = found.getFirst();
+                response
+                    .setErrorCode(only.errorCode())
+                    .setErrorMessage(only.errorMessage())
+                    .setNodeId(only.nodeId())
+                    .setHost(only.host())
+                    .setPort(only.port());
               }
               return Directions.give(node, response, !keys.isEmpty() && leaders.isEmpty());
             });

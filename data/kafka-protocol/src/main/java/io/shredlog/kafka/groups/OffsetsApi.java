@@ -1,11 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.shredlog.kafka.wire.Reply;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.Grant;
@@ -16,14 +10,20 @@ import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
+import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -144,7 +144,8 @@ public final class OffsetsApi {
         group.groupId(),
         () ->
             awaitPositions(request, group)
-                .thenCompose(_ -> group.topics() == null ? all(request, group) : some(request, group))
+                .thenCompose(
+                    _ -> group.topics() == null ? all(request, group) : some(request, group))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -200,7 +201,10 @@ public final class OffsetsApi {
     for (var topic : found.topics()) {
       topic.setPartitions(
           topic.partitions().stream()
-              .filter(one -> one.committedOffset() != OffsetFetchResponse.INVALID_OFFSET || one.errorCode() != Errors.NONE.code())
+              .filter(
+                  one ->
+                      one.committedOffset() != OffsetFetchResponse.INVALID_OFFSET
+                          || one.errorCode() != Errors.NONE.code())
               .toList());
     }
     return found.setTopics(

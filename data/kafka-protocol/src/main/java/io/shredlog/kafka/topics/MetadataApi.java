@@ -1,7 +1,5 @@
 package io.shredlog.kafka.topics;
 
-import io.shredlog.kafka.Directions;
-import io.shredlog.kafka.wire.Reply;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
@@ -12,12 +10,13 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.env.NodeId;
+import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
+import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.raft.GroupId;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +32,6 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 

@@ -18,8 +18,7 @@ import org.junit.jupiter.api.Test;
 class CoordinatorInputTest {
   private static ApiMessage loaded(ApiMessage value) {
     ApiMessage key = CoordinatorRecordType.fromId(value.apiKey()).newRecordKey();
-    var record =
-        CoordinatorRecord.record(key, new ApiMessageAndVersion(value, (short) 0));
+    var record = CoordinatorRecord.record(key, new ApiMessageAndVersion(value, (short) 0));
     return ShardLogs.timeless(record).value().message();
   }
 
@@ -38,7 +37,9 @@ class CoordinatorInputTest {
   void patternsAreRefusedOnlyIfTheyWouldCostTooMuch() {
     String uuid = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
     String names =
-        IntStream.range(0, 900).mapToObj(n -> "(orders-" + n + ")").collect(Collectors.joining("|"));
+        IntStream.range(0, 900)
+            .mapToObj(n -> "(orders-" + n + ")")
+            .collect(Collectors.joining("|"));
 
     assertThat(List.of("orders-.*", uuid + "\\." + uuid, ".{1,249}", "(a|b){1000}", names))
         .allMatch(Patterns::isAffordable);

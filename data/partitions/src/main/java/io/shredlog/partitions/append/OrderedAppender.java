@@ -3,7 +3,6 @@ package io.shredlog.partitions.append;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Origin;
 import io.shredlog.partitions.replica.Sequence;
@@ -12,49 +11,41 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares one connection's requests side by side, and lets them into the logs in turn. A request
  * that waits for keys so delays only the requests behind it on its own connection.
  */
 final class OrderedAppender implements Appender {
-  private static final int MAX_REFUSALS = 4096;
-
   private static final Result LEASE_LAPSED =
       Result.failed(
           Outcome.TIMED_OUT, "The key registry is unreachable. The batch may have been written.");
 
-  private record Producer(PartitionId partition, long id, short epoch) {}
-
-  private record Hole(int sequence, long atNanos) {}
+  private static final Result OTHERS_FIRST =
+      Result.failed(Outcome.TRY_AGAIN, "The batch was not written, and others are in doubt.");
 
   private final AppendPath path;
-
-  /**
-   * The first sequence of each producer that was refused and has not come again. A partition that
-   * has forgotten a producer takes any sequence from it, and must not take one past such a hole.
-   */
-  private final LinkedHashMap<Producer, Hole> refusals = new LinkedHashMap<>();
+  private final ProducerTrails trails;
 
   /** Completes once every earlier request is in its logs, or refused. */
   private CompletableFuture<Void> turn = Futures.done();
 
   OrderedAppender(AppendPath path) {
     this.path = path;
+    trails = new ProducerTrails(path.env.clock(), path.replicas.producerRoom.leastIdle());
   }
 
   @Override
-  public CompletableFuture<List<Result>> append(List<Batch> request) {
+  public CompletableFuture<List<Result>> append(List<Batch> request, boolean renumbers) {
     long arrivedNanos = path.env.clock().nanos();
-    return submit(
-            request.stream()
-                .map(b -> new Submission(b, path.replicas.find(b.partition())))
-                .toList())
+    List<Submission> batches =
+        request.stream().map(b -> new Submission(b, path.replicas.find(b.partition()))).toList();
+    batches.forEach(batch -> batch.renumbers = renumbers);
+    return submit(batches)
         .whenComplete(
             (_, _) -> {
               long now = path.env.clock().nanos();
@@ -88,7 +79,8 @@ final class OrderedAppender implements Appender {
   }
 
   private CompletableFuture<List<Result>> submit(List<Submission> batches) {
-    turn = CompletableFuture.allOf(turn, path.prepare(batches)).thenCompose(_ -> admit(batches));
+    List<Submission> wanted = batches.stream().filter(batch -> batch.refusal == null).toList();
+    turn = CompletableFuture.allOf(turn, path.prepare(wanted)).thenCompose(_ -> admit(batches));
     return turn.thenCompose(_ -> Futures.all(batches.stream().map(batch -> batch.result).toList()));
   }
 
@@ -97,7 +89,8 @@ final class OrderedAppender implements Appender {
     for (Submission batch : batches) {
       LocalPartition partition = batch.partition;
       if (partition == null) {
-        answer(batch, CompletableFuture.completedFuture(Result.NOT_LEADER));
+        Result refusal = Objects.requireNonNullElse(batch.refusal, Result.NOT_LEADER);
+        answer(batch, CompletableFuture.completedFuture(refusal), true);
         offers.add(CompletableFuture.completedFuture(true));
       } else {
         var settled = new CompletableFuture<Boolean>();
@@ -114,6 +107,10 @@ final class OrderedAppender implements Appender {
                   again.add(batches.get(i));
                 }
               }
+              boolean partly = again.size() < batches.size();
+              again.forEach(
+                  batch ->
+                      batch.leftBehind |= partly && batch.offer().origin() instanceof Sequence);
               return again.isEmpty()
                   ? Futures.done()
                   : path.prepare(again).thenCompose(_ -> admit(again));
@@ -122,30 +119,45 @@ final class OrderedAppender implements Appender {
 
   /** False if a marker or an amendment came first, so that the batch must be prepared again. */
   private boolean offer(Submission batch, LocalPartition partition) {
-    boolean doubtful = batch.sequence().mayBeReused() && partition.hasWritten(batch.sequence());
+    Sequence sequence = batch.sequence();
+    boolean doubtful = sequence.mayBeReused() && partition.hasWritten(sequence);
+    boolean known = sequence.idempotent() && partition.knowsProducer(sequence.producerId());
     Optional<CompletableFuture<Result>> result =
-        partition.offer(batch.offer(), followsRefusal(batch));
+        partition.offer(batch.offer(), trails.senderOf(batch));
     result.ifPresent(
         pending ->
             answer(
                 batch,
                 doubtful
                     ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
-                    : pending));
+                    : pending,
+                known));
     return result.isPresent();
   }
 
-  private void answer(Submission batch, CompletableFuture<Result> result) {
-    if (batch.sequence().idempotent()) {
-      remember(batch, result.isDone() && result.resultNow().outcome() != Outcome.OK);
-    }
+  private void answer(Submission batch, CompletableFuture<Result> offered, boolean knownProducer) {
+    CompletableFuture<Result> result = offered.thenApply(answer -> vouchedFor(batch, answer));
+    CompletableFuture<Boolean> earlierAcknowledged = trails.add(batch, result, knownProducer);
     result
-        .thenApply(answer -> vouchedFor(batch, answer))
+        .thenCompose(answer -> withheldIfUnsafe(batch, answer, earlierAcknowledged))
         .thenAccept(
             answer -> {
               path.replicas.meter.answered(answer.outcome() == Outcome.OK, batch.bytes.remaining());
               batch.finish(answer);
             });
+  }
+
+  /**
+   * After a final error a client renumbers its other batches, so that one which was stored unknown
+   * to it would be stored again. Or it takes the whole request for unwritten. Until neither can
+   * happen, it is told to try again.
+   */
+  private static CompletableFuture<Result> withheldIfUnsafe(
+      Submission batch, Result result, CompletableFuture<Boolean> earlierAcknowledged) {
+    if (!result.outcome().isFinal()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return earlierAcknowledged.thenApply(all -> all && !batch.leftBehind ? result : OTHERS_FIRST);
   }
 
   /** Once the lease has lapsed another cluster may have taken over, and it lacks this batch. */
@@ -156,37 +168,5 @@ final class OrderedAppender implements Appender {
             || (partition != null && result.baseOffset() < partition.leasedEnd())
             || path.keys.leased();
     return vouched ? result : LEASE_LAPSED;
-  }
-
-  private synchronized boolean followsRefusal(Submission batch) {
-    Hole hole = holeOf(batch);
-    return hole != null && hole.sequence() != batch.sequence().first();
-  }
-
-  /** An old one may have been filled through another node, by a producer that is now forgotten. */
-  private @Nullable Hole holeOf(Submission batch) {
-    Hole hole = refusals.isEmpty() ? null : refusals.get(producerOf(batch));
-    long lasts = path.replicas.producerRoom.leastIdle().toNanos();
-    return hole != null && path.env.clock().nanos() - hole.atNanos() < lasts ? hole : null;
-  }
-
-  private synchronized void remember(Submission batch, boolean refused) {
-    int sequence = batch.sequence().first();
-    if (followsRefusal(batch)) {
-      return;
-    }
-    if (refused) {
-      refusals.put(producerOf(batch), new Hole(sequence, path.env.clock().nanos()));
-      if (refusals.size() > MAX_REFUSALS) {
-        refusals.pollFirstEntry();
-      }
-    } else if (!refusals.isEmpty()) {
-      refusals.remove(producerOf(batch));
-    }
-  }
-
-  private static Producer producerOf(Submission batch) {
-    Sequence sequence = batch.sequence();
-    return new Producer(batch.id, sequence.producerId(), sequence.epoch());
   }
 }

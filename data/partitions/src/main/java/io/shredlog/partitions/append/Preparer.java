@@ -208,6 +208,7 @@ final class Preparer {
   private @Nullable Result checkProduced(Submission batch) {
     ByteBuffer bytes = batch.bytes;
     if (bytes.remaining() > Appender.MAX_BATCH_BYTES) {
+      batch.identifyIfSound();
       return Result.failed(
           Outcome.TOO_LARGE, "A batch may have up to " + Appender.MAX_BATCH_BYTES + " bytes.");
     }

@@ -5,6 +5,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.ServedEvents;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -19,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * let a guess at the erased values be tested.
  */
 record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) {
-  private static final Result OTHER_EVENTS =
+  private static final Result GONE =
       Result.failed(
-          Outcome.TRY_AGAIN,
-          "The producer has written other events with this sequence, and must repeat them first.");
+          Outcome.OUT_OF_ORDER,
+          "The events that the producer wrote with this sequence have been deleted, so these can't be compared with them. Make a new producer.");
   private static final Result UNREADABLE =
       Result.failed(Outcome.TIMED_OUT, "The batch may have been written. Try again.");
 
@@ -35,7 +36,13 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     return partition
         .largeEvents()
         .run(path.env.threads().bulk(), limit -> sameFrom(base, base, limit))
-        .handle((same, error) -> error != null ? unreadable(error) : same ? repeat : OTHER_EVENTS);
+        .handle((same, error) -> error != null ? unreadable(error) : same ? repeat : Result.REUSED)
+        .thenApply(result -> hasExpired(base) && !result.equals(repeat) ? GONE : result);
+  }
+
+  private boolean hasExpired(long offset) {
+    PartitionState state = partition.state();
+    return offset < Math.max(state.startOffset(), state.expiredOffset());
   }
 
   private Result unreadable(Throwable error) {
@@ -55,7 +62,10 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     return partition
         .readInto(page, view, offset, end, batch.bytes.remaining())
         .thenApplyAsync(
-            _ -> same(page.events(), baseOffset, largestEventBytes), path.env.threads().bulk())
+            _ ->
+                page.events().count() == Math.min(page.endOffset(), end) - offset
+                    && same(page.events(), baseOffset, largestEventBytes),
+            path.env.threads().bulk())
         .thenCompose(
             same ->
                 same && page.endOffset() < end

@@ -32,6 +32,15 @@ final class Submission {
 
   private boolean invalid;
 
+  /** Why it is not even to be prepared. */
+  final @Nullable Result refusal;
+
+  /** Whether its client answers a gap by numbering its batches afresh. */
+  boolean renumbers;
+
+  /** Whether other batches of its request were offered while it had to be prepared again. */
+  boolean leftBehind;
+
   /** During a migration, the number in the batch of each entity type's last event. */
   Map<String, Integer> lastByType = Map.of();
 
@@ -49,6 +58,11 @@ final class Submission {
     id = batch.partition();
     bytes = batch.bytes();
     this.partition = partition;
+    refusal = batch.refusal();
+    if (refusal != null) {
+      identifyIfSound();
+      offer = offer.declined(refusal);
+    }
   }
 
   Offer offer() {
@@ -68,6 +82,13 @@ final class Submission {
             BatchHeader.baseSequence(bytes),
             BatchHeader.count(bytes));
     offer = new Offer(sequence, new Offer.Declined(UNPREPARED));
+  }
+
+  /** The same, for a batch that is refused whatever it holds. */
+  void identifyIfSound() {
+    if (BatchHeader.isSound(bytes)) {
+      identify();
+    }
   }
 
   void ready(Offer.Ready ready) {

@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How far one consumer has come on one partition, as its leader sees it. Thread-safe. */
 public final class ConsumerProgress {
-  /** No event of these types lies from one offset up to another, under this many policies. */
-  record Unwanted(List<String> types, int policies, long from, long to) {}
-
   /** The events of one type that were sent, and an offset that they all lie before. */
   private static final class Sent {
     final String type;
@@ -33,7 +30,7 @@ public final class ConsumerProgress {
   private @Nullable ReadSource lastSource;
   private long lastSentNanos;
 
-  private Unwanted unwanted = new Unwanted(List.of(), 0, 0, 0);
+  private final UnwantedStretches unwanted = new UnwantedStretches();
   private long position = -1;
 
   /** Every offset from here to the position was searched by this node, with no seek past any. */
@@ -61,17 +58,12 @@ public final class ConsumerProgress {
   }
 
   /**
-   * Notes a fetch, and gives the offset to search from. A client that takes no empty batches asks
+   * Notes a fetch, and gives the offset to search from. A client that skips only at the end asks
    * for the same offset until an event comes, and the search must not start over each time.
    */
   synchronized long resume(long offset, List<String> types, int policies, long nanos) {
     fetchedNanos = nanos;
-    boolean searched =
-        offset >= unwanted.from()
-            && offset < unwanted.to()
-            && unwanted.policies() == policies
-            && unwanted.types().equals(types);
-    position = searched ? unwanted.to() : offset;
+    position = unwanted.skipFrom(offset, types, policies);
     if (position > searchedTo) {
       unbrokenFrom = position;
       searchedTo = position;
@@ -79,8 +71,8 @@ public final class ConsumerProgress {
     return position;
   }
 
-  synchronized void sent(List<PageSlice> cuts, Unwanted after) {
-    unwanted = after;
+  synchronized void sent(long askedOffset, List<PageSlice> cuts, UnwantedStretches.Stretch after) {
+    unwanted.passed(askedOffset, after);
     searchedTo = Math.max(searchedTo, after.to());
     for (PageSlice cut : cuts) {
       for (PageSlice.Count count : cut.counts()) {

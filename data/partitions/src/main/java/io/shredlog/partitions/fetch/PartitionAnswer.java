@@ -66,14 +66,18 @@ record PartitionAnswer(
         afterLastEvent = cut.afterLastEvent();
       }
       long end = valid == cuts.size() ? searched : covered;
-      if (reader.takesEmptyBatches() && end > covered) {
+      if (reader.skipping() == Fetch.Skipping.EMPTY_BATCH && end > covered) {
         batches.add(FilteredBatches.empty(covered, end));
+      } else if (reader.skipping() == Fetch.Skipping.MARKER
+          && end > Math.max(afterLastEvent, want.offset())) {
+        batches.add(FilteredBatches.marker(end - 1));
       } else if (batches.isEmpty() && end == state.endOffset()) {
         stableOffset = want.offset();
       }
       progress.sent(
+          want.offset(),
           cuts.subList(0, valid),
-          new ConsumerProgress.Unwanted(types, policies, afterLastEvent, end));
+          new UnwantedStretches.Stretch(types, policies, afterLastEvent, end));
     }
     var part =
         new Fetch.Part(

@@ -47,6 +47,7 @@ final class PendingFetch {
   private boolean finished;
   private int maxBytes;
   private boolean loading;
+  private @Nullable AwaitedPages awaited;
   private int loadRounds;
   private boolean due;
 
@@ -239,14 +240,16 @@ final class PendingFetch {
     }
     loading = true;
     loadRounds += heaviest;
-    CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new))
-        .whenComplete((_, _) -> path.loop.execute(this::loaded));
+    awaited = new AwaitedPages(path.loop, loads, this::loaded);
     return true;
   }
 
   private void finish() {
     finished = true;
     timers.forEach(Timer::cancel);
+    if (awaited != null) {
+      awaited.abandon();
+    }
     long bytes = 0;
     boolean caughtUp = true;
     for (PartitionGatherer cursor : cursors) {

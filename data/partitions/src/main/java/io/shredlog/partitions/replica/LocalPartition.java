@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -7,6 +8,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
@@ -136,7 +138,15 @@ public final class LocalPartition implements Partition {
    */
   public boolean isPastEnd(long offset) {
     Sequencer leader = sequencer;
-    return leader != null && leader.isPastEnd(offset);
+    return leader != null && leader.isPastEnd(offset, this::awaitsLoad);
+  }
+
+  private boolean awaitsLoad() {
+    Image image = host.node.metadata().image();
+    return id.stream().startsWith(StreamInfo.OWN_PREFIX)
+        || host.node.streams().isMirror(image, id.stream())
+        || Restoring.find(image) != null
+        || LostOffsets.marked(image, streamId);
   }
 
   /** Notes a committed event that this node sealed during a migration. */
@@ -200,14 +210,13 @@ public final class LocalPartition implements Partition {
   /**
    * Puts a batch in the log, or answers why not. Call it on the replica's loop.
    *
-   * @param followsRefusal an earlier batch of the same producer is known not to have been written
    * @return nothing if the policy has changed, so that the batch must be prepared again
    */
-  public Optional<CompletableFuture<Appender.Result>> offer(Offer offer, boolean followsRefusal) {
+  public Optional<CompletableFuture<Appender.Result>> offer(Offer offer, Offer.Sender sender) {
     Sequencer leader = sequencer;
     return leader == null
         ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
-        : leader.offer(offer, followsRefusal);
+        : leader.offer(offer, sender);
   }
 
   /**
@@ -216,6 +225,12 @@ public final class LocalPartition implements Partition {
   public boolean hasWritten(Sequence sequence) {
     Sequencer leader = sequencer;
     return leader != null && leader.hasWritten(sequence);
+  }
+
+  /** Whether the leader remembers any batch of a producer. Call it on the replica's loop. */
+  public boolean knowsProducer(long producerId) {
+    Sequencer leader = sequencer;
+    return leader != null && leader.windowOf(producerId) != null;
   }
 
   /** Its reads, those for consumers included. */

@@ -15,6 +15,15 @@ public record Offer(Origin origin, Content content) {
   /** Not to be written. The leader still looks, because the batch may be in its log already. */
   public record Declined(Appender.Result result) implements Content {}
 
+  /**
+   * What the connection knows of the batch's producer.
+   *
+   * @param mayBeginAnywhere if the partition has forgotten it, this batch is truly its next
+   * @param mayRenumber it answers {@code OUT_OF_ORDER} by numbering its batches afresh, and none of
+   *     them is still on its way into the log
+   */
+  public record Sender(boolean mayBeginAnywhere, boolean mayRenumber) {}
+
   /** The same batch, not to be written. */
   public Offer declined(Appender.Result result) {
     return new Offer(origin, new Declined(result));

@@ -13,6 +13,9 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
   private static final int IN_FLIGHT = 5;
   private static final int MOST_BATCHES = 4 * IN_FLIGHT;
 
+  private static final int HALF_OF_EPOCHS = 1 << 14;
+  private static final int LATE_EPOCHS = 1 << 10;
+
   record Written(int firstSequence, int count, long baseOffset) {}
 
   /**
@@ -48,14 +51,28 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
     return null;
   }
 
+  /** Whether a remembered batch begins at a sequence. */
+  boolean beginsAt(int sequence) {
+    return batches.stream().anyMatch(batch -> batch.firstSequence() == sequence);
+  }
+
+  /**
+   * Whether another epoch is an earlier one. librdkafka takes the next after every refused batch,
+   * and goes on from the highest to 0, so a much lower one is later and a much higher one earlier.
+   */
+  boolean supersedes(short other) {
+    int behind = (epoch - other) & Short.MAX_VALUE;
+    return behind > 0 && behind <= (other < epoch ? HALF_OF_EPOCHS : LATE_EPOCHS);
+  }
+
   /** As how many ordinary windows it counts in a {@link ProducerBudget}. */
   int weight() {
     return Math.ceilDiv(batches.size(), IN_FLIGHT);
   }
 
-  /** How far a sequence is past the one that is due; negative if behind. Sequences have 31 bits. */
+  /** How far a sequence is past the one that is due; negative if behind. */
   int distanceTo(int sequence) {
     Written last = batches.getLast();
-    return (sequence - last.firstSequence() - last.count()) << 1 >> 1;
+    return Sequence.distance(last.firstSequence() + last.count(), sequence);
   }
 }

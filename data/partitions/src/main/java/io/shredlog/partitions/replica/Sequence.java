@@ -6,6 +6,11 @@ import io.shredlog.partitions.Appender;
 public record Sequence(long producerId, short epoch, int first, int count) implements Origin {
   public static final Sequence NONE = new Sequence(-1, (short) -1, -1, 0);
 
+  /** How far one sequence number is past another; negative if behind. They have 31 bits. */
+  public static int distance(int from, int to) {
+    return (to - from) << 1 >> 1;
+  }
+
   public boolean idempotent() {
     return producerId >= 0;
   }

@@ -30,6 +30,8 @@ final class Sequencer {
       Result.failed(Outcome.TIMED_OUT, "The leader changed, and the batch may have been written.");
   private static final Result GAP =
       Result.failed(Outcome.TRY_AGAIN, "An earlier batch of this producer has to come first.");
+  private static final Result RENUMBER =
+      Result.failed(Outcome.OUT_OF_ORDER, "An earlier batch of this producer is missing.");
   private static final Result BEHIND =
       Result.failed(Outcome.OUT_OF_ORDER, "The producer has already written later sequences.");
   private static final Result FENCED =
@@ -92,17 +94,18 @@ final class Sequencer {
   }
 
   /** See {@link LocalPartition#isPastEnd}. Any thread may ask. */
-  boolean isPastEnd(long offset) {
+  boolean isPastEnd(long offset, BooleanSupplier awaitsLoad) {
     Applied applied = machine.applied();
-    return offset > applied.state().endOffset()
-        && applied.hasClientEvents()
+    long end = applied.state().endOffset();
+    return offset > end
+        && (applied.hasClientEvents() || (end == 0 && !awaitsLoad.getAsBoolean()))
         && !applied.recoveredBy(term);
   }
 
   /** See {@link LocalPartition#offer}. */
-  Optional<CompletableFuture<Result>> offer(Offer offer, boolean followsRefusal) {
+  Optional<CompletableFuture<Result>> offer(Offer offer, Offer.Sender sender) {
     return switch (offer.origin()) {
-      case Sequence sequence -> append(sequence, offer.content(), followsRefusal);
+      case Sequence sequence -> append(sequence, offer.content(), sender);
       case Origin.Stretch stretch -> load(stretch, offer.content());
     };
   }
@@ -126,14 +129,21 @@ final class Sequencer {
   }
 
   private Optional<CompletableFuture<Result>> append(
-      Sequence sequence, Offer.Content content, boolean followsRefusal) {
+      Sequence sequence, Offer.Content content, Offer.Sender sender) {
     ProducerWindow window = sequence.idempotent() ? windowOf(sequence.producerId()) : null;
     ProducerWindow.Written repeated = window == null ? null : window.find(sequence);
     if (repeated != null) {
       return Optional.of(acknowledgeRepeat(repeated.baseOffset()));
     }
-    return admit(
-        content, checkOrder(sequence, window, followsRefusal), entry -> write(entry, window));
+    Result outOfOrder = checkOrder(sequence, window, sender);
+    // A final error has its client renumber the batches before it, which may yet be stored.
+    if (outOfOrder != null
+        && !sequence.mayBeReused()
+        && content instanceof Offer.Declined(Result result)
+        && result.outcome().isFinal()) {
+      return Optional.of(CompletableFuture.completedFuture(outOfOrder));
+    }
+    return admit(content, outOfOrder, entry -> write(entry, window));
   }
 
   private Optional<CompletableFuture<Result>> admit(
@@ -174,33 +184,43 @@ final class Sequencer {
     return window != null && window.find(sequence) != null;
   }
 
-  private @Nullable ProducerWindow windowOf(long producerId) {
+  @Nullable ProducerWindow windowOf(long producerId) {
     ProducerWindow window = uncommitted.get(producerId);
     return window != null ? window : machine.producers().of(producerId);
   }
 
-  /** A gap gets a retriable answer: the batch that fills it was refused, and will come again. */
   private @Nullable Result checkOrder(
-      Sequence sequence, @Nullable ProducerWindow window, boolean followsRefusal) {
+      Sequence sequence, @Nullable ProducerWindow window, Offer.Sender sender) {
     if (!sequence.idempotent()) {
       return null;
     }
     if (window == null) {
-      boolean forgotten = machine.producers().mayHaveForgotten() && !followsRefusal;
+      boolean forgotten = machine.producers().mayHaveForgotten() && sender.mayBeginAnywhere();
       if (sequence.first() != 0 && !forgotten) {
-        return GAP;
+        return gap(sender);
       }
       return room.admitsTo(machine.producers().size(), replicasHere.getAsInt()) ? null : CROWDED;
     }
-    if (sequence.epoch() < window.epoch()) {
+    if (window.supersedes(sequence.epoch())) {
       return FENCED;
     }
     int ahead =
-        sequence.epoch() > window.epoch() ? sequence.first() : window.distanceTo(sequence.first());
+        sequence.epoch() == window.epoch() ? window.distanceTo(sequence.first()) : sequence.first();
     if (ahead == 0) {
       return null;
     }
-    return ahead > 0 ? GAP : BEHIND;
+    if (ahead > 0) {
+      return gap(sender);
+    }
+    return sequence.mayBeReused() && window.beginsAt(sequence.first()) ? Result.REUSED : BEHIND;
+  }
+
+  /**
+   * The batch that fills a gap usually comes again. A client that may have given it up is told to
+   * renumber, but not by a deposed leader, whose successor may have stored both.
+   */
+  private Result gap(Offer.Sender sender) {
+    return sender.mayRenumber() && replica.hasLeaderLease() ? RENUMBER : GAP;
   }
 
   private CompletableFuture<Result> acknowledgeRepeat(long baseOffset) {

@@ -1,6 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -386,7 +386,9 @@ class AccessTest {
           () -> consumer.poll(Polls.BRIEFLY).isEmpty() && !consumer.assignment().isEmpty(),
           () -> "an assignment");
 
-      assertThat(consumer.assignment()).map(partition -> partition.topic()).containsExactly("matched");
+      assertThat(consumer.assignment())
+          .map(partition -> partition.topic())
+          .containsExactly("matched");
       assertThat(admin.describeConsumerGroups(List.of("matcher")).all().get().toString())
           .contains("matched-0")
           .doesNotContain("hidden");

@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** Other people's clients, in their own processes, against a real cluster. */
@@ -49,7 +52,7 @@ class StockClientsTest extends SharedCluster {
   }
 
   @Test
-  void aFilteredConsumerOfEveryClientGetsPastLongRunsOfUnwantedEvents() {
+  void aFilteredConsumerOfEveryClientGetsPastLongRunsOfUnwantedEvents() throws Exception {
     Path policy = Orders.policyIn(cluster.scratch());
     cluster.shredlog().run("stream", "create", "mixed", "--partitions", 1, "--policy", policy);
     List<String> lines = new ArrayList<>();
@@ -80,6 +83,19 @@ class StockClientsTest extends SharedCluster {
     }
     readers.values().forEach(reader -> reader.awaitLines(refunds.size()));
 
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "w").admin()) {
+      long end = 0;
+      for (int n = 0; n < 16; n++) {
+        var order = new ProducerRecord<String, String>("mixed", Orders.order("w", n, "ada"));
+        end = producer.send(order).get().offset() + 1;
+        Thread.sleep(600);
+      }
+      long passed = end;
+      for (StockClient client : List.of(StockClient.KCAT, StockClient.JAVA_CLASSIC)) {
+        Program.await(() -> committed(admin, "refunds-" + client.id()) == passed, client::id);
+      }
+    }
     refunds.add(Orders.refund("w", 3));
     List<String> late = List.of("w\t" + refunds.getLast());
     track(StockClient.KCAT.produce(Account.on(cluster, "w"), "mixed", "none", late)).succeed();
@@ -120,6 +136,13 @@ class StockClientsTest extends SharedCluster {
 
     tool("TopicCommand", "--delete --topic tools");
     assertThat(tool("TopicCommand", "--list")).doesNotContain("tools");
+  }
+
+  private static long committed(Admin admin, String group) {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    return offsets.toCompletionStage().toCompletableFuture().join().values().stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
   }
 
   private void assertEveryClientReadsItAllFromTheStart() {

@@ -1,0 +1,63 @@
+package io.shredlog.partitions;
+
+import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.partitions.LogWorld.ORDERS;
+import static io.shredlog.partitions.LogWorld.batch;
+import static io.shredlog.partitions.LogWorld.event;
+import static io.shredlog.partitions.LogWorld.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.records.BatchHeader;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Consumers that stand where there is no event for them. */
+class SkippingTest {
+  private static List<ByteBuffer> withMarkers(LogWorld log, long offset) {
+    var reader = new Fetch.Reader("refunds", Fetch.Skipping.MARKER, FetchCodec.NONE);
+    var wants = List.of(new Fetch.Want(ORDERS, offset, 1 << 20));
+    return log.fetch(new Fetch(reader, wants, 1, 1 << 20, Duration.ofMillis(100))).batches();
+  }
+
+  @Test
+  void everyRunOfUnwantedEventsThatEndsAnAnswerEndsInAMarker() {
+    var log = LogWorld.sealed(1);
+    log.declare("refunds", OPEN, 1, "refund");
+    log.offer(batch(event("refund", "ada"), order("ada"), order("ben")));
+
+    assertThat(withMarkers(log, 0)).map(BatchHeader::isControl).containsExactly(false, true);
+    ByteBuffer marker = withMarkers(log, 1).getFirst();
+    BatchHeader.check(marker);
+    assertThat(BatchHeader.isControl(marker)).isTrue();
+    assertThat(BatchHeader.baseOffset(marker)).isEqualTo(2);
+    assertThat(withMarkers(log, 3)).isEmpty();
+    log.append(event("refund", "ben"));
+    assertThat(withMarkers(log, 3)).map(BatchHeader::isControl).containsExactly(false);
+  }
+
+  @Test
+  void aConsumerThatCommitsOnlyItsEventsResumesPastDeletedOnesThatItDidNotWant() {
+    var log = LogWorld.sealed(2);
+    log.declare("refunds", OPEN, 1, "refund");
+    log.append(event("refund", "ada"));
+    for (int offset = 0; offset < 4; offset++) {
+      log.append(order("ada"));
+      withMarkers(log, offset == 0 ? 0 : offset + 1);
+    }
+    log.world.await(log.replica(log.leader()).commands().dropBefore(5));
+    log.append(event("refund", "ben"));
+
+    assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
+    assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aConsumerOfAnEarlierStreamOfTheNameIsOutOfRangeWhileTheNewOneIsEmpty() {
+    var log = LogWorld.plaintext(3);
+
+    assertThat(log.fetch("reader", 0).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.fetch("reader", 10).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+}
