@@ -138,6 +138,11 @@ public final class Opening {
     }
   }
 
+  /** The events last collected. */
+  EventBatch events() {
+    return events;
+  }
+
   /** A collected event's entity type. */
   public String type(int event) {
     return types.get(event);

@@ -6,11 +6,13 @@ import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,16 +32,28 @@ public final class Policy {
   private final Map<String, Skeletons<SkeletonPlan>> shapes;
   private final BinaryShape.Cache binaryShapes = new BinaryShape.Cache();
 
-  private Policy(String text) {
+  private final Set<Succession.IdPlace> doubtfulIds;
+
+  private Policy(String text, List<Policy> earlier) {
     this.text = text;
     this.compiled = PolicyParser.parse(text);
+    this.doubtfulIds = Succession.doubtfulIds(compiledOf(earlier), compiled);
     this.shapes =
         types().stream().distinct().collect(Collectors.toMap(type -> type, _ -> new Skeletons<>()));
   }
 
   /** Reads a policy's YAML, or throws an invalid refusal that names the line. */
   public static Policy parse(String text) {
-    return new Policy(text);
+    return new Policy(text, List.of());
+  }
+
+  /** The same, for events that the policies of earlier generations have sealed. */
+  public static Policy succeeding(List<Policy> earlier, String text) {
+    return new Policy(text, earlier);
+  }
+
+  private static List<CompiledPolicy> compiledOf(List<Policy> policies) {
+    return policies.stream().map(Policy::compiled).toList();
   }
 
   /** The YAML that it was read from. */
@@ -106,7 +120,30 @@ public final class Policy {
 
   /** Checks that a stream sealed under the earlier policy can be migrated to this one. */
   public void checkSucceeds(Policy earlier) {
+
+    checkKeepsIdentities(List.of(earlier));
     Succession.check(earlier.compiled, compiled);
+  }
+
+  /** Checks that it knows everyone by the ids that these policies, oldest first, gave them. */
+  public void checkKeepsIdentities(List<Policy> earlier) {
+    Succession.checkIdentities(compiledOf(earlier), compiled);
+  }
+
+  /** What this amendment means for the events that an earlier version of it has sealed. */
+  public Amendment.Effect effectOn(Policy earlier) {
+    return effectOn(earlier, false);
+  }
+
+  /** The same, where a still earlier version may have quarantined some. */
+  public Amendment.Effect effectOn(Policy earlier, boolean quarantinedBefore) {
+    return Amendment.effect(earlier.compiled, compiled, quarantinedBefore || earlier.quarantines());
+  }
+
+  /** Whether an id that was erased at that place can only have gone with the person it named. */
+  boolean isErasedWithItsPerson(Entity entity, Place.IdSource id) {
+    return doubtfulIds.isEmpty()
+        || !doubtfulIds.contains(new Succession.IdPlace(entity.name(), id.role(), id.rank()));
   }
 
   /** The shapes seen in events known to be of an entity, which may be the unknown one. */

@@ -94,6 +94,25 @@ public final class SealCheck {
     return crc.getValue();
   }
 
+  /**
+   * For an event that has {@linkplain Flaw#CHANGED changed}: the event as it opened, if it differs
+   * only where the original is erased. Scan that, and {@link #expect} it in the original's place.
+   */
+  public @Nullable EventBatch unlessErasedSince() {
+    EventBatch original = plan.events();
+    var expected = new EventBatch();
+    if (isMasked) {
+      expected.beginEvent().put(masked.array(), 0, masked.size());
+      expected.endEvent(original.offset(old), original.timestamp(old));
+    } else {
+      expected.add(original, old);
+    }
+    var found = new EventBatch();
+    found.beginEvent().put(opened.array(), 0, opened.size());
+    found.endEvent(page.events().offset(event), page.events().timestamp(event));
+    return new ErasedMatch(expected, found, plan.rules().schemas()).holds() ? found : null;
+  }
+
   /** What is wrong with the event that has opened, if anything. */
   public @Nullable Flaw flaw() {
     EventBatch original = plan.events();

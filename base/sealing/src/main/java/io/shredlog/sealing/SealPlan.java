@@ -335,17 +335,29 @@ public final class SealPlan {
     if (!sealable()) {
       throw new IllegalStateException("An event that the policy refuses cannot be sealed");
     }
+    return sealAll(entropy, out, false);
+  }
+
+  /**
+   * As {@link #seal}, for events that have been masked and are only to be served. One that can't be
+   * attributed loses what is unattributed in it, and holds no reader up.
+   */
+  public void sealMasked(RandomGenerator entropy, EventBatch out) {
+    sealAll(entropy, out, true);
+  }
+
+  private int sealAll(RandomGenerator entropy, EventBatch out, boolean masked) {
     entropy.nextBytes(envelopes.cipher.nonce);
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
-      sealEvent(event, out);
+      sealEvent(event, masked && (refused.get(event) || underQuarantineKey.get(event)), out);
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
   }
 
-  private void sealEvent(int event, EventBatch out) {
-    boolean anyErased = anyErased(event, true);
+  private void sealEvent(int event, boolean dropsShared, EventBatch out) {
+    boolean anyErased = anyErased(event, true) || dropsShared;
     beginEditing(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
       editor.blank();
@@ -419,6 +431,70 @@ public final class SealPlan {
    */
   public int mask(EventBatch out) {
     return mask(out, true);
+  }
+
+  /** Appends one event as a reader without the quarantine grant gets one that is quarantined. */
+  public void withhold(int event, EventBatch out) {
+    beginEditing(event);
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      editor.blank();
+    }
+    Bytes body = out.beginEvent();
+    editor.write(type(event), 1, body);
+    EventRewriter.putHeader(OwnHeaders.QUARANTINED, "true", body);
+    out.endEvent(events.offset(event), events.timestamp(event));
+  }
+
+  /**
+   * Whether an event that was opened and scanned here was stored with something that its owner's
+   * erasure won't reach: under another's key, or in the clear.
+   *
+   * @param stored has collected the same events as they are stored
+   */
+  public boolean isMisplaced(int event, Opening stored) {
+    visit(event);
+    EventBatch sealed = stored.events();
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      PersonalSpans.Kind kind = holes.kind(hole);
+      boolean clear =
+          kind.isInKey()
+              ? hasSameKey(sealed, event)
+              : kind == PersonalSpans.Kind.HEADER_VALUE
+                  && sealed.headerValueLength(event, holes.position(hole)) > 0;
+      if (clear && !refused.get(event)) {
+        return true;
+      }
+    }
+    // What is under the quarantine key holds erasures up as it is.
+    if (Opening.isQuarantined(sealed, event)) {
+      return false;
+    }
+    List<KeyId> owners = stored.owners(event);
+    int rows = rowsAPerson(event);
+    for (int row = firstPerson(event); row < firstPerson(event + 1); row += rows) {
+      var person = new KeyId(people[2 * row], people[2 * row + 1]);
+      var former = new KeyId(people[2 * (row + rows - 1)], people[2 * (row + rows - 1) + 1]);
+      if (keyEntries.get(row, 0) >= 0
+          && !person.equals(rules().quarantineKey())
+          && !owners.contains(person)
+          && !owners.contains(former)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasSameKey(EventBatch other, int event) {
+    int start = events.keyStart(event);
+    int otherStart = other.keyStart(event);
+    return other.keyLength(event) > 0
+        && Arrays.equals(
+            events.bytes(),
+            start,
+            start + events.keyLength(event),
+            other.bytes(),
+            otherStart,
+            otherStart + other.keyLength(event));
   }
 
   /** Whether {@link #mask} would give the events as they are. */

@@ -604,7 +604,9 @@ final class Walk {
   /** An id that was erased names someone erased, so what a later policy makes theirs goes too. */
   private void offerGone(IdSource[] sources) {
     for (IdSource source : sources) {
-      cast.offerGone(cast.part(slotOf(source)), source.rank());
+      if (policy.isErasedWithItsPerson(entity, source)) {
+        cast.offerGone(cast.part(slotOf(source)), source.rank());
+      }
     }
   }
 
@@ -613,7 +615,9 @@ final class Walk {
     for (Place child : place.namedBelow()) {
       for (IdSource source : child.valueIds()) {
         boolean bound = Arrays.stream(source.bindingDepths()).allMatch(step -> step <= depth);
-        if (bound && (owner.role() < 0 || owner.role() == source.role())) {
+        if (bound
+            && (owner.role() < 0 || owner.role() == source.role())
+            && policy.isErasedWithItsPerson(entity, source)) {
           cast.offerGone(cast.part(slotOf(source)), EventPeople.LAST_RANK);
         }
       }

@@ -1,8 +1,10 @@
 package io.shredlog.sealing;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.sealing.policy.Amendment;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +64,8 @@ class AmendingNewRulesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          e: {people: [{id: key}]} | e: {people: [{id: key, as: int64}]} |
+          e: {people: [{id: key}]} | e: {people: [{id: key, as: int64}]} | the `as`
+          e: {people: [{id: key}]} | e: {people: [{id: key, kind: buyer}]} | the `kind`
           e: {clear: [key, $.a]} | e: {people: [{id: [key:$.id, '$.a{}.id']}]} |
           e: {people: [{id: $.id, owns: key}]} | e: {people: [{id: key:$.id}]} | is sealed as
           e: {people: [{id: key, owns: $.a}]} | e: {people: [{id: '$.a{}.id'}]} | is sealed as
@@ -72,5 +75,28 @@ class AmendingNewRulesTest {
   void secondMigrationCannotTakeAnIdFromAnothersValues(
       String before, String after, String refusal) {
     check(() -> policy("2", after).checkSucceeds(policy("2", before)), refusal);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          e: {people: [{id: key}]} | e: {people: [{id: key, owns: $.a}]} | false | false
+          e: {people: [{id: key}]} | e: {people: [{id: [key, $.a]}]} | false | false
+          e: {people: [{id: key}]} | e: {people: [{id: key}, {id: $.a}]} | true | false
+          e: {people: [{id: key}, {id: $.a}]} | e: {people: [{id: key}, {id: [$.a, $.b]}]} | true | false
+          e: {} | e: {people: [{id: key}]} | false | false
+          e: {clear: [key]} | e: {clear: [key]}, no_value: {people: [{id: key}]} | true | false
+          e: {clear: [key]} | e: {clear: [key]}, f: {people: [{id: key}]} | true | true
+          e: {clear: [key]} | e: {clear: [key]}, f: {clear: [key], people: [{id: key}]} | false | true
+          '*': {people: [{id: key}]} | '*': {people: [{id: key}]}, f: {people: [{id: key}]} | false | true
+          """)
+  void amendmentSaysWhatItMeansForSealedEvents(
+      String before, String after, boolean reattributes, boolean retypes) {
+    Amendment.Effect effect = policy("2", after).effectOn(policy("2", before));
+    assertThat(effect.reattribution() != null).isEqualTo(reattributes);
+    assertThat(effect.retypes()).isEqualTo(retypes);
   }
 }

@@ -3,6 +3,8 @@ package io.shredlog.sealing;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +44,22 @@ class SuccessionTest {
   void anIdThatWasSealedAsSomeoneElsesIsRefused(String id) {
     assertThatThrownBy(() -> cityOwnedBy(id).checkSucceeds(FIRST))
         .hasMessageContainingAll("order", "$.buyer", "can't name someone else");
+  }
+
+  @Test
+  void renamingTheEntityOrMovingTheTypeChangesNothing() {
+    Policy untyped = Policy.parse(ORDER.replace("type: $.type\n", "").replace("order:", "event:"));
+    Policy moved =
+        Policy.parse(ORDER.replace("type: $.type", "type: header:t").replace("order:", "sale:"));
+    for (Policy first : List.of(untyped, moved)) {
+      assertThatThrownBy(() -> cityOwnedBy("$.seller").checkSucceeds(first))
+          .hasMessageContaining("can't name someone else");
+    }
+  }
+
+  @Test
+  void idsThatIgnoredCaseGoOnIgnoringIt() {
+    assertThatThrownBy(() -> FIRST.checkSucceeds(Policy.parse(ORDER + "ids: ignore-case")))
+        .hasMessageContaining("ignore-case");
   }
 }

@@ -72,8 +72,8 @@ public final class LogService implements Partitions {
   }
 
   @Override
-  public StreamRules rules(String streamId, String policy) {
-    return replicas.rules(streamId, policy);
+  public StreamRules rules(String streamId, List<String> earlier, String policy) {
+    return replicas.rules(streamId, earlier, policy);
   }
 
   @Override

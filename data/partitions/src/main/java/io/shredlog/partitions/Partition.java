@@ -4,6 +4,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +29,12 @@ public interface Partition {
 
   /** What planning under a policy needs. Refuses as unavailable until the keepers have answered. */
   StreamRules rules(PartitionState.AttachedPolicy policy);
+
+  /**
+   * What the amendments of a generation's policy mean for the events that a page from an offset may
+   * have. It parses policies, so keep it off a loop.
+   */
+  Amendment.Effect amendedAt(int generation, long offset);
 
   /** The cluster's hasher of ids. Refuses as {@link #rules} does. */
   PersonHasher hasher();
@@ -59,8 +66,8 @@ public interface Partition {
 
   /**
    * A page of a generation as the plaintext that the next one seals. A later migration starts from
-   * sealed events, so it reads them as an open consumer would. For work that {@link LargeEvents}
-   * runs.
+   * sealed events, so it opens them. No newer policy masks them: that is for whoever seals them.
+   * For work that {@link LargeEvents} runs.
    */
   default CompletableFuture<StoredPage> readPlaintext(
       int generation, long offset, long endOffset, int maxBytes, int largestEventBytes) {
@@ -68,7 +75,7 @@ public interface Partition {
       return readStored(0, offset, maxBytes);
     }
     var page = new EventPage(largestEventBytes);
-    return readInto(page, new View(generation, true, true), offset, endOffset, maxBytes)
+    return readInto(page, View.unmasked(generation), offset, endOffset, maxBytes)
         .thenApply(_ -> page.encode(offset).asMasked());
   }
 
@@ -94,7 +101,7 @@ public interface Partition {
    * One file of the log. Replicas cut their files at different places, but always at a marker.
    *
    * @param firstIndex the Raft index that names it
-   * @param cleanThrough the ledger position that it is scrubbed to, or 0
+   * @param stamp how far it is scrubbed
    * @param fileId drawn afresh whenever it is rewritten
    */
   record Segment(
@@ -102,6 +109,6 @@ public interface Partition {
       long baseOffset,
       long endOffset,
       long bytes,
-      long cleanThrough,
+      ScrubStamp stamp,
       long fileId) {}
 }

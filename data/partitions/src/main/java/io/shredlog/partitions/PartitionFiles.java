@@ -26,11 +26,11 @@ public interface PartitionFiles {
    * itself or a replacement that covers the same offsets. A damaged segment is repaired only from a
    * peer's copy that is clean through as much.
    *
-   * @param cleanThrough the ledger position to record in the new file
+   * @param stamp what to record in the new file
    */
   CompletableFuture<Void> rewrite(
       Segment segment,
-      long cleanThrough,
+      ScrubStamp stamp,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change);
 
   /**
@@ -44,5 +44,5 @@ public interface PartitionFiles {
    * Durably records that segments are clean through a ledger position as they are. Any that has
    * changed since it was listed is left alone. Blocks on the disk.
    */
-  void markClean(List<Segment> segments, long cleanThrough);
+  void markClean(List<Segment> segments, ScrubStamp stamp);
 }

@@ -49,6 +49,14 @@ public interface PartitionHistory {
     return 0;
   }
 
+  /**
+   * The version of the policy that sealed an offset of a generation's history, or 0. Any thread may
+   * ask.
+   */
+  default int sealedBy(int generation, long offset) {
+    return 0;
+  }
+
   /** The size of the files that the notes name. Any thread may ask. */
   default long bytes() {
     return 0;

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,23 @@ public record PartitionState(
     expiredOffset = Math.max(expiredOffset, startOffset);
   }
 
-  /** A policy's text, its version in the stream (from 1), and the generation that it seals. */
-  public record AttachedPolicy(int generation, int version, String text) {}
+  /**
+   * A policy's text, its version in the stream (from 1), and the generation that it seals.
+   *
+   * @param attachedAt the partition's end offset when it was attached, if that is known. Releases
+   *     before 0.3.0 did not note it.
+   */
+  public record AttachedPolicy(
+      int generation, int version, String text, @Nullable Long attachedAt) {
+    /** One that no partition has attached yet. */
+    public AttachedPolicy(int generation, int version, String text) {
+      this(generation, version, text, null);
+    }
+
+    public AttachedPolicy at(long endOffset) {
+      return new AttachedPolicy(generation, version, text, endOffset);
+    }
+  }
 
   /** The generation that new events are stored in. */
   public int generation() {
@@ -59,6 +75,36 @@ public record PartitionState(
       }
     }
     return null;
+  }
+
+  /** The versions of a generation's policy, oldest first. */
+  public List<AttachedPolicy> versionsOf(int generation) {
+    return policies.stream().filter(policy -> policy.generation() == generation).toList();
+  }
+
+  /** The policies of the generations before one, oldest first. */
+  public List<String> textsBefore(int generation) {
+    return generation <= 1
+        ? List.of()
+        : policies.stream()
+            .filter(p -> p.generation() < generation)
+            .map(AttachedPolicy::text)
+            .toList();
+  }
+
+  /** The versions that may have sealed a generation's events in the log, from an offset on. */
+  public List<AttachedPolicy> sealersFrom(int generation, long offset) {
+    List<AttachedPolicy> versions = versionsOf(generation);
+    var sealers = new ArrayList<AttachedPolicy>();
+    long from = offset;
+    for (int n = 0; n < versions.size(); n++) {
+      Long replacedAt = n + 1 < versions.size() ? versions.get(n + 1).attachedAt() : null;
+      if (replacedAt == null || replacedAt > from) {
+        sealers.add(versions.get(n));
+      }
+      from = replacedAt == null ? from : Math.max(from, replacedAt);
+    }
+    return sealers;
   }
 
   /** Whether a newer generation has been begun, and the older one is not retired yet. */

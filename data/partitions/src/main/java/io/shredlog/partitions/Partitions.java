@@ -43,7 +43,7 @@ public interface Partitions {
   long recentAppendNanos();
 
   /** As {@link Partition#rules}, for a stream of which this node need have no replica. */
-  StreamRules rules(String streamId, String policy);
+  StreamRules rules(String streamId, List<String> earlier, String policy);
 
   /** This node's totals, for metrics. */
   Counters counters();

@@ -54,7 +54,7 @@ class UpkeepTest {
               .files()
               .rewrite(
                   segment,
-                  5,
+                  new ScrubStamp(1, 5),
                   batches ->
                       CompletableFuture.completedFuture(
                           batches.stream().map(UpkeepTest::withoutName).toList())));
@@ -113,7 +113,7 @@ class UpkeepTest {
     scrubNames(log, scrubbed);
     assertThat(log.replica(scrubbed).files().segmentsBelow(60))
         .hasSizeGreaterThan(2)
-        .allMatch(segment -> segment.cleanThrough() == 5);
+        .allMatch(segment -> segment.stamp().position() == 5);
     damage(log, scrubbed, "\"p3.\"");
     log.world.runFor(Duration.ofSeconds(20));
 

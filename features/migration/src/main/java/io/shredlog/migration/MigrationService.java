@@ -4,10 +4,12 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.backfill.DiskForecast;
 import io.shredlog.migration.backfill.Sealer;
 import io.shredlog.migration.control.MigrationAdmin;
 import io.shredlog.migration.control.MigrationCoordinator;
+import io.shredlog.migration.control.MisplacedCheck;
 import io.shredlog.migration.control.RouteCheck;
 import io.shredlog.migration.export.PersonSearch;
 import io.shredlog.migration.history.Histories;
@@ -57,6 +59,7 @@ public final class MigrationService {
     Loop loop = node.env().threads().sharedLoop();
     new MigrationCoordinator(node, loop).start();
     new RouteCheck(node, loop).start();
+    new MisplacedCheck(node, loop).start();
   }
 
   /** Makes each replica's history. */
@@ -89,6 +92,7 @@ public final class MigrationService {
     new PersonSearch(node, keys, histories).start();
     new QuarantineReview(node, keys, histories).start();
     DiskForecast.serve(node, histories);
+    MisplacedSearch.serve(node, keys, histories);
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);

@@ -107,7 +107,7 @@ class ErasureTest {
     quayside.machine(1).cutPower();
     quayside.cluster.startAll();
     quayside.eventually("it has the marker", A_WHILE, () -> hasMarker(quayside));
-    assertTrue(plaintext(quayside).stream().allMatch(file -> file.cleanThrough() == 3));
+    assertTrue(plaintext(quayside).stream().allMatch(file -> file.stamp().position() == 3));
     assertTrue(hasFilters(quayside));
     quayside.backfill().cutover().retire();
     assertFalse(hasFilters(quayside));

@@ -211,6 +211,31 @@ class MigrationTest {
   }
 
   @Test
+  void rollingBackAfterARedoMovesConsumersBackAndKeepsTheBackfill() {
+    var quayside = new Quayside(7, 1).declare("lake", Reads.SEALED).declare("app", Reads.OPEN);
+    quayside.append(0, Orders.history(0, 600, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover("lake");
+    quayside.call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, true));
+
+    quayside.call(MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(STREAM, null, null));
+
+    assertEquals(0, quayside.status().consumersMoved());
+    assertEquals(600, quayside.status().eventsVerified());
+  }
+
+  @Test
+  void aPausedMigrationIsNotRetired() {
+    var quayside = new Quayside(7, 1).readers(Orders.POLICY).writers().backfill().cutover();
+    quayside.call(MigrationRoutes.PAUSE, Quayside.ORDERS);
+
+    assertTrue(
+        quayside.refusal(MigrationRoutes.RETIRE, Quayside.ORDERS).contains("migrate resume"));
+
+    quayside.call(MigrationRoutes.RESUME, Quayside.ORDERS);
+    assertEquals(Step.RETIRE, quayside.retire().step());
+  }
+
+  @Test
   void theReportCountsEachTypeOnBothSidesAndListsWhatWasDeleted() {
     var quayside = new Quayside(8, 1).declare("app", Reads.OPEN);
     quayside.append(0, Orders.history(0, 600, 50));

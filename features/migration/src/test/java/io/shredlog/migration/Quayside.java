@@ -222,6 +222,11 @@ final class Quayside {
     return this;
   }
 
+  Quayside amend(String policy) {
+    call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, policy));
+    return this;
+  }
+
   Quayside writers() {
     call(MigrationRoutes.WRITERS, ORDERS);
     await(Step.WRITERS);

@@ -109,7 +109,7 @@ final class SurveyHandler {
             new SurveyPage(
                 surveyor.survey(), next, state.startOffset(), state.endOffset(), partitionCount));
       }
-      var view = new View(state.oldestGeneration(), true, true);
+      var view = new View(state.oldestGeneration(), true, true).masking(View.Masking.BUT_FINDINGS);
       return partition
           .readInto(page, view, next, end, READ_BYTES)
           .thenComposeAsync(_ -> take(), workers);

@@ -5,6 +5,7 @@ import io.shredlog.cli.Text;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.api.Step;
 import io.shredlog.schemas.MissingSchemas;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +65,16 @@ final class FindingCommands {
       var request = new MigrationRoutes.Amend(stream, policyIn(policy));
       confirmation.require("An amendment to the policy of '" + stream + "' can't be taken back.");
       MigrationStatus status = client().callPatiently(MigrationRoutes.AMEND, request);
-      print(status, () -> "Every partition of '" + stream + "' has the amended policy.");
+      print(
+          status,
+          () ->
+              "Every partition of '"
+                  + stream
+                  + "' has the amended policy.\n"
+                  + (status.step() == Step.BACKFILL && status.state() != MigrationStatus.State.DONE
+                      ? "The backfill goes on under it. "
+                      : "")
+                  + "A field that was undeclared in an event that a producer has already appended still goes with the person whose key sealed it, until the stream is migrated again.");
     }
   }
 }

@@ -23,6 +23,7 @@ final class OfficerView {
           "erasure-blocked",
           "erasure-delayed",
           "erasure-held-by-finding",
+          "erasure-held-by-amendment",
           "erasure-held-by-mismatch",
           "erasure-overdue",
           "erasures-unread",

@@ -2,19 +2,53 @@ package io.shredlog.sealing.policy;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.json.NameTable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two policies place by place. The later may differ only where the earlier said nothing.
  */
 public final class Amendment {
+  /**
+   * What an amendment means for the events that are already sealed.
+   *
+   * @param reattribution why one of them may have a value that its owner's erasure won't reach, if
+   *     so
+   * @param retypes whether one may now have another type than it was stored with
+   * @param improves whether sealing one again may keep a value that would go with someone's
+   *     erasure, or with the quarantine key
+   */
+  public record Effect(@Nullable String reattribution, boolean retypes, boolean improves) {
+    public static final Effect NONE = new Effect(null, false, false);
+
+    /** Both together. */
+    public Effect and(Effect other) {
+      return new Effect(
+          reattribution != null ? reattribution : other.reattribution,
+          retypes || other.retypes,
+          improves || other.improves);
+    }
+
+    /** Whether readers must be served by the amended policy, and not by what is stored. */
+    public boolean changesReads() {
+      return reattribution != null || retypes;
+    }
+  }
+
   private static final Place.IdSource[] NO_IDS = {};
 
   private final Entity earlier;
   private final Entity later;
+
+  /** The differences that an amendment of a listed entity may not make. */
+  private final List<String> forbidden = new ArrayList<>();
+
+  private boolean makesClear;
 
   private Amendment(Entity earlier, Entity later) {
     this.earlier = earlier;
@@ -38,31 +72,116 @@ public final class Amendment {
       if (amended == null) {
         throw refusal("it drops the entity " + entity.name());
       }
-      new Amendment(entity, amended).checkEntity();
+      new Amendment(entity, amended).requireAllowed();
     }
     Entity unlisted = earlier.byName().get(CompiledPolicy.ANY_TYPE);
     for (Entity added : later.declared()) {
       if (unlisted != null && earlier.byName().get(added.name()) == null) {
-        new Amendment(unlisted, added).checkEntity();
+        new Amendment(unlisted, added).requireAllowed();
       }
     }
     if (earlier.listsNoValue()) {
-      new Amendment(earlier.noValue(), later.noValue()).checkEntity();
+      new Amendment(earlier.noValue(), later.noValue()).requireAllowed();
     }
   }
 
-  private void checkEntity() {
+  /**
+   * For policies that {@link #check} allows, with any number of amendments between them.
+   *
+   * @param quarantined whether the events may include some that were quarantined
+   */
+  public static Effect effect(CompiledPolicy earlier, CompiledPolicy later, boolean quarantined) {
+    boolean newlyRead = quarantined && later.readsFraming() && !earlier.readsFraming();
+    var effect = new Effect(null, newlyRead, newlyRead);
+    boolean typedWithoutValue =
+        later.typePaths().stream()
+            .anyMatch(
+                path ->
+                    path.area() == FieldPath.Area.HEADER || path.area() == FieldPath.Area.KEY_JSON);
+    for (Entity after : later.declared()) {
+      Entity before = earlier.entityOf(after.name());
+      boolean wasTaken = !before.name().equals(CompiledPolicy.UNKNOWN_TYPE);
+      boolean added = !before.name().equals(after.name());
+      if (wasTaken) {
+        effect = effect.and(new Amendment(before, after).onWholeEvents(quarantined));
+      } else if (quarantined) {
+        effect = effect.and(new Amendment(before, after).onKeysAndHeaders(true));
+      }
+      if (typedWithoutValue
+          && (!wasTaken || rulesAllWithoutValue(earlier))
+          && !rulesAllWithoutValue(later)) {
+        effect = effect.and(new Amendment(earlier.noValue(), after).onKeysAndHeaders(quarantined));
+      }
+      effect =
+          effect.and(
+              new Effect(null, added && (wasTaken || quarantined || typedWithoutValue), false));
+    }
+    return effect.and(
+        new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(quarantined));
+  }
+
+  private static boolean rulesAllWithoutValue(CompiledPolicy policy) {
+    return policy.version() == 1 && policy.listsNoValue();
+  }
+
+  private Effect onWholeEvents(boolean quarantined) {
+    compareValues();
+    return onKeysAndHeaders(quarantined);
+  }
+
+  private Effect onKeysAndHeaders(boolean quarantined) {
+    compareAllButValues();
+    List<PersonRule> changed =
+        later.roles().stream().filter(role -> !earlier.roles().contains(role)).toList();
+    String reattribution = null;
+    if (!forbidden.isEmpty() && !later.roles().isEmpty()) {
+      reattribution = forbidden.getFirst();
+    } else if (!changed.isEmpty() && mayHaveDriftedToAnother()) {
+      reattribution =
+          "in %s it finds a person at %s, whose fields may have been sealed as another's"
+              .formatted(later.name(), changed.getFirst().ids().getLast());
+    }
+    return new Effect(
+        reattribution,
+        false,
+        makesClear || !forbidden.isEmpty() || (quarantined && !changed.isEmpty()));
+  }
+
+  /** A further id for an event's only person is read only where nobody was named before. */
+  private boolean mayHaveDriftedToAnother() {
+    return !earlier.roles().isEmpty()
+        && (later.roles().size() > 1 || later.roles().getFirst().wildcards() > 0);
+  }
+
+  private void requireAllowed() {
+    compareAllButValues();
+    compareValues();
+    if (!forbidden.isEmpty()) {
+      throw refusal(forbidden.getFirst());
+    }
+  }
+
+  private void expect(boolean holds, String otherwise) {
+    if (!holds) {
+      forbidden.add(otherwise);
+    }
+  }
+
+  private void compareAllButValues() {
     for (PersonRule role : earlier.roles()) {
-      require(
+      expect(
           later.roles().stream().anyMatch(amended -> amended.continues(role)),
           "in %s it changes the person whose id is %s (a further id goes at the end of the list)"
               .formatted(earlier.name(), role.ids().getFirst()));
     }
-    require(
-        earlier.json() == later.json(),
-        "in " + earlier.name() + " it changes whether the value is JSON");
     compare(earlier.key(), later.key());
     compare(earlier.headers(), later.headers());
+  }
+
+  private void compareValues() {
+    expect(
+        earlier.json() == later.json(),
+        "in " + earlier.name() + " it changes whether the value is JSON");
     compare(earlier.value(), later.value());
   }
 
@@ -71,29 +190,29 @@ public final class Amendment {
     compare(before.value(), after.value(), path);
     compare(before.name(), after.name(), "the names in " + path);
     if (isOwned(before.value())) {
-      require(
+      expect(
           before.keepsContainer() == after.keepsContainer()
               && before.keepsString() == after.keepsString(),
           "in %s it changes what is sealed whole at %s".formatted(earlier.name(), path));
     }
-    require(
+    expect(
         !before.below().isClear() || after.below().isClear(),
         "in %s an object at %s was clear, and is no longer (end the path in .** to keep it so)"
             .formatted(earlier.name(), path));
-    require(
+    expect(
         !before.scalarsOnly()
             || !isOwned(childrenOf(after).other().value())
             || isOwned(childrenOf(before).other().value()),
         "in %s a list at %s was clear, and is no longer".formatted(earlier.name(), path));
     boolean sealedWhole = isOwned(before.value()) && !before.structure();
     if (!sealedWhole && (before.children() != null || after.children() != null)) {
-      require(
+      expect(
           !before.structure() || after.structure() || !isOwned(after.value()),
           "in %s it seals all of %s".formatted(earlier.name(), path));
       compare(childrenOf(before), childrenOf(after));
     }
     if (!sealedWhole && (before.inside() != null || after.inside() != null)) {
-      require(
+      expect(
           !before.keepsString() || after.keepsString(),
           "in %s it no longer looks into the string at %s".formatted(earlier.name(), path));
       compare(insideOf(before), insideOf(after));
@@ -108,15 +227,16 @@ public final class Amendment {
   }
 
   private void compare(Rule before, Rule after, String path) {
+    makesClear |= before.isUndeclared() && after.isClear();
     boolean same =
         (isOwned(before) && isOwned(after))
             ? later.roles().get(after.role()).continues(earlier.roles().get(before.role()))
                 && Arrays.equals(before.bindingDepths(), after.bindingDepths())
             : before.role() == after.role();
-    require(
+    expect(
         same || before.isUndeclared(),
         "in %s it makes %s %s, where it was %s"
-            .formatted(earlier.name(), path, describe(after, later), describe(before, earlier)));
+            .formatted(later.name(), path, describe(after, later), describe(before, earlier)));
   }
 
   private static Place.Children childrenOf(Place place) {

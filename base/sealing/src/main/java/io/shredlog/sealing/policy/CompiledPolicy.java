@@ -59,4 +59,11 @@ public record CompiledPolicy(
   public @Nullable FieldPath typePath() {
     return typePaths.isEmpty() ? null : typePaths.getFirst();
   }
+
+  /** The rules for an event of that type, in a policy that reads a type. */
+  Entity entityOf(String type) {
+    Entity listed = byName.get(type);
+    Entity taking = listed != null ? listed : byName.get(ANY_TYPE);
+    return taking != null ? taking : unknown;
+  }
 }

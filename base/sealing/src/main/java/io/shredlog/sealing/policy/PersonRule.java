@@ -33,4 +33,14 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
         && ids.size() >= earlier.ids.size()
         && ids.subList(0, earlier.ids.size()).equals(earlier.ids);
   }
+
+  /** Whether the same bytes at a place, where both roles have an id, name the same person. */
+  boolean spellsAs(PersonRule earlier, FieldPath id) {
+    // In JSON `as` means nothing, but it also reads a schema's bytes.
+    boolean mayBeBinary =
+        id.area() == FieldPath.Area.KEY
+            || id.area() == FieldPath.Area.HEADER
+            || ids.equals(earlier.ids);
+    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || !mayBeBinary);
+  }
 }

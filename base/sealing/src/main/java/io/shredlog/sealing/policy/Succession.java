@@ -1,39 +1,45 @@
 package io.shredlog.sealing.policy;
 
 import io.shredlog.env.Refusal;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Checks the policy of a second migration. An erased id is taken to mean that the person whom it
- * names is erased. That is so only if it was sealed as that same person's.
+ * Compares the policy of a second migration with those that sealed the stream before.
+ *
+ * <p>An erased id is taken to mean that the person whom it names is erased. That is so only if it
+ * was sealed as that same person's. And erasures and holds know a person only by the id that they
+ * were given, so a later policy must read the same id from the same bytes.
  */
 public final class Succession {
+  /** One of the places in a role's list of ids. */
+  public record IdPlace(String entity, int role, int rank) {}
+
+  /** Where an id's path ends, or enters something that is ruled whole, and the rule there. */
+  private record Ruled(Place place, Rule rule) {
+    static Stream<Ruled> whole(Place place) {
+      return Stream.of(new Ruled(place, place.value()));
+    }
+  }
+
   private Succession() {}
 
   /** Throws an invalid refusal if an id of the later policy was sealed as someone else's value. */
   public static void check(CompiledPolicy earlier, CompiledPolicy later) {
-    var types = new TreeSet<>(earlier.byName().names());
-    types.addAll(later.byName().names());
-    for (String type : types) {
-      check(entityOf(earlier, type), entityOf(later, type));
-    }
-    check(earlier.noValue(), later.noValue());
-  }
-
-  private static Entity entityOf(CompiledPolicy policy, String type) {
-    Entity listed = policy.byName().get(type);
-    Entity taking = listed != null ? listed : policy.byName().get(CompiledPolicy.ANY_TYPE);
-    return taking != null ? taking : policy.unknown();
-  }
-
-  private static void check(Entity before, Entity after) {
-    for (PersonRule role : after.roles()) {
-      role.ids().forEach(id -> rulesAt(before, id).forEach(rule -> check(before, rule, role, id)));
+    for (Entity after : entitiesOf(later)) {
+      for (Entity before : likelyForerunners(earlier, later, after)) {
+        for (PersonRule role : after.roles()) {
+          role.ids().forEach(id -> placesAt(before, id).forEach(at -> check(before, at, role, id)));
+        }
+      }
     }
   }
 
-  private static void check(Entity before, Rule rule, PersonRule role, FieldPath id) {
+  private static void check(Entity before, Ruled at, PersonRule role, FieldPath id) {
+    Rule rule = at.rule();
     if (rule.role() >= 0 && !role.readsIdsOf(before.roles().get(rule.role()))) {
       throw Refusal.invalid(
           ("In %s, %s is sealed as a value of the person at %s. Where they are erased it is gone, so"
@@ -42,7 +48,126 @@ public final class Succession {
     }
   }
 
-  private static Stream<Rule> rulesAt(Entity entity, FieldPath id) {
+  /**
+   * Throws an invalid refusal if the later policy would know someone by another id than they have
+   * had, so that their erasure or their hold would no longer apply.
+   *
+   * @param earlier oldest first. For each place, the last of them that read an id there counts.
+   */
+  public static void checkIdentities(List<CompiledPolicy> earlier, CompiledPolicy later) {
+    if (!earlier.isEmpty() && earlier.getLast().ignoresCase() && !later.ignoresCase()) {
+      throw Refusal.invalid(
+          "The stream's ids ignore letter case. Without that, an erased person would come back"
+              + " under another spelling. Keep `ids: ignore-case`.");
+    }
+    for (Entity after : entitiesOf(later)) {
+      for (PersonRule role : after.roles()) {
+        role.ids().forEach(id -> checkIdentity(earlier, later, after, role, id));
+      }
+    }
+  }
+
+  private static void checkIdentity(
+      List<CompiledPolicy> earlier,
+      CompiledPolicy later,
+      Entity after,
+      PersonRule role,
+      FieldPath id) {
+    for (CompiledPolicy policy : earlier.reversed()) {
+      List<PersonRule> readers =
+          likelyForerunners(policy, later, after).stream()
+              .flatMap(before -> before.roles().stream())
+              .filter(before -> before.ids().contains(id))
+              .toList();
+      if (readers.stream().anyMatch(before -> role.spellsAs(before, id))) {
+        return;
+      }
+      if (!readers.isEmpty()) {
+        throw Refusal.invalid(
+            ("In %s, this changes the `kind` or the `as` of the id at %s. Erasures and legal holds know"
+                    + " its people by their present ids, so the erased would come back. Keep both as they were.")
+                .formatted(after.name(), id));
+      }
+    }
+  }
+
+  /**
+   * The later policy's places for ids that may have been blanked by the erasure of someone whom
+   * they don't name.
+   */
+  public static Set<IdPlace> doubtfulIds(List<CompiledPolicy> earlier, CompiledPolicy later) {
+    var doubtful = new HashSet<IdPlace>();
+    for (Entity after : entitiesOf(later)) {
+      List<Entity> forerunners =
+          earlier.stream().flatMap(policy -> forerunners(policy, later, after).stream()).toList();
+      for (int number = 0; number < after.roles().size(); number++) {
+        PersonRule role = after.roles().get(number);
+        for (int rank = 0; rank < role.ids().size(); rank++) {
+          FieldPath id = role.ids().get(rank);
+          if (forerunners.stream()
+              .anyMatch(
+                  before ->
+                      placesAt(before, id).anyMatch(at -> isAnothers(before, at, role, id)))) {
+            doubtful.add(new IdPlace(after.name(), number, rank));
+          }
+        }
+      }
+    }
+    return Set.copyOf(doubtful);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isAnothers(Entity before, Ruled at, PersonRule role, FieldPath id) {
+    Rule rule = at.rule();
+    if (rule.role() >= 0) {
+      PersonRule owner = before.roles().get(rule.role());
+      return !role.readsIdsOf(owner) && !owner.ids().contains(id);
+    }
+    // An undeclared member lost its name too, so no id is looked for in it.
+    boolean inKey = id.area() == FieldPath.Area.KEY || id.area() == FieldPath.Area.KEY_JSON;
+    Place place = at.place();
+    boolean findable = place == before.key() || place == before.value() || place.name().isClear();
+    if (!rule.isUndeclared() || !findable) {
+      return false;
+    }
+    return before.roles().isEmpty()
+        ? inKey
+        : before.roles().stream()
+            .anyMatch(owner -> owner.wildcards() > 0 || !role.readsIdsOf(owner));
+  }
+
+  private static List<Entity> entitiesOf(CompiledPolicy policy) {
+    return Stream.concat(policy.declared().stream(), Stream.of(policy.noValue())).toList();
+  }
+
+  /** If the type has moved, an entity that keeps its name is still taken to keep its events. */
+  private static List<Entity> likelyForerunners(
+      CompiledPolicy earlier, CompiledPolicy later, Entity after) {
+    Entity namesake = earlier.byName().get(after.name());
+    return namesake != null && !earlier.typePaths().equals(later.typePaths())
+        ? List.of(namesake)
+        : forerunners(earlier, later, after);
+  }
+
+  /** The earlier policy's entities that may have sealed an event which one of the later takes. */
+  private static List<Entity> forerunners(
+      CompiledPolicy earlier, CompiledPolicy later, Entity after) {
+    if (after.name().equals(CompiledPolicy.NO_VALUE)) {
+      return List.of(earlier.noValue());
+    }
+    if (earlier.typePaths().isEmpty() || !earlier.typePaths().equals(later.typePaths())) {
+      return earlier.declared();
+    }
+    var forerunners = new ArrayList<>(List.of(earlier.entityOf(after.name())));
+    if (after.name().equals(CompiledPolicy.ANY_TYPE)) {
+      earlier.declared().stream()
+          .filter(before -> later.byName().get(before.name()) == null)
+          .forEach(forerunners::add);
+    }
+    return forerunners;
+  }
+
+  private static Stream<Ruled> placesAt(Entity entity, FieldPath id) {
     return switch (id.area()) {
       case KEY, KEY_JSON -> from(entity.key(), id, 0);
       case HEADER -> below(entity.headers(), id, 0);
@@ -50,22 +175,22 @@ public final class Succession {
     };
   }
 
-  private static Stream<Rule> from(Place place, FieldPath id, int depth) {
+  private static Stream<Ruled> from(Place place, FieldPath id, int depth) {
     if (depth == id.steps().size()) {
-      return Stream.of(id.ownName() ? place.name() : place.value());
+      return Stream.of(new Ruled(place, id.ownName() ? place.name() : place.value()));
     }
     if (!place.structure() && place.value().role() >= 0) {
-      return Stream.of(place.value());
+      return Ruled.whole(place);
     }
     if (id.steps().get(depth).inside()) {
       Place inside = place.inside();
-      return inside == null ? Stream.of(place.value()) : from(inside, id, depth + 1);
+      return inside == null ? Ruled.whole(place) : from(inside, id, depth + 1);
     }
     Place.Children children = place.children();
-    return children == null ? Stream.of(place.value()) : below(children, id, depth);
+    return children == null ? Ruled.whole(place) : below(children, id, depth);
   }
 
-  private static Stream<Rule> below(Place.Children children, FieldPath id, int depth) {
+  private static Stream<Ruled> below(Place.Children children, FieldPath id, int depth) {
     String name = id.steps().get(depth).name();
     Stream<Place> places =
         name != null

@@ -76,6 +76,11 @@ public final class Placements {
     }
   }
 
+  /** Whether some disk that was given the stream has not confirmed that it is gone. */
+  public static boolean isOnAnyDisk(Rows rows, String streamId) {
+    return !rows.withPrefix(StreamOnDisk.TABLE, PlaintextCopy.prefixOf(streamId)).isEmpty();
+  }
+
   private static boolean isDisk(@Nullable PlaintextCopy copy) {
     return copy != null && copy.kind().equals(PlaintextCopy.DISK);
   }

@@ -62,7 +62,7 @@ sealed interface Control {
       return new PartitionState(
           state.startOffset(),
           state.endOffset(),
-          plus(state.policies(), policy),
+          plus(state.policies(), policy.at(state.endOffset())),
           state.markers(),
           state.oldestGeneration(),
           state.expiredOffset());

@@ -28,6 +28,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
 import java.util.List;
@@ -204,7 +205,9 @@ public final class LocalPartition implements Partition {
 
   @Override
   public StreamRules rules(AttachedPolicy policy) {
-    return host.policyCache.rules(streamId, policy.text()).assigning(this::assignedTo);
+    return host.policyCache
+        .rules(streamId, state().textsBefore(policy.generation()), policy.text())
+        .assigning(this::assignedTo);
   }
 
   /**
@@ -231,6 +234,11 @@ public final class LocalPartition implements Partition {
   public boolean knowsProducer(long producerId) {
     Sequencer leader = sequencer;
     return leader != null && leader.windowOf(producerId) != null;
+  }
+
+  @Override
+  public Amendment.Effect amendedAt(int generation, long offset) {
+    return reads.amendedAt(state(), generation, offset);
   }
 
   /** Its reads, those for consumers included. */

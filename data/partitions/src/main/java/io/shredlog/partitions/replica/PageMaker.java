@@ -39,19 +39,26 @@ final class PageMaker {
   private static final long MAX_DECODED_BYTES = 6 << 20;
 
   /**
-   * One page to make.
+   * An attached policy that is newer than the batches.
    *
-   * @param mask the rules of an attached policy that is newer than the batches, if there is one
+   * @param sealedBy the one that sealed them, if they are sealed
    */
+  record Newer(StreamRules rules, @Nullable StreamRules sealedBy) {}
+
+  /** One page to make. */
   record Order(
       View view,
       long offset,
       long endOffset,
       int maxBytes,
       int largestEventBytes,
-      @Nullable StreamRules mask,
+      @Nullable Newer newer,
       Priority priority,
-      Workers workers) {}
+      Workers workers) {
+    @Nullable StreamRules mask() {
+      return newer == null ? null : newer.rules();
+    }
+  }
 
   private final Keys keys;
   private final RandomGenerator entropy;
@@ -104,19 +111,20 @@ final class PageMaker {
     page = into;
     decode(order, stored);
     if (form != Form.SEALED) {
-      return mask(order, form, null);
+      return mask(order, form, null, null);
     }
     if (!order.view().open()) {
       StreamRules newer = order.mask();
       if (newer == null) {
         return finish(this::storedType, null);
       }
-      return new Resealing(keys, entropy, order, newer, page.events())
+      var resealing = new Resealing(keys, entropy, order, newer, page.events());
+      return resealing
           .run(page.spare())
           .thenCompose(
               ticket -> {
                 page.swap();
-                return finish(this::storedType, ticket);
+                return finish(resealing::type, ticket);
               });
     }
     opening.collect(page.events(), people.clear());
@@ -157,17 +165,32 @@ final class PageMaker {
   }
 
   private CompletableFuture<Void> open(Order order, ErasureGuard ticket) {
-    return keys.open(opening, people, order.view().quarantine(), page.spare(), order.workers())
+    StreamRules sealedBy = order.newer() == null ? null : order.newer().sealedBy();
+    if (sealedBy == null || order.view().quarantine() || !Withholding.isNeeded(page.events())) {
+      return open(order, order.view().quarantine(), ticket, null);
+    }
+    var withholding = new Withholding(sealedBy);
+    return keys.open(opening, people, false, withholding.withheld, order.workers())
+        .thenCompose(_ -> open(order, true, ticket, withholding));
+  }
+
+  private CompletableFuture<Void> open(
+      Order order, boolean quarantineToo, ErasureGuard ticket, @Nullable Withholding withholding) {
+    return keys.open(opening, people, quarantineToo, page.spare(), order.workers())
         .thenCompose(
             _ -> {
               page.swap();
               return order.mask() == null
                   ? finish(opening::type, ticket)
-                  : mask(order, Form.MASKED, ticket);
+                  : mask(order, Form.MASKED, ticket, withholding);
             });
   }
 
-  private CompletableFuture<Void> mask(Order order, Form plaintext, @Nullable ErasureGuard opened) {
+  private CompletableFuture<Void> mask(
+      Order order,
+      Form plaintext,
+      @Nullable ErasureGuard opened,
+      @Nullable Withholding withholding) {
     StreamRules rules = order.mask();
     if (rules == null) {
       return finish(_ -> Policy.UNKNOWN_TYPE, null);
@@ -179,8 +202,15 @@ final class PageMaker {
         order,
         Keys.Need.ERASED_OR_NOT,
         ticket -> {
-          if (!plan.masksNothing()) {
-            plan.mask(page.spare());
+          if (withholding != null) {
+            withholding.mask(plan, page.events(), page.spare());
+            page.swap();
+          } else if (!plan.masksNothing()) {
+            if (order.view().masking() == View.Masking.BUT_FINDINGS) {
+              plan.scrub(page.spare());
+            } else {
+              plan.mask(page.spare());
+            }
             page.swap();
           }
           ErasureGuard both = opened == null ? ticket : new BothGuards(opened, ticket);

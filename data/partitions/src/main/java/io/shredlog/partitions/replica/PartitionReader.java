@@ -12,10 +12,12 @@ import io.shredlog.partitions.Partitions.FoundOffset;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
-import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.policy.Amendment;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's committed events, from its log or its history, as stored or in a view. */
 public final class PartitionReader {
@@ -122,13 +124,11 @@ public final class PartitionReader {
       Making<T> making) {
     Applied applied = machine.applied();
     Workers workers = priority.workers(env.threads());
+    // Asked before the read, since a range that is sealed again only gets a newer policy.
+    PageMaker.Newer newer = newerThanStored(applied.state(), view, offset);
     return stored(applied, view.generation(), offset, endOffset, maxBytes, Runnable::run)
         .thenCompose(
             stored -> {
-              AttachedPolicy policy = applied.state().policy();
-              int sealedIn = Math.max(view.generation(), applied.state().generationAt(offset));
-              boolean masks = policy != null && policy.generation() > sealedIn;
-              StreamRules mask = policy != null && masks ? partition.rules(policy) : null;
               var order =
                   new PageMaker.Order(
                       view,
@@ -136,7 +136,7 @@ public final class PartitionReader {
                       endOffset,
                       maxBytes,
                       largestEventBytes,
-                      mask,
+                      newer,
                       priority,
                       workers);
               PageMaker maker = host.pageMakers.take();
@@ -148,6 +148,49 @@ public final class PartitionReader {
                         return made;
                       });
             });
+  }
+
+  /**
+   * The newest policy, if it may say more of the events at an offset than their stored form does.
+   */
+  private PageMaker.@Nullable Newer newerThanStored(PartitionState state, View view, long offset) {
+    AttachedPolicy newest = state.policy();
+    int sealedIn = Math.max(view.generation(), state.generationAt(offset));
+    if (newest == null
+        || view.masking() == View.Masking.NONE
+        || sealedIn > state.generation()
+        || (newest.generation() == sealedIn
+            && !amendedAt(state, sealedIn, offset).changesReads())) {
+      return null;
+    }
+    List<AttachedPolicy> sealers = sealers(state, sealedIn, offset);
+    return new PageMaker.Newer(
+        partition.rules(newest), sealers.isEmpty() ? null : partition.rules(sealers.getFirst()));
+  }
+
+  /** See {@link Partition#amendedAt}. */
+  Amendment.Effect amendedAt(PartitionState state, int generation, long offset) {
+    AttachedPolicy newest = state.policyOf(generation);
+    if (newest == null || state.policies().size() == 1) {
+      return Amendment.Effect.NONE;
+    }
+    return sealers(state, generation, offset).stream()
+        .map(sealer -> host.policyCache.effect(sealer, newest))
+        .reduce(Amendment.Effect.NONE, Amendment.Effect::and);
+  }
+
+  /** The policies that may have sealed a page from an offset, oldest first. */
+  private List<AttachedPolicy> sealers(PartitionState state, int generation, long offset) {
+    if (offset < state.storedFrom(generation)) {
+      return state.versionsOf(generation);
+    }
+    if (offset >= state.marker(generation)) {
+      return state.sealersFrom(generation, offset);
+    }
+    int version = partition.history().sealedBy(generation, offset);
+    return state.versionsOf(generation).stream()
+        .filter(policy -> version == 0 || policy.version() == version)
+        .toList();
   }
 
   /** See {@link Partitions#offsetAt}. */

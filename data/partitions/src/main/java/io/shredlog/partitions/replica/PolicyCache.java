@@ -2,10 +2,14 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.policy.Amendment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,7 +21,10 @@ final class PolicyCache {
   private final MissingSchemas schemas;
   private final Quarantines quarantines;
   private final StreamRules.Tombstones tombstones;
-  private final Map<String, Policy> parsed = new ConcurrentHashMap<>();
+
+  // By the texts of the policies that came before, and then its own.
+  private final Map<List<String>, Policy> parsed = new ConcurrentHashMap<>();
+  private final Map<List<String>, Amendment.Effect> effects = new ConcurrentHashMap<>();
 
   PolicyCache(NodeContext node, Keys keys) {
     schemas = new MissingSchemas(node);
@@ -27,15 +34,35 @@ final class PolicyCache {
   }
 
   /** Don't keep the result: the quarantine key moves on when it is destroyed. */
-  StreamRules rules(String streamId, String policy) {
+  StreamRules rules(String streamId, List<String> earlier, String policy) {
+    var lineage = new ArrayList<>(earlier);
+    lineage.add(policy);
     if (parsed.size() > LIMIT) {
       parsed.clear();
     }
     return new StreamRules(
-        parsed.computeIfAbsent(policy, Policy::parse),
+        parsed.computeIfAbsent(lineage, PolicyCache::parse),
         keys.hasher(),
         quarantines.currentKey(streamId),
         tombstones,
         schemas.of(streamId));
+  }
+
+  private static Policy parse(List<String> lineage) {
+    List<Policy> earlier = lineage.stream().limit(lineage.size() - 1L).map(Policy::parse).toList();
+    return Policy.succeeding(earlier, lineage.getLast());
+  }
+
+  /** What an amended policy means for the events that an earlier version has sealed. */
+  Amendment.Effect effect(AttachedPolicy earlier, AttachedPolicy amended) {
+    if (earlier.version() == amended.version()) {
+      return Amendment.Effect.NONE;
+    }
+    if (effects.size() > LIMIT) {
+      effects.clear();
+    }
+    return effects.computeIfAbsent(
+        List.of(earlier.text(), amended.text()),
+        _ -> Policy.parse(amended.text()).effectOn(Policy.parse(earlier.text())));
   }
 }

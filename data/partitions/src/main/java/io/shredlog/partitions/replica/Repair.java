@@ -6,6 +6,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.GroupId;
 import io.shredlog.segmentlog.SegmentLog;
@@ -60,7 +61,7 @@ final class Repair {
   /** Answers a peer. It blocks on the disk. */
   Found serve(Wanted wanted, long committedIndex) {
     Span span = log.spanAt(wanted.from());
-    if (span == null || span.stamp() < wanted.cleanThrough()) {
+    if (span == null || !ScrubStamp.of(span.stamp()).covers(ScrubStamp.of(wanted.cleanThrough()))) {
       throw LogReader.lacking();
     }
     try {

@@ -102,8 +102,8 @@ public final class Replicas {
   }
 
   /** See {@link io.shredlog.partitions.Partitions#rules}. */
-  public StreamRules rules(String streamId, String policy) {
-    return policyCache.rules(streamId, policy);
+  public StreamRules rules(String streamId, List<String> earlier, String policy) {
+    return policyCache.rules(streamId, earlier, policy);
   }
 
   /** The stream that has this name now. */

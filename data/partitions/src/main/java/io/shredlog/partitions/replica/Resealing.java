@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.records.EventBatch;
@@ -9,6 +8,8 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -30,6 +31,7 @@ final class Resealing {
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
+  private final List<String> types = new ArrayList<>();
 
   Resealing(
       Keys keys,
@@ -54,6 +56,11 @@ final class Resealing {
         .whenComplete((_, _) -> people.clear());
   }
 
+  /** The type that the newer policy gives an event that was appended. */
+  String type(int event) {
+    return types.get(event);
+  }
+
   private CompletableFuture<ErasureGuard> resolve(Keys.Need need) {
     return keys.resolve(people, need, order.priority().urgency);
   }
@@ -70,14 +77,13 @@ final class Resealing {
     var masked = new EventBatch();
     plan.mask(masked);
     for (int event = 0; event < opened.count(); event++) {
+      types.add(plan.type(event));
       if (!opened.sameBody(event, masked, event)) {
         changed.add(masked, event);
       }
     }
     plan.scan(rules, changed, Form.MASKED, people.clear());
-    if (!plan.sealable() || plan.usesQuarantineKey()) {
-      throw Refusal.unavailable("An event waits for an amendment of the policy.");
-    }
+
     return resolve(Keys.Need.CREATE)
         .thenApplyAsync(
             created -> {
@@ -89,7 +95,7 @@ final class Resealing {
 
   private void merge(EventBatch merged) {
     var resealed = new EventBatch();
-    plan.seal(entropy, resealed);
+    plan.sealMasked(entropy, resealed);
 
     int next = 0;
     for (int event = 0; event < stored.count(); event++) {

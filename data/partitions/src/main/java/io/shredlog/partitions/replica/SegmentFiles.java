@@ -3,6 +3,7 @@ package io.shredlog.partitions.replica;
 import io.shredlog.env.Env;
 import io.shredlog.partitions.Partition.Segment;
 import io.shredlog.partitions.PartitionFiles;
+import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.segmentlog.Layout;
 import io.shredlog.segmentlog.SegmentLog;
@@ -59,7 +60,7 @@ final class SegmentFiles implements PartitionFiles {
                 base,
                 file.endOffset(),
                 file.bytes(),
-                file.stamp(),
+                ScrubStamp.of(file.stamp()),
                 file.fileId()));
         base = file.endOffset();
       }
@@ -70,14 +71,14 @@ final class SegmentFiles implements PartitionFiles {
   @Override
   public CompletableFuture<Void> rewrite(
       Segment segment,
-      long cleanThrough,
+      ScrubStamp stamp,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
     Applied applied = machine.applied();
     return Rewriting.run(
         env.threads().bulk(),
         log,
         segment.firstIndex(),
-        cleanThrough,
+        stamp.stored(),
         file ->
             Rewriting.changeBatches(
                 reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES), change));
@@ -100,10 +101,10 @@ final class SegmentFiles implements PartitionFiles {
   }
 
   @Override
-  public void markClean(List<Segment> segments, long cleanThrough) {
+  public void markClean(List<Segment> segments, ScrubStamp stamp) {
     log.restamp(
         segments.stream().flatMap(segment -> Stream.ofNullable(spanOf(segment))).toList(),
-        cleanThrough);
+        stamp.stored());
   }
 
   /** The file, unless it has changed since it was listed. */

@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.EventPage;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the old stream's plaintext, with the policy applied to it. In a later migration
- * that is what an open consumer gets, and an event that does not open still has its place.
+ * that is its events as they open, and an event that does not open still has its place.
  */
 final class OldSide {
   /** Masking needs no round trip, so a page can stay in a core's cache until it is compared. */
@@ -86,6 +87,18 @@ final class OldSide {
     return plan;
   }
 
+  /** The same policy, applied to another event than the cursor's. */
+  SealPlan planInstead(EventBatch opened) {
+    var named = new KeyBatch();
+    var instead = new SealPlan();
+    instead.scan(rules, opened, Form.MASKED, named);
+    var lookUp = keys.resolve(named, Keys.Need.ERASED_OR_NOT, Keys.Urgency.BULK);
+    if (lookUp.isCompletedExceptionally()) {
+      throw Refusal.of(lookUp.exceptionNow());
+    }
+    return instead;
+  }
+
   int event() {
     return event;
   }
@@ -143,7 +156,7 @@ final class OldSide {
 
   private CompletableFuture<Void> readOpened() {
     long end = Math.min(unopenable, extent.to());
-    var view = new View(extent.generation() - 1, true, true);
+    var view = View.unmasked(extent.generation() - 1);
     return extent
         .partition()
         .readInto(page, view, next, end, extent.sealedPageBytes())

@@ -3,6 +3,7 @@ package io.shredlog.migration.audit;
 import io.shredlog.env.Env;
 import io.shredlog.env.Repeat;
 import io.shredlog.migration.api.Mismatch.Cause;
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealCheck;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,16 @@ final class StreamComparison {
       return hasOld == hasFresh ? null : Cause.UNOPENABLE;
     }
     SealCheck.Flaw flaw = check.flaw();
+    // An erasure since the sealing takes from the old stream all that the old policy gave that
+    // person.
+    EventBatch sealedEarlier =
+        flaw == SealCheck.Flaw.CHANGED && extent.generation() > 1
+            ? check.unlessErasedSince()
+            : null;
+    if (sealedEarlier != null) {
+      check.expect(old.planInstead(sealedEarlier), 0);
+      flaw = check.flaw();
+    }
     if (flaw == null) {
       return sameType() ? null : Cause.CHANGED;
     }

@@ -137,6 +137,7 @@ public final class Sealer {
           new StretchSealer.Order(
               history.streamId(),
               history.partition().id(),
+              history.partition().state().textsBefore(policy.generation()),
               policy.text(),
               BlockEncoder.formatFor(metadata.image()));
     }

@@ -22,6 +22,7 @@ import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +51,12 @@ final class StretchSealer {
           .findFirst();
 
   /** Whose events they are, and how to seal them. The format is that of a range file. */
-  record Order(String streamId, PartitionId partition, String policy, int format) {}
+  record Order(
+      String streamId,
+      PartitionId partition,
+      @Nullable List<String> earlierPolicies,
+      String policy,
+      int format) {}
 
   /** Where the blocks go. */
   interface Sink {
@@ -148,7 +154,10 @@ final class StretchSealer {
     }
 
     private StreamRules rules() {
-      return partitions.rules(order.streamId(), order.policy());
+      return partitions.rules(
+          order.streamId(),
+          Objects.requireNonNullElse(order.earlierPolicies(), List.of()),
+          order.policy());
     }
 
     CompletableFuture<Result> start() {

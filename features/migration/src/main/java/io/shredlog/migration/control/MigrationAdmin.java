@@ -181,7 +181,12 @@ public final class MigrationAdmin {
         request.stream(),
         (rows, stream) -> {
           Migration migration = Steps.after(rows, stream, Stage.ATTACHING);
-          if (backfillToo || (names == null && migration.stage().isBefore(Stage.MOVING))) {
+          // A redo takes the stage back, and leaves the consumers where they are.
+          boolean cutOver =
+              !migration.stage().isBefore(Stage.MOVING)
+                  || ConsumerInfo.of(rows, stream).stream()
+                      .anyMatch(consumer -> consumer.moved(stream));
+          if (backfillToo || (names == null && !cutOver)) {
             int round = migration.orders().round() + 1;
             return take(by, stream.name(), steps -> steps.rollBackBackfill(round));
           }

@@ -10,6 +10,7 @@ import io.shredlog.env.Timer;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.Stage;
@@ -179,6 +180,7 @@ public final class MigrationCoordinator {
               tx.delete(Migration.TABLE, streamId);
               tx.delete(OrderedPolicy.TABLE, streamId);
               tx.delete(ScrubFloor.TABLE, streamId);
+              tx.delete(MisplacedValues.TABLE, streamId);
             });
   }
 }

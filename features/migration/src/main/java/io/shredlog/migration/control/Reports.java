@@ -21,11 +21,13 @@ final class Reports {
   private Reports() {}
 
   static MigrationReport of(MigrationState survey) {
-    String policy = Objects.requireNonNull(survey.stream().policy());
+    var policy =
+        Objects.requireNonNull(OrderedPolicy.inForce(survey.rows(), survey.stream()))
+            .migratedWith();
     return new MigrationReport(
         survey.status(),
-        OrderedPolicy.versionOf(survey.rows(), survey.stream()),
-        Sha256.hex(policy.getBytes(UTF_8)),
+        policy.version(),
+        Sha256.hex(policy.text().getBytes(UTF_8)),
         checked(survey.gather(PartitionProgress::historyTallies)),
         Opened.sum(survey.gather(PartitionProgress::liveTallies)),
         survey.mismatches(),

@@ -15,11 +15,15 @@ import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,7 @@ final class Steps {
   private final long epochMillis;
 
   Steps(Transaction tx, String streamName, String by, long epochMillis) {
+    StreamInfo.requireUsers(streamName);
     this.tx = tx;
     this.stream = StreamInfo.require(tx, streamName);
     this.by = by;
@@ -63,8 +68,10 @@ final class Steps {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
     consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
-    if (stream.policy() != null) {
-      policy.checkSucceeds(Policy.parse(stream.policy()));
+    OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
+    if (present != null) {
+      policy.checkKeepsIdentities(parsed(present.lineage()));
+      policy.checkSucceeds(Policy.parse(present.policy().text()));
     }
     begin(policy);
   }
@@ -85,7 +92,8 @@ final class Steps {
     if (migration == null) {
       begin(policy);
     } else if (migration.stage().isBefore(Stage.MARKING)) {
-      order(stream.amended(policy.text()), policy.text(), policy.text());
+      OrderedPolicy present = Objects.requireNonNull(OrderedPolicy.find(tx, stream.id()));
+      order(stream.amended(policy.text()), present.replacedBy(policy.text()));
     } else {
       amend(policy);
     }
@@ -93,7 +101,14 @@ final class Steps {
 
   private void begin(Policy policy) {
     StreamInfo migrating = stream.migratingTo(policy.text());
-    order(migrating, policy.text(), policy.text());
+    OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
+    if (present == null) {
+      order(migrating, OrderedPolicy.first(stream.id(), policy.text()));
+    } else {
+      order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
+    }
+    // The disks' own rows now stand for whatever the old generation has.
+    MisplacedValues.unlist(tx, stream.id());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
     save(Migration.begin(stream.id(), migrating.newestGeneration()), "began the readers step");
   }
@@ -132,9 +147,7 @@ final class Steps {
    */
   void cutover(@Nullable List<String> names, int round, Predicate<String> mayOpen) {
     Migration migration = verifiedIn(round);
-    if (migration.orders().paused()) {
-      throw conflict("has its migration paused. Run `shredlog migrate resume` first.");
-    }
+    requireRunning(migration);
     for (ConsumerInfo consumer : consumers(names)) {
       if (consumer.moved(stream)) {
         continue;
@@ -155,6 +168,7 @@ final class Steps {
     Migration migration = verifiedIn(round);
     if (migration.stage().isBefore(Stage.CHECKING)) {
       after(Stage.MOVING);
+      requireRunning(migration);
       List<String> left = unmoved(tx, stream);
       if (!left.isEmpty()) {
         throw conflict(
@@ -191,32 +205,84 @@ final class Steps {
     rollBackCutover(null);
     Migration migration = reversible();
     save(
-        migration.at(Stage.MARKED).under(migration.orders().discarding(newRound)),
+        migration
+            .at(Stage.MARKED)
+            .under(migration.orders().discarding(newRound).pausing(false).limitedTo(0)),
         "rolled back the backfill");
   }
 
   /** Gives the stream a policy that attributes more than its present one, and nothing otherwise. */
   void amend(Policy amended) {
-    String present = stream.policy();
-    if (present == null) {
+    OrderedPolicy last = OrderedPolicy.inForce(tx, stream);
+    if (last == null) {
       throw conflict("has no policy to amend. Attach one with `shredlog migrate readers`.");
     }
-    if (present.equals(amended.text())) {
+    if (last.policy().text().equals(amended.text())) {
       return;
     }
-    amended.checkAmends(Policy.parse(present));
-    OrderedPolicy last = OrderedPolicy.find(tx, stream.id());
-    order(stream.amended(amended.text()), amended.text(), last == null ? null : last.beganWith());
+    Policy present = Policy.parse(last.policy().text());
+    amended.checkAmends(present);
+    amended.checkKeepsIdentities(parsed(last.earlier()));
+    String began = last.beganWith() != null ? last.beganWith() : stream.foundingPolicy();
+    boolean quarantined =
+        last.quarantined()
+            || present.quarantines()
+            || (began != null && Policy.parse(began).quarantines());
+    Amendment.Effect effect = amended.effectOn(present, quarantined);
+    if (!stream.migrating() && effect.reattribution() != null) {
+      throw Refusal.conflict(
+          "This amendment would leave sealed events where an erasure can't reach them: %s. Run `shredlog migrate run %s --policy FILE` with it instead, which seals every event afresh."
+              .formatted(effect.reattribution(), stream.name()));
+    }
+    OrderedPolicy next = last.amendedTo(amended.text(), stream.migrating(), quarantined);
+    order(stream.amended(amended.text()), next);
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
-      save(migration, "amended the policy to version " + OrderedPolicy.versionOf(tx, stream));
+      String what = "amended the policy to version " + next.policy().version();
+      Migration after = stream.migrating() ? voidSealed(migration, effect) : migration;
+      save(after, after.equals(migration) ? what : what + ", and had the history sealed again");
     }
+  }
+
+  /** What was scrubbed or sealed under a policy is trusted only for that version of it. */
+  private Migration voidSealed(Migration migration, Amendment.Effect effect) {
+    if (migration.stage().isBefore(Stage.MARKING)) {
+      return migration;
+    }
+    for (PlaintextCopy copy : undeleted(tx, stream)) {
+      if (copy.cleanThrough() > 0) {
+        ScrubFloor.move(tx, stream.id(), copy, 0);
+      }
+    }
+    boolean cutOver = consumers(null).stream().anyMatch(consumer -> consumer.moved(stream));
+    if (effect.reattribution() != null) {
+      Releases.require(tx, Release.V0_3, "An amendment that gives fields to another person");
+      if (cutOver) {
+        throw conflict(
+            "must have its history sealed again for this amendment, since %s. Run `shredlog migrate rollback %s` first, which moves its consumers back."
+                .formatted(effect.reattribution(), stream.name()));
+      }
+      MisplacedValues.list(tx, stream);
+    }
+    // Consumers can't wait for a new backfill, and they are served by the amended policy anyway.
+    if (cutOver
+        || effect.equals(Amendment.Effect.NONE)
+        || migration.stage().isBefore(Stage.BACKFILLING)) {
+      return migration;
+    }
+    Migration.Orders orders = migration.orders();
+    return migration.at(Stage.BACKFILLING).under(orders.discarding(orders.round() + 1));
+  }
+
+  private static List<Policy> parsed(List<AttachedPolicy> policies) {
+    return policies.stream().map(policy -> Policy.parse(policy.text())).toList();
   }
 
   /** Ends the stage that the migration was seen at, if nothing has changed since. */
   void complete(Migration seen) {
     Migration migration = Migration.find(tx, seen.streamId());
     if (migration == null
+        || !stream.id().equals(seen.streamId())
         || migration.generation() != seen.generation()
         || migration.stage() != seen.stage()
         || !migration.orders().equals(seen.orders())) {
@@ -284,12 +350,20 @@ final class Steps {
 
   /**
    * Whether giving that policy asks for nothing new. The one that the migration began with goes on
-   * meaning that migration, so that a script which is run again does not undo the amendments.
+   * meaning that migration, so that a script which is run again does not undo the amendments. Once
+   * it has ended, an amended policy asks for another, since some events were sealed before the
+   * amendment.
    */
   private boolean isAttached(Policy policy) {
     OrderedPolicy ordered = OrderedPolicy.find(tx, stream.id());
     boolean first = ordered != null && policy.text().equals(ordered.beganWith());
-    if (policy.text().equals(stream.policy()) || (first && stream.migrating())) {
+    if (policy.text().equals(stream.policy())) {
+      Migration last = Migration.find(tx, stream.id());
+      return ordered == null
+          || !ordered.amended()
+          || (last != null && last.stage() != Stage.RETIRED);
+    }
+    if (first && stream.migrating()) {
       return true;
     }
     if (first) {
@@ -316,6 +390,12 @@ final class Steps {
     }
     requireUndeleted(migration);
     return migration;
+  }
+
+  private void requireRunning(Migration migration) {
+    if (migration.orders().paused()) {
+      throw conflict("has its migration paused. Run `shredlog migrate resume` first.");
+    }
   }
 
   private void requireUndeleted(Migration migration) {
@@ -351,11 +431,9 @@ final class Steps {
     return consumer;
   }
 
-  private void order(StreamInfo changed, String policy, @Nullable String beganWith) {
+  private void order(StreamInfo changed, OrderedPolicy ordered) {
     Releases.require(tx, Release.V0_2, "Attaching a policy");
-    int version = OrderedPolicy.versionOf(tx, stream) + 1;
-    var attached = new AttachedPolicy(changed.newestGeneration(), version, policy);
-    tx.put(OrderedPolicy.TABLE, stream.id(), new OrderedPolicy(stream.id(), attached, beganWith));
+    tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);
   }
 

@@ -201,6 +201,16 @@ public final class History implements PartitionHistory {
   }
 
   @Override
+  public int sealedBy(int generation, long offset) {
+    BackfillState build = build(generation);
+    RangeRef file =
+        build == null || offset < build.start() || offset >= build.marker()
+            ? null
+            : build.ranges().get(build.indexOf(offset)).file();
+    return file == null ? 0 : file.policyVersion();
+  }
+
+  @Override
   public long bytes() {
     return namedFiles().mapToLong(RangeRef::bytes).sum();
   }

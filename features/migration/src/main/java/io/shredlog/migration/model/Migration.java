@@ -51,7 +51,8 @@ public record Migration(
 
     /** Has everything from before that round redone. */
     public Orders discarding(int newRound) {
-      return new Orders(false, 0, Math.max(round, newRound), Math.max(discardBefore, newRound));
+      return new Orders(
+          paused, maxRate, Math.max(round, newRound), Math.max(discardBefore, newRound));
     }
   }
 

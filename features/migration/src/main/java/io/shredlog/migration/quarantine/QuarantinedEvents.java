@@ -168,7 +168,9 @@ final class QuarantinedEvents {
   }
 
   private CompletableFuture<Void> read(boolean open, long from, long to) {
-    return partition.readInto(page, new View(state.generation(), open, open), from, to, PAGE_BYTES);
+    var view = new View(state.generation(), open, open);
+    return partition.readInto(
+        page, open ? view : view.masking(View.Masking.NONE), from, to, PAGE_BYTES);
   }
 
   private Refusal notThere() {

@@ -37,15 +37,18 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
         .allMatch(group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
   }
 
-  /** The least ledger position that any of the replicas' plaintext files is scrubbed to. */
-  public long cleanThrough() {
+  /**
+   * The least ledger position that any of the replicas' plaintext files is scrubbed to, by that
+   * version of the policy.
+   */
+  public long cleanThrough(int policyVersion) {
     return replicas.stream()
         .flatMapToLong(
             replica -> {
               List<Partition.Segment> files = plaintextOf(replica.partition());
               return files == null
                   ? LongStream.of(0)
-                  : files.stream().mapToLong(Partition.Segment::cleanThrough);
+                  : files.stream().mapToLong(file -> file.stamp().cleanThrough(policyVersion));
             })
         .min()
         .orElse(Long.MAX_VALUE);

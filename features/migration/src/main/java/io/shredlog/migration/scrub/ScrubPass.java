@@ -6,11 +6,15 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Threads;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.History;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.ScrubStamp;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +33,7 @@ final class ScrubPass {
 
   private final LocalCopy copy;
   private final Keys keys;
+  private final ScrubStamp stamp;
   private final long position;
   private final int policyVersion;
   private final BooleanSupplier yielding;
@@ -42,14 +47,15 @@ final class ScrubPass {
       Keys keys,
       RewriteTurns turns,
       AuditedSeals seals,
-      long position,
+      ScrubStamp stamp,
       int policyVersion,
       BooleanSupplier yielding) {
     this.copy = copy;
     this.keys = keys;
     this.turns = turns;
     this.seals = seals;
-    this.position = position;
+    this.stamp = stamp;
+    this.position = stamp.position();
     this.policyVersion = policyVersion;
     this.yielding = yielding;
   }
@@ -79,7 +85,7 @@ final class ScrubPass {
       return Stream.empty();
     }
     return files.stream()
-        .filter(segment -> segment.cleanThrough() < position)
+        .filter(segment -> !segment.stamp().covers(stamp))
         .map(segment -> new Dirty(partition, policy, segment));
   }
 
@@ -95,7 +101,7 @@ final class ScrubPass {
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {
-    var scrub = new SegmentScrub(copy.node(), keys, file, position, yielding);
+    var scrub = new SegmentScrub(copy.node(), keys, file, stamp, yielding);
     return turns
         .run(file.segment.bytes(), scrub::run)
         .thenAccept(
@@ -117,7 +123,7 @@ final class ScrubPass {
               .map(Dirty::segment)
               .toList();
       if (!files.isEmpty()) {
-        replica.partition().files().markClean(files, position);
+        replica.partition().files().markClean(files, stamp);
       }
     }
   }
@@ -125,7 +131,8 @@ final class ScrubPass {
   private CompletableFuture<Void> report() {
     // A file may have been replaced, by a repair or a catch-up, since its turn.
     if (!copy.replicas().stream().allMatch(ScrubPass::hasAllPlaintext)
-        || copy.cleanThrough() < position
+        || !copy.replicas().stream().allMatch(this::hasVoidedRanges)
+        || copy.cleanThrough(stamp.policyVersion()) < position
         || !copy.coversDisk()) {
       throw behind();
     }
@@ -139,13 +146,23 @@ final class ScrubPass {
         .update(
             tx -> {
               PlaintextCopy row = copy.row(tx);
-              if (!copy.coversPlacements(tx)) {
+              if (!copy.coversPlacements(tx)
+                  || OrderedPolicy.versionOf(tx, copy.stream()) != policyVersion) {
                 throw behind();
               }
               if (row != null && row.cleanThrough() < through) {
                 ScrubFloor.move(tx, copy.stream().id(), row, through);
               }
             });
+  }
+
+  /** Until then it keeps files that were sealed before an amendment. */
+  private boolean hasVoidedRanges(History replica) {
+    Migration migration = Migration.find(copy.node().metadata().image(), replica.streamId());
+    BackfillState build = replica.build(1);
+    return migration == null
+        || build == null
+        || build.round() >= migration.orders().discardBefore();
   }
 
   private static Refusal behind() {

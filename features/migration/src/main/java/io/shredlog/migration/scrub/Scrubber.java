@@ -5,9 +5,11 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.Range;
@@ -15,6 +17,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.retire.LocalCopy;
+import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.schemas.StoredSchema;
 import java.time.Duration;
 import java.util.HashMap;
@@ -92,7 +95,8 @@ public final class Scrubber {
     long unmoved = ConsumerInfo.of(image, stream).stream().filter(c -> !c.moved(stream)).count();
     watch.schedule.observe(migration, (int) unmoved, now);
     // Below the floor, the disk may hold people who have been reported erased. That cannot wait.
-    long truth = copy.cleanThrough();
+    int stampVersion = stampVersion(image, stream);
+    long truth = copy.cleanThrough(stampVersion);
     boolean urgent = truth < ScrubFloor.of(image, stream.id());
     watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy), now);
     var wanted =
@@ -112,7 +116,7 @@ public final class Scrubber {
       return;
     }
     if (row.cleanThrough() > truth) {
-      retract(watch, copy);
+      retract(watch, copy, truth);
     } else if (row.cleanThrough() >= wanted.position) {
       // Just after a restart this node's ledger may be short of the floor, and a pass would do
       // nothing.
@@ -120,7 +124,7 @@ public final class Scrubber {
     } else if (!watch.yielding
         && !watch.schedule.isResting(urgent, now)
         && !wanted.equals(watch.held)) {
-      run(watch, copy, wanted);
+      run(watch, copy, wanted, new ScrubStamp(stampVersion, wanted.position));
     }
   }
 
@@ -137,9 +141,8 @@ public final class Scrubber {
   }
 
   /** The disk has gone back to an older image, or has been sent plaintext, since it was clean. */
-  private void retract(Watch watch, LocalCopy copy) {
+  private void retract(Watch watch, LocalCopy copy, long truth) {
     watch.busy = true;
-    long truth = copy.cleanThrough();
     node.metadata()
         .update(
             tx -> {
@@ -151,18 +154,12 @@ public final class Scrubber {
         .whenCompleteAsync((_, _) -> watch.busy = false, loop);
   }
 
-  private void run(Watch watch, LocalCopy copy, Held pass) {
+  private void run(Watch watch, LocalCopy copy, Held pass, ScrubStamp stamp) {
     long began = now();
     watch.busy = true;
     loop.when(
         new ScrubPass(
-                copy,
-                keys,
-                turns,
-                watch.seals,
-                pass.position,
-                pass.policyVersion,
-                () -> watch.yielding)
+                copy, keys, turns, watch.seals, stamp, pass.policyVersion, () -> watch.yielding)
             .run(),
         clean -> {
           watch.busy = false;
@@ -180,6 +177,11 @@ public final class Scrubber {
             node.alarms().raise(alarm.onStream(copy.stream().name()).about(name));
           }
         });
+  }
+
+  /** An older release would take a stamp with a version for a very high position. */
+  private static int stampVersion(Image image, StreamInfo stream) {
+    return Releases.allows(image, Release.V0_3) ? OrderedPolicy.versionOf(image, stream) : 0;
   }
 
   private void raiseHeld(StreamInfo stream) {

@@ -8,6 +8,7 @@ import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.GroupId;
@@ -40,6 +41,7 @@ final class SegmentScrub {
   private final int policyVersion;
   private final StreamRules rules;
   private final Partition.Segment segment;
+  private final ScrubStamp stamp;
   private final long position;
   private final BooleanSupplier yielding;
   private final Keys keys;
@@ -47,7 +49,11 @@ final class SegmentScrub {
   private final Workers bulk;
 
   SegmentScrub(
-      NodeContext node, Keys keys, ScrubPass.Dirty file, long position, BooleanSupplier yielding) {
+      NodeContext node,
+      Keys keys,
+      ScrubPass.Dirty file,
+      ScrubStamp stamp,
+      BooleanSupplier yielding) {
     this.keys = keys;
     this.disk = node.env().disk();
     this.bulk = node.env().threads().bulk();
@@ -57,7 +63,8 @@ final class SegmentScrub {
     this.policyVersion = file.policy().version();
     this.rules = partition.rules(file.policy());
     this.segment = file.segment();
-    this.position = position;
+    this.stamp = stamp;
+    this.position = stamp.position();
     this.yielding = yielding;
   }
 
@@ -65,7 +72,9 @@ final class SegmentScrub {
   CompletableFuture<Result> run() {
     requireWanted();
     PeopleFilter known = PeopleFilter.read(disk, group, segment, policyVersion).orElse(null);
-    if (known != null && !known.mayNameErased(keys, segment.cleanThrough(), position)) {
+    if (known != null
+        && !known.mayNameErased(
+            keys, segment.stamp().cleanThrough(stamp.policyVersion()), position)) {
       return declareIf(known.namesNobody()).thenApply(_ -> Result.NEEDS_STAMP);
     }
     return partition
@@ -98,7 +107,7 @@ final class SegmentScrub {
   private CompletableFuture<Result> rewrite(Reading reading) {
     return partition
         .files()
-        .rewrite(segment, position, reading::scrubAttributed)
+        .rewrite(segment, stamp, reading::scrubAttributed)
         .thenApplyAsync(
             _ -> {
               partition.files().segmentsBelow(partition.state().marker(1)).stream()
@@ -112,7 +121,7 @@ final class SegmentScrub {
                 Futures.cause(error) instanceof UnattributedException
                     ? partition
                         .files()
-                        .rewrite(segment, segment.cleanThrough(), reading::scrub)
+                        .rewrite(segment, segment.stamp(), reading::scrub)
                         .thenApply(_ -> Result.UNATTRIBUTED)
                     : CompletableFuture.failedFuture(error));
   }
@@ -123,7 +132,7 @@ final class SegmentScrub {
   private boolean isRewritten(Partition.Segment file) {
     return file.firstIndex() == segment.firstIndex()
         && file.endOffset() == segment.endOffset()
-        && file.cleanThrough() >= position;
+        && file.stamp().covers(stamp);
   }
 
   private void requireWanted() {

@@ -1,0 +1,134 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.JsonDocument;
+import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.Utf8Names;
+import io.shredlog.sealing.schema.FramedJson;
+import io.shredlog.sealing.schema.Schemas;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares two opened events, but for the places that the first lists as erased. The second may
+ * still have those, if it was sealed before the erasure by a policy that gives them to nobody or to
+ * someone else.
+ */
+final class ErasedMatch {
+  private final EventBatch old;
+  private final EventBatch fresh;
+  private final FramedJson framed;
+  private final int headers;
+  private final int erasedMark;
+  private final ErasedPaths erased;
+
+  /** Each batch has one event. */
+  ErasedMatch(EventBatch old, EventBatch fresh, Schemas schemas) {
+    this.old = old;
+    this.fresh = fresh;
+    framed = new FramedJson(schemas);
+    headers = OwnHeaders.producerHeaders(old, 0, Form.MASKED);
+    erasedMark = OwnHeaders.find(old, 0, headers, OwnHeaders.ERASED);
+    erased = new ErasedPaths(old, 0, erasedMark, new JsonTape());
+  }
+
+  boolean holds() {
+    return erasedMark >= 0
+        && old.timestamp(0) == fresh.timestamp(0)
+        && sameHeaders()
+        && samePayload(true)
+        && samePayload(false);
+  }
+
+  private boolean sameHeaders() {
+    boolean same = headers == OwnHeaders.producerHeaders(fresh, 0, Form.MASKED);
+    for (int header = 0; same && header < headers; header++) {
+      boolean nameless =
+          Utf8Names.isPlaceholder(
+              old.bytes(), old.headerNameStart(0, header), old.headerNameLength(0, header), header);
+      String name = OwnHeaders.servedName(old, 0, header);
+      int length = old.headerValueLength(0, header);
+      same =
+          (nameless || name.equals(OwnHeaders.servedName(fresh, 0, header)))
+              && ((length < 0 && erased.contains("header:" + name))
+                  || Arrays.equals(
+                      bytes(old, old.headerValueStart(0, header), length),
+                      bytes(
+                          fresh,
+                          fresh.headerValueStart(0, header),
+                          fresh.headerValueLength(0, header))));
+    }
+    return same;
+  }
+
+  private boolean samePayload(boolean inKey) {
+    byte[] before = payload(old, inKey);
+    byte[] after = payload(fresh, inKey);
+    if (Arrays.equals(before, after) || erased.contains(inKey ? "key" : "value")) {
+      return true;
+    }
+    var one = new JsonDocument();
+    var other = new JsonDocument();
+    return scan(one, old, inKey) && scan(other, fresh, inKey) && same(inKey, one, 0, other, 0);
+  }
+
+  private boolean scan(JsonDocument into, EventBatch events, boolean inKey) {
+    FramedJson.View view = inKey ? framed.key(events, 0) : framed.value(events, 0);
+    byte[] json = view.status() == FramedJson.Status.DECODED ? view.json() : payload(events, inKey);
+    return json != null && into.scan(json, 0, json.length) == JsonTape.Result.VALID;
+  }
+
+  private boolean same(boolean inKey, JsonDocument one, int value, JsonDocument other, int its) {
+    JsonTape before = one.tape;
+    JsonTape after = other.tape;
+    if (Arrays.equals(
+            one.bytes(),
+            before.start(value),
+            before.start(value) + before.length(value),
+            other.bytes(),
+            after.start(its),
+            after.start(its) + after.length(its))
+        || erased.contains(inKey, one, value, "")) {
+      return true;
+    }
+    if (before.isString(value) && after.isString(its)) {
+      return one.scanInside(value) == JsonTape.Result.VALID
+          && other.scanInside(its) == JsonTape.Result.VALID
+          && same(inKey, one.inner(), 0, other.inner(), 0);
+    }
+    return before.isContainer(value)
+        && after.isContainer(its)
+        && before.isObject(value) == after.isObject(its)
+        && sameChildren(inKey, one, value, other, its);
+  }
+
+  private boolean sameChildren(
+      boolean inKey, JsonDocument one, int value, JsonDocument other, int its) {
+    JsonTape before = one.tape;
+    JsonTape after = other.tape;
+    int child = value + 1;
+    int twin = its + 1;
+    for (;
+        child < before.after(value) && twin < after.after(its);
+        child = before.after(child), twin = after.after(twin)) {
+      boolean named =
+          !before.isMember(child)
+              || before.nameIsPlaceholder(child)
+              || before.name(child).equals(after.name(twin));
+      if (!named || !same(inKey, one, child, other, twin)) {
+        return false;
+      }
+    }
+    return child == before.after(value) && twin == after.after(its);
+  }
+
+  private static byte @Nullable [] payload(EventBatch events, boolean key) {
+    return key
+        ? bytes(events, events.keyStart(0), events.keyLength(0))
+        : bytes(events, events.valueStart(0), events.valueLength(0));
+  }
+
+  private static byte @Nullable [] bytes(EventBatch events, int start, int length) {
+    return length < 0 ? null : Arrays.copyOfRange(events.bytes(), start, start + length);
+  }
+}

@@ -1,0 +1,150 @@
+package io.shredlog.migration.audit;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.history.BackfillState;
+import io.shredlog.migration.history.Histories;
+import io.shredlog.migration.history.History;
+import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.View;
+import io.shredlog.raft.GroupId;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.SealPlan;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Looks, for a while, through the events of one partition that were sealed before an amendment, for
+ * a value that its owner's erasure would not reach.
+ */
+public final class MisplacedSearch {
+  /**
+   * Where to look, and by what.
+   *
+   * @param discardBefore the ranges from before this round are being sealed again
+   */
+  public record Query(GroupId group, int policyVersion, int discardBefore, long offset) {}
+
+  /** What was found. If nothing was and it is not done, ask again from the next offset. */
+  public record Answer(boolean found, boolean done, long next) {}
+
+  /** Asks a partition's leader. */
+  public static final Method<Query, Answer> ASK =
+      Method.of("migration.misplaced", Method.Lane.BULK, Query.class, Answer.class);
+
+  private static final int PAGE_BYTES = 384 << 10;
+  private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Workers bulk;
+  private final History history;
+  private final Partition partition;
+  private final PartitionState state;
+  private final AttachedPolicy policy;
+  private final EventPage page = new EventPage();
+  private final EventBatch opened = new EventBatch();
+  private final KeyBatch people = new KeyBatch();
+  private final Opening opening = new Opening();
+  private final SealPlan plan = new SealPlan();
+  private long next;
+  private boolean found;
+
+  private MisplacedSearch(NodeContext node, Keys keys, History history, Query query) {
+    this.node = node;
+    this.keys = keys;
+    this.history = history;
+    bulk = node.env().threads().bulk();
+    partition = history.partition();
+    if (!partition.replica().hasLeaderLease()) {
+      throw Refusal.notLeader(partition.replica().status().leader());
+    }
+    state = partition.state();
+    AttachedPolicy newest = state.policy();
+    BackfillState build = newest == null ? null : history.build(newest.generation());
+    if (newest == null
+        || newest.version() != query.policyVersion()
+        || (build != null && build.round() < query.discardBefore())) {
+      throw Refusal.unavailable("The partition has yet to take up the latest orders.");
+    }
+    policy = newest;
+    next =
+        policy.generation() > state.generation()
+            ? state.endOffset()
+            : Math.max(query.offset(), state.startOffset());
+  }
+
+  public static void serve(NodeContext node, Keys keys, Histories histories) {
+    node.env()
+        .rpc()
+        .serve(
+            ASK,
+            (_, query) ->
+                node.env()
+                    .threads()
+                    .bulk()
+                    .compose(
+                        () ->
+                            new MisplacedSearch(node, keys, histories.require(query.group()), query)
+                                .run()));
+  }
+
+  private CompletableFuture<Answer> run() {
+    long deadline = node.env().clock().nanos() + ENOUGH_TIME.toNanos();
+    return Repeat.on(
+            bulk,
+            () ->
+                found || next >= state.endOffset() || node.env().clock().nanos() - deadline > 0
+                    ? Repeat.STOP
+                    : step().thenApply(_ -> true))
+        .thenApply(_ -> new Answer(found, found || next >= state.endOffset(), next));
+  }
+
+  private CompletableFuture<Void> step() {
+    int generation = policy.generation();
+    boolean kept = next < state.storedFrom(generation);
+    boolean inHistory = !kept && next < state.marker(generation);
+    boolean sealed = !inHistory || history.sealedBy(generation, next) > 0;
+    if (!sealed || partition.amendedAt(generation, next).reattribution() == null) {
+      next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : state.endOffset();
+      return Futures.done();
+    }
+    var view = new View(generation, false, false).masking(View.Masking.NONE);
+    return partition
+        .readInto(page, view, next, state.endOffset(), PAGE_BYTES)
+        .thenCompose(
+            _ -> {
+              opening.collect(page.events(), people.clear());
+              return keys.resolve(people, Keys.Need.FIND, Keys.Urgency.BULK);
+            })
+        .thenComposeAsync(_ -> keys.open(opening, people, true, opened, bulk), bulk)
+        .thenRun(this::judge)
+        .whenComplete((_, _) -> people.clear());
+  }
+
+  private long endOfRange() {
+    BackfillState build = history.build(policy.generation());
+    if (build == null) {
+      return state.marker(policy.generation());
+    }
+    return next < build.start() ? build.start() : build.to(build.indexOf(next));
+  }
+
+  private void judge() {
+    plan.scan(partition.rules(policy), opened, Form.MASKED, new KeyBatch());
+    found = IntStream.range(0, opened.count()).anyMatch(event -> plan.isMisplaced(event, opening));
+    next = page.endOffset();
+  }
+}

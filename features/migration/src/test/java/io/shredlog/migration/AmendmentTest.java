@@ -1,0 +1,182 @@
+package io.shredlog.migration;
+
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What was sealed or scrubbed under a policy is trusted only for that version of it. */
+class AmendmentTest {
+  private static final String BUYERS =
+"""
+type: $.type
+entities:
+  order:
+    clear: [key, $.type, $.buyer]
+    people:
+      - {id: $.buyer, owns: [$.name]}
+""";
+  private static final String COURIERS = BUYERS + "      - {id: $.courier, owns: [$.phone]}\n";
+
+  private static Event delivered(int buyer, int courier) {
+    return Orders.event(
+        0,
+        "{\"type\":\"order\",\"buyer\":%d,\"name\":\"%s\",\"courier\":%d,\"phone\":\"%s\"}"
+            .formatted(buyer, Orders.secretOf(buyer), courier, Orders.secretOf(courier)));
+  }
+
+  private static String served(Quayside quayside, String consumer) {
+    return Orders.without(quayside.read(consumer, 0, 0)).toString();
+  }
+
+  @Test
+  void historyIsSealedAgainWhenItsFieldsGoToAnotherPerson() {
+    var quayside = new Quayside(111, 1).declare("app", Reads.OPEN);
+    quayside.append(0, List.of(delivered(1, 2), delivered(3, 4)));
+    quayside.readers(BUYERS).writers().beginBackfill(5000).await(Step.BACKFILL);
+    quayside.cutover();
+    assertThat(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, COURIERS)))
+        .contains("migrate rollback");
+    quayside.call(MigrationRoutes.ROLLBACK, new MigrationRoutes.Rollback(STREAM, null, null));
+
+    assertThat(quayside.amend(COURIERS).status().maxRate()).isEqualTo(5000);
+    quayside.await(Step.BACKFILL);
+    quayside.erase(ErasureState.ERASED, "2", "3");
+    quayside.cutover().retire();
+
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(1), Orders.secretOf(4))
+        .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
+    assertThat(quayside.copies()).isEmpty();
+  }
+
+  @Test
+  void liveEventsFromBeforeItAreMaskedAndHoldErasuresUntilAnotherMigration() {
+    var quayside = new Quayside(112, 1).declare("app", Reads.OPEN);
+    quayside.readers(BUYERS).writers();
+    quayside.append(0, List.of(delivered(1, 2), delivered(3, 4)));
+    quayside.amend(COURIERS).backfill().cutover().retire();
+    quayside.erase(ErasureState.KEY_DESTROYED, "2");
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(1))
+        .doesNotContain(Orders.secretOf(2));
+    assertThat(quayside.erasure("2").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.alarms()).map(Alarm::kind).contains("erasure-held-by-amendment");
+
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    quayside.erase(ErasureState.ERASED, "3");
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(1), Orders.secretOf(4))
+        .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
+  }
+
+  @Test
+  void liveEventsThatItDoesNotTouchHoldNothingUp() {
+    var quayside = new Quayside(113, 2).readers(BUYERS).writers();
+    quayside.append(
+        1,
+        List.of(
+            Orders.event(
+                0, "{\"type\":\"order\",\"buyer\":1,\"name\":\"Ada\",\"note\":\"hers\"}")));
+    quayside.amend(COURIERS);
+    quayside.append(1, List.of(delivered(1, 2)));
+
+    quayside.erase(ErasureState.ERASED, "2");
+
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsOnly(PlaintextCopy.DISK);
+  }
+
+  @Test
+  void aSealedStreamIsMigratedInstead() {
+    var quayside =
+        new Quayside(
+            114, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, BUYERS, 0, 0));
+    quayside.append(0, List.of(delivered(1, 2), delivered(3, 4)));
+
+    assertThat(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, COURIERS)))
+        .contains("$.courier", "migrate run");
+
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    quayside.erase(ErasureState.ERASED, "2", "3");
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(1), Orders.secretOf(4))
+        .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
+  }
+
+  @Test
+  void theKeysOfRecordsWithNoValueAreSealedOnceTheyArePersonal() {
+    var quayside = new Quayside(115, 1);
+    quayside.append(0, List.of(Event.of(0, "ada@example.com", null)));
+    quayside.readers(BUYERS).writers().backfill();
+
+    quayside.amend(BUYERS + "  no_value: {people: [{id: key}]}\n").await(Step.BACKFILL);
+    quayside.erase(ErasureState.ERASED, "ada@example.com");
+    quayside.cutover().retire();
+
+    assertThat(quayside.read("app", 0, 0).getFirst().keyText()).isNull();
+    assertThat(quayside.disksShowing("ada@example.com")).isEmpty();
+  }
+
+  @Test
+  void filesThatWereCleanUnderTheEarlierVersionAreScrubbedAgain() {
+    var quayside = new Quayside(116, 2);
+    quayside.append(0, List.of(delivered(1, 2)));
+    quayside.append(1, List.of(Orders.event(0, "{\"type\":\"delivery\",\"courier\":2}")));
+    quayside.readers(BUYERS).writers().erase(ErasureState.KEY_DESTROYED, "2");
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    quayside.amend(COURIERS + "  delivery: {clear: [key, $.courier]}\n");
+    quayside.awaitErasure("2", ErasureState.ERASED);
+
+    assertThat(quayside.disksShowing(Orders.secretOf(2))).isEmpty();
+  }
+
+  @Test
+  void aNewTypeReachesItsConsumersFromHistoryAndFromLiveEvents() {
+    String any = Orders.POLICY.replace("  refund:", "  '*':");
+    String listed = any + Orders.POLICY.substring(Orders.POLICY.indexOf("  refund:"));
+    var quayside = new Quayside(117, 1).declare("app", Reads.OPEN);
+    quayside.append(0, Orders.history(0, 100, 20));
+    quayside.readers(any).writers().backfill().cutover();
+    quayside.append(0, Orders.history(100, 100, 20));
+    quayside.amend(listed).append(0, Orders.history(200, 100, 20));
+
+    for (Reads reads : Reads.values()) {
+      quayside.call(
+          ConsumerRoutes.SET,
+          new ConsumerRoutes.Declaration("r" + reads, STREAM, reads, List.of("refund"), null));
+      assertThat(quayside.cutover().read("r" + reads, 0, 0))
+          .map(Event::offset)
+          .containsExactly(57L, 157L, 257L);
+    }
+  }
+
+  @Test
+  void theClustersOwnStreamsTakeNoPolicy() {
+    var quayside = new Quayside(118, 1);
+
+    assertThat(
+            quayside.refusal(
+                MigrationRoutes.READERS,
+                new MigrationRoutes.Readers("shredlog-erasures", BUYERS, null)))
+        .contains("cluster's own");
+    assertThat(
+            quayside.refusal(
+                MigrationRoutes.AMEND, new MigrationRoutes.Amend("shredlog-erasures", BUYERS)))
+        .contains("cluster's own");
+  }
+}
