@@ -26,3 +26,6 @@ It was refused as out of order, and the client sent nothing else for that partit
 
 Only batches that were in flight when the leader changed can come so late. So a window also keeps the last five of each of three earlier terms, in the same stored list.
 Our first version let windows grow to four times the budget, which a review found. They now stop growing when it is full.
+
+A snapshot did not say in which term it was taken, so the first entry after it counted as a change of leader, and pushed an earlier leader's batches out. The test of three changes passed only by
+its timing, and failed once that shifted. Snapshots now hold the term and its first offset.

@@ -148,7 +148,7 @@ public final class BatchHeader {
     return codec(batch) == Compression.SPLIT.codec;
   }
 
-  static boolean hasAppendTime(ByteBuffer batch) {
+  public static boolean hasAppendTime(ByteBuffer batch) {
     return (attributes(batch) & 8) != 0;
   }
 

@@ -1,6 +1,7 @@
 package io.shredlog.kafka;
 
 import io.netty.handler.ssl.SslContext;
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.FetchApi;
@@ -91,12 +92,29 @@ public final class KafkaService implements AutoCloseable {
       return new KafkaService(
           coordinator,
           imports,
-          new KafkaServer(listener.address(), security, Limits.standard(), forOneConnection));
+          new KafkaServer(
+              listener.address(),
+              security,
+              Limits.standard(),
+              count -> filesAllow(node, partitions, count),
+              forOneConnection));
     } catch (RuntimeException e) {
       imports.close();
       coordinator.close();
       throw e;
     }
+  }
+
+  private static boolean filesAllow(NodeContext node, Partitions partitions, int connections) {
+    long files = node.env().disk().mostOpenFiles();
+    if (connections <= Limits.connectionsWithin(files, partitions.hosted().size())) {
+      return true;
+    }
+    String message =
+        "%s turns Kafka clients away, since it may open only %d files. Raise that limit."
+            .formatted(node.self().name(), files);
+    node.alarms().raise(Alarm.of("open-files-low", message).about(node.self().name()));
+    return false;
   }
 
   @Override

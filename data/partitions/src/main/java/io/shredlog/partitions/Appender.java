@@ -76,13 +76,32 @@ public interface Appender {
     }
   }
 
-  /** With {@link Outcome#OK}, the batch's first offset; otherwise both offsets are -1. */
+  /**
+   * With {@link Outcome#OK}, the batch's first offset; otherwise both offsets are -1.
+   *
+   * @param appendMillis the time that its events are stored with, if the node gave them one and
+   *     still has them; otherwise -1
+   */
   record Result(
       Outcome outcome,
       long baseOffset,
       long logStartOffset,
       @Nullable String message,
-      List<RecordError> recordErrors) {
+      List<RecordError> recordErrors,
+      long appendMillis) {
+
+    public Result(
+        Outcome outcome,
+        long baseOffset,
+        long logStartOffset,
+        @Nullable String message,
+        List<RecordError> recordErrors) {
+      this(outcome, baseOffset, logStartOffset, message, recordErrors, -1);
+    }
+
+    public Result appendedAt(long millis) {
+      return new Result(outcome, baseOffset, logStartOffset, message, recordErrors, millis);
+    }
 
     public static final Result NOT_LEADER =
         failed(Outcome.NOT_LEADER, "This node does not lead the partition.");

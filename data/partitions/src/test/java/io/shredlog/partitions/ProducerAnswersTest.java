@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.partitions.Appender.Result;
+import io.shredlog.records.AppendTime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,6 +124,17 @@ class ProducerAnswersTest {
     assertThat(outcome(log, connection, batch(7, 1, 1, BAD))).isEqualTo(Outcome.INVALID_RECORD);
     for (int twice = 0; twice < 2; twice++) {
       assertThat(outcome(log, connection, batch(7, 1, 5, BAD))).isEqualTo(Outcome.TRY_AGAIN);
+    }
+  }
+
+  @Test
+  void aRepeatIsToldTheTimeThatItWasStoredWith() {
+    var log = LogWorld.sealed(10);
+    for (long millis : new long[] {1000, 3000}) {
+      ByteBuffer stamped = batch(7, 0, 0, order("ada"));
+      AppendTime.stamp(stamped, millis);
+
+      assertThat(log.offer(stamped).appendMillis()).isEqualTo(1000);
     }
   }
 

@@ -152,7 +152,7 @@ public final class ProduceApi {
                 PartitionId id = batches.get(i).partition();
                 Line line = line(id, results.get(i));
                 if (!line.failed() && hasAppendTime(image, id)) {
-                  line.response().setLogAppendTimeMs(now);
+                  line.response().setLogAppendTimeMs(results.get(i).appendMillis());
                 }
                 lines.add(line);
               }

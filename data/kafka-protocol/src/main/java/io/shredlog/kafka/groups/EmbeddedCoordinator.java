@@ -2,6 +2,7 @@ package io.shredlog.kafka.groups;
 
 import com.yammer.metrics.core.MetricsRegistry;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
@@ -12,6 +13,7 @@ import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,10 +58,14 @@ public final class EmbeddedCoordinator implements AutoCloseable {
           // A pattern also gains a stream when its user is granted one.
           "group.consumer.regex.refresh.interval.ms", 10_000);
 
+  private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
+
   private final ShardLogs logs = new ShardLogs();
   private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
   private final GroupCoordinator kafka;
+  private final GroupRoom room;
   private final Timer watch;
+  private final Timer weighing;
 
   // Guarded by this. Kafka's coordinator throws if it is told anything after its shutdown.
   private boolean closed;
@@ -91,6 +97,17 @@ public final class EmbeddedCoordinator implements AutoCloseable {
     kafka.startup(node.settings()::groupShards);
     showTopics(node.metadata().image());
     watch = node.metadata().watch(node.env().threads().sharedLoop(), this::showTopics);
+    room = new GroupRoom(node.memoryBytes());
+    weighing =
+        node.env()
+            .threads()
+            .sharedLoop()
+            .every(
+                WEIGH_EVERY,
+                () ->
+                    room.alarm(node.self().name())
+                        .ifPresent(
+                            alarm -> node.alarms().raise(alarm, WEIGH_EVERY.multipliedBy(3))));
     node.hosting()
         .register(
             GroupKind.GROUP_SHARD,
@@ -99,12 +116,18 @@ public final class EmbeddedCoordinator implements AutoCloseable {
               Replica<?> replica =
                   node.groups()
                       .open(GroupSpec.of(placement.group(), placement.founders(), founded, shard));
-              return () -> replica;
+              room.add(shard);
+              return new HostedShard(replica, () -> room.remove(shard));
             });
   }
 
   GroupCoordinator kafka() {
     return kafka;
+  }
+
+  /** Whether committed offsets have used up their share of this node's memory. */
+  boolean isFull() {
+    return room.isFull();
   }
 
   /** The number of the shard that holds a group. */
@@ -170,7 +193,16 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     watch.cancel();
+    weighing.cancel();
     kafka.shutdown();
+  }
+
+  private record HostedShard(Replica<?> replica, Runnable gone) implements Hosting.Hosted {
+    @Override
+    public CompletableFuture<Void> delete() {
+      gone.run();
+      return replica.delete();
+    }
   }
 
   /** Passes one shard's changes of leader to the coordinator. */

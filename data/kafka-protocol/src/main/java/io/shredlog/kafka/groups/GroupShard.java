@@ -32,8 +32,12 @@ final class GroupShard implements StateMachine<Nothing> {
     void leave();
   }
 
+  /** What a row takes beyond its bytes, with a share of the leader's second copy. */
+  private static final int ROW_OVERHEAD_BYTES = 300;
+
   private final Office office;
   private SequencedMap<ByteBuffer, Row> rows = new LinkedHashMap<>();
+  private volatile long heapBytes;
   private @Nullable Replica<Nothing> replica;
   private @Nullable ShardTerm tenure;
 
@@ -49,7 +53,8 @@ final class GroupShard implements StateMachine<Nothing> {
   @Override
   public Nothing apply(Entry command) {
     try {
-      putAll(rows, GroupRecords.read(new ByteArrayInputStream(command.payload())));
+      long grown = putAll(rows, GroupRecords.read(new ByteArrayInputStream(command.payload())));
+      heapBytes = heapBytes() + grown;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -65,8 +70,11 @@ final class GroupShard implements StateMachine<Nothing> {
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
     var restored = new LinkedHashMap<ByteBuffer, Row>();
-    putAll(restored, GroupRecords.read(in));
-    return () -> rows = restored;
+    long bytes = putAll(restored, GroupRecords.read(in));
+    return () -> {
+      rows = restored;
+      heapBytes = bytes;
+    };
   }
 
   @Override
@@ -92,20 +100,31 @@ final class GroupShard implements StateMachine<Nothing> {
     return own.confirmLeadership().thenApplyAsync(_ -> reader.apply(rows.values()), own.loop());
   }
 
+  /** About how much memory the rows take. Any thread may ask. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
   /** Replaces a tenure within its term. Everything that it proposed has been applied. */
   private void renew(long term) {
     becameFollower();
     becameLeader(term);
   }
 
-  private static void putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {
+  /** Gives how much more memory the rows now take. */
+  private static long putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {
+    long grown = 0;
     for (Row row : changes) {
       ByteBuffer key = ByteBuffer.wrap(row.key());
-      if (row.value() == null) {
-        into.remove(key);
-      } else {
-        into.putLast(key, row);
-      }
+      Row before = row.value() == null ? into.remove(key) : into.putLast(key, row);
+      grown += weightOf(row) - weightOf(before);
     }
+    return grown;
+  }
+
+  private static long weightOf(@Nullable Row row) {
+    return row == null || row.value() == null
+        ? 0
+        : ROW_OVERHEAD_BYTES + 2L * (row.key().length + row.value().length);
   }
 }

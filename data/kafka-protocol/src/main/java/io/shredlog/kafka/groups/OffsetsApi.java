@@ -12,7 +12,9 @@ import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
+import io.shredlog.partitions.PartitionId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +36,7 @@ import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Committed offsets. A commit is acknowledged once a majority of its shard has synced it. It is
@@ -42,6 +45,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 public final class OffsetsApi {
   /** An id that no stream has. To the coordinator, zero would match any. */
   private static final Uuid NO_STREAM = Uuid.ONE_UUID;
+
+  private static final int SHORT_NOTE = 100;
 
   private final NodeContext node;
   private final Guard guard;
@@ -75,13 +80,60 @@ public final class OffsetsApi {
               data.duplicate()
                   .setTopics(sift(request, response))
                   .setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME);
-          if (allowed.topics().isEmpty()) {
-            return CompletableFuture.completedFuture(response.build().data());
-          }
-          return book.commitOwn(
-                  data.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
-              .thenApply(committed -> response.merge(committed).build().data());
+          return allowed.topics().isEmpty() || !gate.coordinator().isFull()
+              ? store(request, allowed, response)
+              : addsNothing(request, allowed)
+                  .thenCompose(
+                      fits ->
+                          fits
+                              ? store(request, allowed, response)
+                              : CompletableFuture.completedFuture(
+                                  request.refuse(Errors.INVALID_COMMIT_OFFSET_SIZE)));
         });
+  }
+
+  private CompletableFuture<ApiMessage> store(
+      Request<?> request, OffsetCommitRequestData allowed, OffsetCommitResponse.Builder response) {
+    if (allowed.topics().isEmpty()) {
+      return CompletableFuture.completedFuture(response.build().data());
+    }
+    return book.commitOwn(
+            allowed.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
+        .thenApply(committed -> response.merge(committed).build().data());
+  }
+
+  /** Whether a commit only replaces offsets, with no more than a little growth of their notes. */
+  private CompletableFuture<Boolean> addsNothing(
+      Request<?> request, OffsetCommitRequestData commit) {
+    var all = new OffsetFetchRequestGroup().setGroupId(commit.groupId()).setTopics(null);
+    return kafka
+        .fetchOffsets(request, all, false)
+        .thenApply(
+            found -> {
+              Errors.forCode(found.errorCode()).maybeThrow();
+              Map<PartitionId, Integer> room = new HashMap<>();
+              for (var topic : found.topics()) {
+                for (var one : topic.partitions()) {
+                  room.put(
+                      new PartitionId(topic.name(), one.partitionIndex()),
+                      Math.max(SHORT_NOTE, lengthOf(one.metadata())));
+                }
+              }
+              return commit.topics().stream()
+                  .allMatch(
+                      topic ->
+                          topic.partitions().stream()
+                              .allMatch(
+                                  one ->
+                                      lengthOf(one.committedMetadata())
+                                          <= room.getOrDefault(
+                                              new PartitionId(topic.name(), one.partitionIndex()),
+                                              -1)));
+            });
+  }
+
+  private static int lengthOf(@Nullable String note) {
+    return note == null ? 0 : note.length();
   }
 
   /** The offsets that may be committed. The others go into the response as errors. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Function<ReplyMemory, List<Api<?>>> apis;
   private final @Nullable Security security;
   private final Limits limits;
+  private final IntPredicate filesAllow;
   private final ListenerResources resources;
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoopGroup threads;
@@ -45,12 +47,14 @@ public final class KafkaServer implements AutoCloseable {
   /**
    * Returns once listening. Without security, only a loopback address is accepted.
    *
+   * @param filesAllow whether the process has the files to spare for so many connections
    * @param apis asked for each new connection
    */
   public KafkaServer(
       InetSocketAddress address,
       @Nullable Security security,
       Limits limits,
+      IntPredicate filesAllow,
       Function<ReplyMemory, List<Api<?>>> apis) {
     if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw Refusal.invalid(
@@ -59,6 +63,7 @@ public final class KafkaServer implements AutoCloseable {
     this.apis = apis;
     this.security = security;
     this.limits = limits;
+    this.filesAllow = filesAllow;
     this.resources = new ListenerResources(limits);
     int cores = Runtime.getRuntime().availableProcessors();
     this.threads = Urgency.ORDINARY.socketThreads("kafka", Math.clamp(cores / 2, 1, 8));
@@ -94,7 +99,8 @@ public final class KafkaServer implements AutoCloseable {
 
   private void accept(SocketChannel channel) {
     channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-    if (connections.incrementAndGet() > limits.connections()) {
+    int count = connections.incrementAndGet();
+    if (count > limits.connections() || !filesAllow.test(count)) {
       channel.close();
       return;
     }

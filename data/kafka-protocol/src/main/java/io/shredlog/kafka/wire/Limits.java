@@ -32,9 +32,20 @@ public record Limits(
   /** A connection stops reading while its unanswered requests hold this many bytes. */
   static final int PIPELINED_BYTES = 8 << 20;
 
+  private static final int OWN_FILES = 1500;
+
   /** How many of the connections one principal may have, or one address before login. */
   int connectionsEach() {
     return Math.ceilDiv(connections, 5);
+  }
+
+  /**
+   * How many connections leave a process the files that it needs itself: some for its peers and its
+   * admin port, and room for partitions to be added and to grow.
+   */
+  public static long connectionsWithin(long mostOpenFiles, int partitions) {
+    long kept = OWN_FILES + Math.max(mostOpenFiles / 4, 3L * partitions);
+    return Math.max(mostOpenFiles / 16, mostOpenFiles - kept);
   }
 
   /** The limits for this JVM's heap. */

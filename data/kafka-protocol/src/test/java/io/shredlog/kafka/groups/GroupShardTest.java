@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
@@ -75,6 +76,23 @@ class GroupShardTest {
   }
 
   @Test
+  void theRoomFillsAndEmptiesWithTheRows() {
+    int leader = awaitLeader();
+    var room = new GroupRoom(8 * 1000);
+    room.add(cluster.services(leader).shard);
+
+    commit(leader, row("a", "1"), row("b", "1"), row("a", "2"));
+    assertThat(room.alarm("node")).isEmpty();
+    commit(leader, row("c", "1"));
+    assertThat(room.alarm("node")).map(Alarm::kind).contains("offsets-large");
+    assertThat(room.isFull()).isFalse();
+    commit(leader, row("d", "1"));
+    assertThat(room.isFull()).isTrue();
+    commit(leader, row("a", null), row("b", null));
+    assertThat(room.alarm("node")).isEmpty();
+  }
+
+  @Test
   void rowsStoredInFormatOneStillOpen() throws IOException {
     byte[] stored =
         HexFormat.of().parseHex("01" + "00000002" + "00000001610000000131" + "0000000162ffffffff");
@@ -129,6 +147,7 @@ class GroupShardTest {
   private static final class Seat implements GroupShard.Office {
     Replica<?> replica;
     ShardTerm tenure;
+    GroupShard shard;
 
     Seat(NodeContext node) {
       node.hosting()
@@ -136,11 +155,12 @@ class GroupShardTest {
               GroupKind.GROUP_SHARD,
               (placement, founded) -> {
                 boolean watched = placement.number() == 0;
-                var shard = new GroupShard(watched ? this : new Seat());
+                var machine = new GroupShard(watched ? this : new Seat());
                 Replica<?> opened =
                     node.groups()
                         .open(
-                            GroupSpec.of(placement.group(), placement.founders(), founded, shard));
+                            GroupSpec.of(
+                                placement.group(), placement.founders(), founded, machine));
                 replica = watched ? opened : replica;
                 return () -> opened;
               });
@@ -149,7 +169,8 @@ class GroupShardTest {
     private Seat() {}
 
     @Override
-    public void take(GroupShard shard, ShardTerm taken) {
+    public void take(GroupShard led, ShardTerm taken) {
+      shard = led;
       tenure = taken;
     }
 

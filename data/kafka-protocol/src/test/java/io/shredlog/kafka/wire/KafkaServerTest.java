@@ -47,6 +47,7 @@ class KafkaServerTest {
   private final BlockingQueue<CompletableFuture<Reply>> started = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> open = new ArrayList<>();
   private KafkaServer server;
+  private int spareFiles = Integer.MAX_VALUE;
 
   @AfterEach
   void closeAll() throws Exception {
@@ -247,6 +248,16 @@ class KafkaServerTest {
   }
 
   @Test
+  void connectionsLeaveTheNodeItsFiles() throws Exception {
+    spareFiles = 1;
+    assertServes(start(Limits.standard()));
+
+    assertThat(connect().bytesUntilClosed()).isZero();
+    assertThat(Limits.connectionsWithin(4096, 3)).isLessThan(4096 - 2 * 1024);
+    assertThat(Limits.connectionsWithin(26_500, 5000)).isEqualTo(10_000);
+  }
+
+  @Test
   void onePrincipalGetsAFifthOfTheConnections() throws Exception {
     assertServes(start(new Limits(10, MEGABYTE, LONG, LONG, LONG)));
     RawClient first = connect("greedy");
@@ -282,7 +293,8 @@ class KafkaServerTest {
   void withoutTlsOnlyLoopbackIsServed() {
     var beyond = InetSocketAddress.createUnresolved("node.invalid", 0);
 
-    assertThatThrownBy(() -> new KafkaServer(beyond, null, Limits.standard(), _ -> List.of()))
+    assertThatThrownBy(
+            () -> new KafkaServer(beyond, null, Limits.standard(), _ -> true, _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("only with TLS");
   }
@@ -292,7 +304,9 @@ class KafkaServerTest {
     start(Limits.standard());
 
     assertThatThrownBy(
-            () -> new KafkaServer(server.address(), null, Limits.standard(), _ -> List.of()))
+            () ->
+                new KafkaServer(
+                    server.address(), null, Limits.standard(), _ -> true, _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(":" + server.address().getPort());
   }
@@ -302,7 +316,7 @@ class KafkaServerTest {
         List.of(
             new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, _ -> begin()),
             new Api<>(ApiKeys.FETCH, 4, 12, FetchRequest.class, _ -> begin()));
-    server = new KafkaServer(ANY_PORT, null, limits, _ -> apis);
+    server = new KafkaServer(ANY_PORT, null, limits, count -> count <= spareFiles, _ -> apis);
     open.add(server);
     return connect();
   }

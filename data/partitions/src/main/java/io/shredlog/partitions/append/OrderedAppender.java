@@ -120,19 +120,37 @@ final class OrderedAppender implements Appender {
   /** False if a marker or an amendment came first, so that the batch must be prepared again. */
   private boolean offer(Submission batch, LocalPartition partition) {
     Sequence sequence = batch.sequence();
-    boolean doubtful = sequence.mayBeReused() && partition.hasWritten(sequence);
+    boolean repeat = partition.hasWritten(sequence);
     boolean known = sequence.idempotent() && partition.knowsProducer(sequence.producerId());
     Optional<CompletableFuture<Result>> result =
         partition.offer(batch.offer(), trails.senderOf(batch));
     result.ifPresent(
-        pending ->
-            answer(
-                batch,
-                doubtful
-                    ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
-                    : pending,
-                known));
+        pending -> {
+          CompletableFuture<Result> checked =
+              repeat && sequence.mayBeReused()
+                  ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
+                  : pending;
+          answer(batch, checked.thenCompose(one -> timed(one, batch, partition, repeat)), known);
+        });
     return result.isPresent();
+  }
+
+  /** A repeat was stamped again as it came, so its time is read from the log. */
+  private static CompletableFuture<Result> timed(
+      Result result, Submission batch, LocalPartition partition, boolean repeat) {
+    if (result.outcome() != Outcome.OK
+        || !batch.bytes.hasRemaining()
+        || !BatchHeader.hasAppendTime(batch.bytes)) {
+      return CompletableFuture.completedFuture(result);
+    }
+    if (!repeat) {
+      return CompletableFuture.completedFuture(
+          result.appendedAt(BatchHeader.maxTimestamp(batch.bytes)));
+    }
+    return partition
+        .reads()
+        .timestampAt(result.baseOffset())
+        .handle((millis, error) -> error == null ? result.appendedAt(millis) : result);
   }
 
   private void answer(Submission batch, CompletableFuture<Result> offered, boolean knownProducer) {

@@ -38,7 +38,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       List<ProducerWindow> producers,
       byte[] history,
       boolean forgotProducers,
-      @Nullable List<Control.Assign> assignments) {}
+      @Nullable List<Control.Assign> assignments,
+      Producers.@Nullable Tenure tenure) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
@@ -114,7 +115,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             producers.all(),
             owner.history().snapshot(),
             producers.mayHaveForgotten(),
-            assignments.all());
+            assignments.all(),
+            producers.tenure());
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -122,7 +124,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   public Runnable restore(long index, InputStream in) throws IOException {
     Saved saved = SAVED.decode("A partition's snapshot", in.readAllBytes());
     return () -> {
-      producers.restore(saved.producers(), saved.forgotProducers());
+      producers.restore(saved.producers(), saved.forgotProducers(), saved.tenure());
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       assignmentChanges.incrementAndGet();
       applied = saved.applied();

@@ -208,4 +208,17 @@ public final class PartitionReader {
         .run()
         .exceptionally(_ -> new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
   }
+
+  /** The timestamp of the event at an offset, or -1 if there is none. */
+  public CompletableFuture<Long> timestampAt(long offset) {
+    return readStored(machine.applied().state().oldestGeneration(), offset, 1)
+        .thenApply(
+            page ->
+                page.batches().stream()
+                    .map(batch -> TimeSearch.within(batch.bytes(), offset, _ -> true))
+                    .filter(found -> found != null && found.offset() == offset)
+                    .map(FoundOffset::timestamp)
+                    .findFirst()
+                    .orElse(-1L));
+  }
 }

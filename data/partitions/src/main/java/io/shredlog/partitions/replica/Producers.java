@@ -3,6 +3,7 @@ package io.shredlog.partitions.replica;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of a partition's producers. Only a {@link Control.Forget} drops any. */
@@ -10,12 +11,16 @@ final class Producers {
   /** Release 0.1.0 dropped the oldest window when it had more than this many. */
   private static final int FORMER_LIMIT = 10_000;
 
+  /** The term of the last entry with events, and the offset at which that term's began. */
+  record Tenure(long term, long startOffset) {
+    static final Tenure UNKNOWN = new Tenure(0, 0);
+  }
+
   /** Least recently written first. */
   private final LinkedHashMap<Long, ProducerWindow> windows = new LinkedHashMap<>();
 
   private final ProducerBudget room;
-  private long term;
-  private long termStart;
+  private Tenure tenure = Tenure.UNKNOWN;
   private boolean forgotAny;
   private boolean closed;
 
@@ -23,8 +28,9 @@ final class Producers {
     this.room = room;
   }
 
-  /** Replaces every window. */
-  void restore(List<ProducerWindow> saved, boolean forgotBefore) {
+  /** Replaces every window. Releases before 0.3.0 saved no tenure. */
+  void restore(List<ProducerWindow> saved, boolean forgotBefore, @Nullable Tenure savedTenure) {
+    tenure = Objects.requireNonNullElse(savedTenure, Tenure.UNKNOWN);
     count(weightOf(saved) - weightOf(windows.values()));
     windows.clear();
     saved.forEach(window -> windows.put(window.producerId(), window));
@@ -32,14 +38,13 @@ final class Producers {
   }
 
   void add(EventsEntry entry, long entryTerm) {
-    if (entryTerm != term) {
-      term = entryTerm;
-      termStart = entry.baseOffset();
+    if (entryTerm != tenure.term) {
+      tenure = new Tenure(entryTerm, entry.baseOffset());
     }
     Sequence sequence = entry.sequence();
     if (sequence.idempotent()) {
       Long id = sequence.producerId();
-      long keptBelow = room.isFull() ? 0 : termStart;
+      long keptBelow = room.isFull() ? 0 : tenure.startOffset;
       ProducerWindow after = ProducerWindow.after(windows.get(id), entry, keptBelow);
       ProducerWindow before = windows.putLast(id, after);
       count(after.weight() - (before == null ? 0 : before.weight()));
@@ -77,6 +82,10 @@ final class Producers {
 
   @Nullable ProducerWindow of(long producerId) {
     return windows.get(producerId);
+  }
+
+  Tenure tenure() {
+    return tenure;
   }
 
   int size() {
