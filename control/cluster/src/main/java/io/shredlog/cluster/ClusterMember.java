@@ -207,7 +207,7 @@ public final class ClusterMember {
 
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
-    var hosting = new ReplicaKeeper(env, groups, metadata);
+    var hosting = new ReplicaKeeper(env, groups, metadata, leaders);
     health.countLackingBy(hosting::lacking);
     hosting.register(
         GroupKind.CONTROLLER,

@@ -36,6 +36,9 @@ public interface Metadata {
         .thenAccept(_ -> {});
   }
 
+  /** Rises whenever one of this node's transactions may have been committed. */
+  long commitsSent();
+
   /** Completes once every node that is in touch with the controller has this node's image. */
   CompletableFuture<Void> awaitSpread();
 

@@ -1,5 +1,8 @@
 package io.shredlog.cluster;
 
+import io.shredlog.raft.GroupId;
+
+
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,6 +164,44 @@ class MetadataTest {
             .thenCompose(_ -> cluster.context(1).metadata().awaitSpread()));
 
     assertThat(cluster.context(103).metadata().image().get(LISTS, "all")).isNotNull();
+  }
+
+  @Test
+  void keepersTakeNothingFromAnotherClusterWhoseNodesHaveTheirControllersIds() {
+    var world = new SimWorld(6);
+    var old = new SimCluster<>(world, Tallies::new);
+    List.of(1, 2, 3).forEach(id -> old.machine(id).replaceDisk(new SimDisk()));
+    var keepers = NodeInfo.withRole(old.context(101).metadata().image(), Role.KEEPER);
+    var settings = ClusterSettings.local("other", 3, 0, 9092, false).borrowing(keepers, 3);
+    var other = new SimCluster<>(world, settings, Tallies::new);
+
+    for (int change = 0; change < 40; change++) {
+      world.await(enlist(other.context(1), "name-" + change));
+    }
+    world.runFor(ofSeconds(5));
+
+    assertThat(old.context(101).metadata().image().all(LISTS)).isEmpty();
+    assertThatThrownBy(() -> world.await(enlist(old.context(101), "stranger")))
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void aKeeperDeletesItsLedgerOnlyOnceTheLedgerHasRemovedIt() {
+    var world = new SimWorld(7);
+    var cluster = new SimCluster<>(world, Tallies::new);
+    world.runFor(ofSeconds(3));
+    GroupId ledger = GroupKind.LEDGER.group(0);
+    Metadata metadata = cluster.context(1).metadata();
+    Placement placed = Placement.find(metadata.image(), ledger);
+
+    world.await(metadata.update(tx -> tx.delete(Placement.TABLE, ledger.name())));
+    world.runFor(ofSeconds(10));
+    assertThat(placed.replicas()).allMatch(id -> cluster.context(id.value()).groups().stored().contains(ledger));
+
+    Placement without = placed.movedTo(placed.replicas().subList(0, 3));
+    world.await(metadata.update(tx -> tx.put(Placement.TABLE, ledger.name(), without)));
+    world.runFor(ofSeconds(15));
+    assertThat(cluster.context(placed.replicas().getLast().value()).groups().stored()).isEmpty();
   }
 
   @Test

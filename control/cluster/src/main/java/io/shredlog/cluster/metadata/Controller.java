@@ -61,7 +61,7 @@ public final class Controller {
                 restartIfRecovered(now);
               }
             });
-    this.watchers = new Watchers(env, loop, machine.chronicle(), this::nodes);
+    this.watchers = new Watchers(env, client.cluster(), loop, machine.chronicle(), this::nodes);
     var spec =
         founders.contains(env.self())
             ? GroupSpec.bootstrap(ControllerCalls.GROUP, founders, machine)
@@ -130,6 +130,9 @@ public final class Controller {
             (from, request) ->
                 loop.compose(
                     () -> {
+                      if (request instanceof ControllerCalls.Addressed addressed) {
+                        addressed.requireOf(client.cluster());
+                      }
                       requireLeading();
                       return handler.handle(from, request);
                     }));

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.env.Refusal;
+
+
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.Method;
 import io.shredlog.env.Method.Lane;
@@ -15,17 +18,29 @@ public final class ControllerCalls {
   /** The call by which any node, however old, may fetch an image. */
   public static final String HEARSAY_NAME = "metadata.hearsay";
 
-  /** The version of the caller's image. */
-  record Since(long version) {}
+  /** A request that names the caller's cluster, as those of releases before 0.3.0 don't. */
+  interface Addressed {
+    @Nullable String cluster();
 
-  /** The same with the caller's cluster, since keepers that are being adopted belong to two. */
+    /** A restored cluster shares its keepers' secret, and may have their controller's addresses. */
+    default void requireOf(String own) {
+      if (cluster() != null && !own.equals(cluster())) {
+        throw Refusal.unavailable("A node of another cluster answers at the controller's address.");
+      }
+    }
+  }
+
+  /** The version of the caller's image. */
+  record Since(@Nullable String cluster, long version) implements Addressed {}
+
+  /** The same, to any node. Keepers that are being adopted belong to two clusters. */
   record Rumour(String cluster, long version) {}
 
   /** The same, from a node that may have others watching it in turn, or a relay of its own. */
-  record Watch(long version, boolean relays, boolean relayed) {}
+  record Watch(@Nullable String cluster, long version, boolean relays, boolean relayed) implements Addressed {}
 
   /** The same, from a node that may have a relay to bring it what it lacks. */
-  record Asker(long version, boolean relayed) {}
+  record Asker(@Nullable String cluster, long version, boolean relayed) implements Addressed {}
 
   /**
    * What brings an image up to a version: deltas or, if it is too far behind, a whole image. With
@@ -44,7 +59,12 @@ public final class ControllerCalls {
     }
   }
 
-  record Proposal(Asker asker, OpenTransaction.Commit commit) {}
+  record Proposal(Asker asker, OpenTransaction.Commit commit) implements Addressed {
+    @Override
+    public @Nullable String cluster() {
+      return asker.cluster();
+    }
+  }
 
   record Outcome(boolean committed, Update update) {}
 

@@ -66,7 +66,7 @@ final class ImageFeed {
     this.place = RelayTree.of(env.self(), settings.founders());
     this.startedAtNanos = env.clock().nanos();
     this.shunnedUntilNanos = startedAtNanos;
-    this.below = new Watchers(env, loop, cache.chronicle(), () -> place.children());
+    this.below = new Watchers(env, cluster, loop, cache.chronicle(), () -> place.children());
   }
 
   void start() {
@@ -76,7 +76,7 @@ final class ImageFeed {
         ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,
-        (_, since) -> loop.compose(() -> below.spread(since.version())));
+        (_, since) -> { since.requireOf(cluster); return loop.compose(() -> below.spread(since.version())); });
     rpc.serve(
         ControllerCalls.RELAY_LEAVE,
         (from, nothing) -> loop.run(() -> below.forget(from)).thenApply(_ -> nothing));
@@ -108,7 +108,7 @@ final class ImageFeed {
     NodeId parent = leading || env.clock().nanos() - shunnedUntilNanos < 0 ? null : place.parent();
     // Now and then it insists, in case no relay has what it lacks.
     boolean relayed = isRelayed() && env.entropy().nextInt(RelayTree.FAN_OUT) > 0;
-    var watch = new Watch(image.version(), !place.children().isEmpty(), relayed);
+    var watch = new Watch(cluster, image.version(), !place.children().isEmpty(), relayed);
     if (parent == null) {
       loop.when(
           leaders.call(GROUP, ControllerCalls.WATCH, watch, WATCH_TRY, PATIENCE),
@@ -160,6 +160,7 @@ final class ImageFeed {
   }
 
   private CompletableFuture<Update> passOn(NodeId child, Watch watch) {
+ watch.requireOf(cluster);
     requireInTouch();
     return below
         .watch(child, watch)

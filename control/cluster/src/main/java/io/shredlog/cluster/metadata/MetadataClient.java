@@ -1,5 +1,8 @@
 package io.shredlog.cluster.metadata;
 
+import java.util.concurrent.atomic.AtomicLong;
+
+
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -37,16 +40,19 @@ public final class MetadataClient implements Metadata {
   private static final Duration SPREAD_TRY = Duration.ofSeconds(5);
 
   private final Env env;
+  private final String cluster;
 
   private final Loop loop;
   private final ImageCache cache;
   private final Leaders leaders;
   private final List<Shift> shifts = new ArrayList<>();
   private final ImageFeed feed;
+  private final AtomicLong commitsSent = new AtomicLong();
   private boolean leading;
 
   public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders) {
     this.env = env;
+ this.cluster = settings.clusterId();
     this.loop = env.threads().sharedLoop();
     this.cache = cache;
     this.leaders = leaders;
@@ -86,7 +92,7 @@ public final class MetadataClient implements Metadata {
   }
 
   private CompletableFuture<StoredImage> confirmed() {
-    return ask(ControllerCalls.LATEST, new Asker(image().version(), feed.isRelayed()))
+    return ask(ControllerCalls.LATEST, asker())
         .thenComposeAsync(this::catchUp, loop);
   }
 
@@ -155,11 +161,16 @@ public final class MetadataClient implements Metadata {
 
   private <T> CompletableFuture<T> commit(
       OpenTransaction draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
-    var asker = new Asker(image().version(), feed.isRelayed());
+    
     boolean hurried = draft.isHurried() && Releases.allows(image(), Release.V0_2);
     return ask(
             hurried ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT,
-            new Proposal(asker, draft.commit()))
+            new Proposal(asker(), draft.commit()))
+        .whenComplete((_, error) -> {
+          if (error == null || Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT) {
+            commitsSent.incrementAndGet();
+          }
+        })
         .thenComposeAsync(
             outcome -> catchUp(outcome.update()).thenApply(_ -> outcome.committed()), loop)
         .thenCompose(
@@ -177,6 +188,19 @@ public final class MetadataClient implements Metadata {
         .thenCompose(_ -> attempt(function, attempts + 1, deadlineNanos));
   }
 
+  @Override
+  public long commitsSent() {
+    return commitsSent.get();
+  }
+
+  String cluster() {
+    return cluster;
+  }
+
+  private Asker asker() {
+    return new Asker(cluster, image().version(), feed.isRelayed());
+  }
+
   private <Q, R> CompletableFuture<R> ask(Method<Q, R> method, Q request) {
     return leaders.call(GROUP, method, request);
   }
@@ -184,7 +208,7 @@ public final class MetadataClient implements Metadata {
   @Override
   public CompletableFuture<Void> awaitSpread() {
     return leaders
-        .call(GROUP, ControllerCalls.SPREAD, new Since(image().version()), SPREAD_TRY, PATIENCE)
+        .call(GROUP, ControllerCalls.SPREAD, new Since(cluster, image().version()), SPREAD_TRY, PATIENCE)
         .thenAccept(_ -> {});
   }
 

@@ -46,6 +46,7 @@ final class Watchers {
   private record Spread(long version, CompletableFuture<Void> done) {}
 
   private final Env env;
+  private final String cluster;
   private final Loop loop;
   private final ImageHistory chronicle;
   private final Supplier<List<NodeId>> expected;
@@ -59,8 +60,9 @@ final class Watchers {
   private boolean rechecking;
 
   /** {@code expected} may have been in touch with whoever had this job before. */
-  Watchers(Env env, Loop loop, ImageHistory chronicle, Supplier<List<NodeId>> expected) {
+  Watchers(Env env, String cluster, Loop loop, ImageHistory chronicle, Supplier<List<NodeId>> expected) {
     this.env = env;
+ this.cluster = cluster;
     this.loop = loop;
     this.chronicle = chronicle;
     this.expected = expected;
@@ -134,7 +136,7 @@ final class Watchers {
         (node, contact) -> {
           if (contact.last.relays() && isInTouch(contact)) {
             relays.add(
-                env.rpc().call(node, ControllerCalls.RELAY_SPREAD, new Since(version), RELAY_TRY));
+                env.rpc().call(node, ControllerCalls.RELAY_SPREAD, new Since(cluster, version), RELAY_TRY));
           }
         });
     return spread.done.thenCompose(

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Leaders;
+
+
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -41,6 +44,7 @@ public final class ReplicaKeeper implements Hosting {
   private final Loop loop;
   private final GroupHost host;
   private final Metadata metadata;
+  private final LedgerExit ledgerExit;
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
       new ConcurrentSkipListMap<>(Comparator.comparing(GroupId::name));
@@ -51,11 +55,12 @@ public final class ReplicaKeeper implements Hosting {
   private boolean cleaning;
   private boolean cleanAgain = true;
 
-  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata) {
+  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata, Leaders leaders) {
     this.env = env;
     this.loop = env.threads().sharedLoop();
     this.host = host;
     this.metadata = metadata;
+ this.ledgerExit = new LedgerExit(env, host, leaders);
     metadata.watch(loop, this::imageChanged);
     loop.every(RETRY, this::tick);
   }
@@ -193,7 +198,7 @@ public final class ReplicaKeeper implements Hosting {
   private CompletableFuture<Void> deleteStrays(Image image, List<GroupId> stored) {
 
     List<String> gone = gone(image);
-    return inTurns(strays(image, stored), this::delete)
+    return inTurns(strays(image, stored), this::deleteStray)
         .thenCompose(
             _ ->
                 metadata.update(
@@ -205,6 +210,12 @@ public final class ReplicaKeeper implements Hosting {
                                   tx.delete(StreamOnDisk.TABLE, id);
                                   tx.delete(PlaintextCopy.TABLE, id);
                                 })));
+  }
+
+  private CompletableFuture<Void> deleteStray(GroupId group) {
+    return group.equals(LedgerExit.LEDGER)
+        ? ledgerExit.confirmed().thenComposeAsync(_ -> delete(group), loop)
+        : delete(group);
   }
 
   private CompletableFuture<Void> delete(GroupId group) {
