@@ -23,6 +23,7 @@ import io.shredlog.envos.ReleaseGate;
 import io.shredlog.envos.SystemClock;
 import io.shredlog.envos.SystemEntropy;
 import io.shredlog.envos.SystemThreads;
+import io.shredlog.grantlease.GrantLease;
 import io.shredlog.imports.ImportService;
 import io.shredlog.kafka.KafkaService;
 import io.shredlog.keyshards.Keys;
@@ -193,11 +194,12 @@ public final class Server {
   private static void serveAdmin(AdminServer admin, Node node) {
     Keys keys = Objects.requireNonNull(node.keys());
     admin.serve("/", new ConsoleHandler());
-    admin.serve(
-        ApiHandler.PREFIX, new ApiHandler(node.context(), Objects.requireNonNull(node.grants())));
+    GrantLease grants = Objects.requireNonNull(node.grants());
+    admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context(), grants));
     admin.serve(
         MetricsHandler.PATH,
-        new MetricsHandler(node.context(), keys, Objects.requireNonNull(node.partitions())));
+        new MetricsHandler(
+            node.context(), grants, keys, Objects.requireNonNull(node.partitions())));
     admin.serveCheck("/health", () -> true);
     admin.serveCheck("/ready", keys::leased);
     admin.start();

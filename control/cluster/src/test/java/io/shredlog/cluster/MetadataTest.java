@@ -1,8 +1,5 @@
 package io.shredlog.cluster;
 
-import io.shredlog.raft.GroupId;
-
-
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,7 +194,8 @@ class MetadataTest {
 
     world.await(metadata.update(tx -> tx.delete(Placement.TABLE, ledger.name())));
     world.runFor(ofSeconds(10));
-    assertThat(placed.replicas()).allMatch(id -> cluster.context(id.value()).groups().stored().contains(ledger));
+    assertThat(placed.replicas())
+        .allMatch(id -> cluster.context(id.value()).groups().stored().contains(ledger));
 
     Placement without = placed.movedTo(placed.replicas().subList(0, 3));
     world.await(metadata.update(tx -> tx.put(Placement.TABLE, ledger.name(), without)));

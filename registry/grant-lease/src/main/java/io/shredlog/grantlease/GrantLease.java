@@ -75,7 +75,12 @@ public final class GrantLease {
   public boolean covers(String user) {
     return !secure
         || (clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos()
-            && metadata.image().version() >= revokedAt.getOrDefault(user, 0L));
+            && !lacksRevocationOf(user));
+  }
+
+  /** Whether the keepers have told of a revocation that this node's metadata lacks. */
+  public boolean lacksRevocationOf(String user) {
+    return metadata.image().version() < revokedAt.getOrDefault(user, 0L);
   }
 
   /** Refuses, retriably, unless the lease {@link #covers} the user. */

@@ -39,46 +39,40 @@ public final class ApiHandler implements HttpHandler {
 
   private final NodeContext context;
   private final GrantLease grants;
+  private final Tokens tokens;
 
   /** Bytes of request bodies that may be in memory at once. */
   private final Semaphore room = new Semaphore(2 * LARGEST_BODY, true);
 
   public ApiHandler(NodeContext context, GrantLease grants) {
     this.grants = grants;
+    this.tokens = new Tokens(context.metadata(), grants);
     this.context = context;
   }
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    String principal = Tokens.principalOf(exchange, context.metadata()).orElse(null);
-    if (principal == null) {
-      if (grants.isCurrent()) {
-        Tokens.refuse(exchange);
-      } else {
-        Problem problem = Problem.of(GrantLease.outOfTouch());
-        respond(exchange, problem.status(), problem);
-      }
-      return;
-    }
-    if (exchange.getRequestURI().getPath().equals(PREFIX + "openapi")) {
-      respond(exchange, 200, OpenApi.describe(context.admin().routes()));
-      return;
-    }
-    if (exchange.getRequestURI().getPath().equals(PREFIX + "session")) {
-      respond(exchange, 200, Session.of(context, principal));
-      return;
-    }
     try {
-      Object reply = call(exchange, principal, route(exchange));
-      Encoding encoding = encodingOf(exchange);
-      AdminServer.respond(
-          exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
-    } catch (Refusal | CompletionException failure) {
-      if (!(Futures.cause(failure) instanceof Refusal)) {
+      answer(exchange, tokens.principalOf(exchange));
+    } catch (Refusal | Tokens.Unknown | CompletionException failure) {
+      Throwable cause = Futures.cause(failure);
+      if (!(cause instanceof Refusal || cause instanceof Tokens.Unknown)) {
         LOG.error("An admin request failed", failure);
       }
-      Problem problem = Problem.of(Refusal.of(failure));
-      respond(exchange, problem.status(), problem);
+      Tokens.refuse(exchange, failure);
+    }
+  }
+
+  private void answer(HttpExchange exchange, String principal) throws IOException {
+    switch (exchange.getRequestURI().getPath().substring(PREFIX.length())) {
+      case "openapi" -> respond(exchange, 200, OpenApi.describe(context.admin().routes()));
+      case "session" -> respond(exchange, 200, Session.of(context, principal));
+      default -> {
+        Object reply = call(exchange, principal, route(exchange));
+        Encoding encoding = encodingOf(exchange);
+        AdminServer.respond(
+            exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
+      }
     }
   }
 
@@ -95,8 +89,25 @@ public final class ApiHandler implements HttpHandler {
     return route;
   }
 
+  /**
+   * A right may end during any wait: for the body, for the audit trail, or for a query's answer.
+   */
   private <Q> Object call(HttpExchange exchange, String principal, Route<Q, ?> route)
       throws IOException {
+    admit(exchange, route);
+    Q request = request(exchange, route.request());
+    boolean granted = admit(exchange, route);
+    var reply = AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
+    String late = "The cluster took too long to answer. See `shredlog cluster status`.";
+    Object whole = context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
+    return granted && (route.changes() || admit(exchange, route))
+        ? whole
+        : OfficerView.narrow(whole, context.admin());
+  }
+
+  /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */
+  private boolean admit(HttpExchange exchange, Route<?, ?> route) {
+    String principal = tokens.principalOf(exchange);
     if (!WITHOUT_LEASE.contains(route)) {
       grants.require(principal);
     }
@@ -108,10 +119,7 @@ public final class ApiHandler implements HttpHandler {
           "User '%s' lacks the %s grant. See `shredlog grant`."
               .formatted(principal, Words.of(route.grant())));
     }
-    var reply = AuditedCall.call(context, principal, route, request(exchange, route.request()));
-    String late = "The cluster took too long to answer. See `shredlog cluster status`.";
-    Object whole = context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
-    return granted ? whole : OfficerView.narrow(whole, context.admin());
+    return granted;
   }
 
   private <Q> Q request(HttpExchange exchange, Class<Q> type) throws IOException {

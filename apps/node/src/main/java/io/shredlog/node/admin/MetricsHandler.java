@@ -18,7 +18,9 @@ import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.health.StatusRoutes.NodeState;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
+import io.shredlog.grantlease.GrantLease;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures.Mark;
@@ -65,11 +67,13 @@ public final class MetricsHandler implements HttpHandler {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
   private final NodeContext node;
+  private final Tokens tokens;
   private final Keys keys;
   private final Partitions partitions;
   private final LedgerClient ledger;
 
-  public MetricsHandler(NodeContext node, Keys keys, Partitions partitions) {
+  public MetricsHandler(NodeContext node, GrantLease grants, Keys keys, Partitions partitions) {
+    this.tokens = new Tokens(node.metadata(), grants);
     this.partitions = partitions;
     this.node = node;
     this.keys = keys;
@@ -84,8 +88,10 @@ public final class MetricsHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    if (Tokens.principalOf(exchange, node.metadata()).isEmpty()) {
-      Tokens.refuse(exchange);
+    try {
+      tokens.principalOf(exchange);
+    } catch (Refusal | Tokens.Unknown failure) {
+      Tokens.refuse(exchange, failure);
       return;
     }
     var scrape = new Scrape();

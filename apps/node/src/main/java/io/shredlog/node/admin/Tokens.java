@@ -3,26 +3,45 @@ package io.shredlog.node.admin;
 import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.grantlease.GrantLease;
 import java.io.IOException;
 import java.util.Optional;
 
-/** Tells who holds a request's bearer token. */
-final class Tokens {
+/** Tells who holds a request's bearer token, as this node's rights are at the moment of asking. */
+record Tokens(Metadata metadata, GrantLease grants) {
   private static final String SCHEME = "Bearer ";
 
-  private Tokens() {}
-
-  /** Answers a request that has no valid token. */
-  static void refuse(HttpExchange exchange) throws IOException {
-    exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-    String message = "The token is missing or wrong. Use this cluster's profile.";
-    ApiHandler.respond(exchange, 401, Problem.of(Refusal.denied(message)));
+  /** The request has no valid token. */
+  static final class Unknown extends RuntimeException {
+    Unknown() {
+      super("The token is missing or wrong. Use this cluster's profile.", null, false, false);
+    }
   }
 
-  static Optional<String> principalOf(HttpExchange exchange, Metadata metadata) {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
-        .filter(header -> header.startsWith(SCHEME))
-        .flatMap(h -> Users.principalOfToken(metadata.image(), h.substring(SCHEME.length())));
+  /** Throws {@link Unknown}, or a refusal if this node can't tell. */
+  String principalOf(HttpExchange exchange) {
+    String principal =
+        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
+            .filter(header -> header.startsWith(SCHEME))
+            .flatMap(h -> Users.principalOfToken(metadata.image(), h.substring(SCHEME.length())))
+            .orElseThrow(() -> grants.isCurrent() ? new Unknown() : GrantLease.outOfTouch());
+    if (grants.lacksRevocationOf(principal)) {
+      throw GrantLease.outOfTouch();
+    }
+    return principal;
+  }
+
+  /** Answers a request that has failed. */
+  static void refuse(HttpExchange exchange, RuntimeException failure) throws IOException {
+    if (Futures.cause(failure) instanceof Unknown unknown) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      ApiHandler.respond(
+          exchange, 401, Problem.of(Refusal.denied(String.valueOf(unknown.getMessage()))));
+    } else {
+      Problem problem = Problem.of(Refusal.of(failure));
+      ApiHandler.respond(exchange, problem.status(), problem);
+    }
   }
 }

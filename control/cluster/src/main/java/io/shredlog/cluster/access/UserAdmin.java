@@ -23,6 +23,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link UserRoutes}. A gain is answered once every node in touch with the controller has
@@ -40,6 +41,9 @@ public final class UserAdmin {
   private final Metadata metadata;
   private final Enforcer enforcer;
 
+  /** Whose request this is, as they were when it came. */
+  private final @Nullable User caller;
+
   /** Reaches the nodes that the controller can't. */
   @FunctionalInterface
   public interface Enforcer {
@@ -47,21 +51,21 @@ public final class UserAdmin {
     CompletableFuture<Void> endOlderRights(String user);
   }
 
-  private UserAdmin(Env env, Metadata metadata, Enforcer enforcer) {
+  private UserAdmin(Env env, Metadata metadata, Enforcer enforcer, String principal) {
+    this.caller = metadata.image().get(User.TABLE, principal);
     this.enforcer = enforcer;
     this.env = env;
     this.metadata = metadata;
   }
 
   public static void serve(AdminApi api, Env env, Metadata metadata, Enforcer enforcer) {
-    var users = new UserAdmin(env, metadata, enforcer);
-    api.serve(UserRoutes.ADD, (_, named) -> users.add(named.user()));
-    api.serve(UserRoutes.RESET, (_, named) -> users.reset(named.user()));
-    api.serve(UserRoutes.REMOVE, (_, named) -> users.remove(named.user()));
-    api.serve(UserRoutes.LIST, (_, _) -> users.list());
-    api.serve(UserRoutes.GRANT, (_, change) -> users.grant(change));
-    api.serve(
-        UserRoutes.REVOKE, (_, change) -> users.enforced(change.user(), users.revoke(change)));
+    Function<String, UserAdmin> users = by -> new UserAdmin(env, metadata, enforcer, by);
+    api.serve(UserRoutes.ADD, (by, named) -> users.apply(by).add(named.user()));
+    api.serve(UserRoutes.RESET, (by, named) -> users.apply(by).reset(named.user()));
+    api.serve(UserRoutes.REMOVE, (by, named) -> users.apply(by).remove(named.user()));
+    api.serve(UserRoutes.LIST, (by, _) -> users.apply(by).list());
+    api.serve(UserRoutes.GRANT, (by, change) -> users.apply(by).grant(change));
+    api.serve(UserRoutes.REVOKE, (by, change) -> users.apply(by).revoke(change));
   }
 
   private static void requireName(String name) {
@@ -109,7 +113,7 @@ public final class UserAdmin {
     return env.threads()
         .live()
         .submit(() -> secrets.verifiers(env.entropy()))
-        .thenCompose(verifiers -> commit(tx -> store(tx, withVerifiers.apply(tx, verifiers))))
+        .thenCompose(verifiers -> commit(name, tx -> store(tx, withVerifiers.apply(tx, verifiers))))
         .thenApply(_ -> new Issued(name, secrets.password(), secrets.token(), true));
   }
 
@@ -120,7 +124,7 @@ public final class UserAdmin {
         .latest()
         .thenCompose(
             before ->
-                enforced(name, commit(tx -> delete(tx, name)))
+                enforced(name, commit(name, tx -> delete(tx, name)))
                     .thenApply(_ -> require(before, name)))
         .thenApply(_ -> NOTHING);
   }
@@ -148,6 +152,7 @@ public final class UserAdmin {
     List<Right> rights = rightsIn(change);
     List<String> groups = groupsIn(change);
     return commit(
+        change.user(),
         tx -> {
           User user = require(tx, change.user());
           return store(tx, with(user, plus(user.rights(), rights), plus(user.groups(), groups)));
@@ -157,19 +162,22 @@ public final class UserAdmin {
   private CompletableFuture<Shown> revoke(Change change) {
     List<Right> rights = rightsIn(change);
     List<String> groups = groupsIn(change);
-    return commit(
-        tx -> {
-          User before = require(tx, change.user());
-          User after =
-              with(
-                  before,
-                  before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
-                  before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
-          refuseIfStillHeld(after, rights, groups);
-          Shown shown = store(tx, after);
-          keepAnAdministrator(tx, before);
-          return shown;
-        });
+    return enforced(
+        change.user(),
+        commit(
+            change.user(),
+            tx -> {
+              User before = require(tx, change.user());
+              User after =
+                  with(
+                      before,
+                      before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
+                      before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
+              refuseIfStillHeld(after, rights, groups);
+              Shown shown = store(tx, after);
+              keepAnAdministrator(tx, before);
+              return shown;
+            }));
   }
 
   /** A revocation that a wider right would undo must not look as if it had worked. */
@@ -226,10 +234,41 @@ public final class UserAdmin {
     return pattern;
   }
 
-  private <T> CompletableFuture<T> commit(Function<Transaction, T> change) {
+  /**
+   * The wait for the spread fails only when no node is in touch with the controller. Secrets must
+   * still be given then, and a loss enforced.
+   */
+  private <T> CompletableFuture<T> commit(String user, Function<Transaction, T> change) {
     return metadata
-        .transact(change)
-        .thenCompose(result -> metadata.awaitSpread().thenApply(_ -> result));
+        .transact(tx -> asCaller(tx, user, change))
+        .thenCompose(result -> metadata.awaitSpread().handle((_, _) -> result));
+  }
+
+  /** A transaction may be tried for some seconds, and must not outlast its caller's rights. */
+  private <T> T asCaller(Transaction tx, String user, Function<Transaction, T> change) {
+    if (caller == null) {
+      return change.apply(tx);
+    }
+    User before = tx.get(User.TABLE, caller.name());
+    T result = change.apply(tx);
+    boolean allowed =
+        before != null && before.has(Grant.ADMIN, null) && hasSameSecrets(before, caller);
+    boolean findsItsOwnChange =
+        user.equals(caller.name()) && isSame(before, tx.get(User.TABLE, user));
+    if (!allowed && !findsItsOwnChange) {
+      throw Refusal.denied("The token is no longer an administrator's.");
+    }
+    return result;
+  }
+
+  private static boolean isSame(@Nullable User one, @Nullable User other) {
+    return (one == null || other == null)
+        ? (one == null && other == null)
+        : hasSameSecrets(one, other) && Shown.of(one).equals(Shown.of(other));
+  }
+
+  private static boolean hasSameSecrets(User one, User other) {
+    return one.verifiers().tokenHash().equals(other.verifiers().tokenHash());
   }
 
   private static User require(Rows rows, String name) {

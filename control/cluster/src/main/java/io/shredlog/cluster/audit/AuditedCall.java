@@ -2,6 +2,7 @@ package io.shredlog.cluster.audit;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -82,6 +84,16 @@ public final class AuditedCall {
 
   public static <Q, R> CompletableFuture<R> call(
       NodeContext node, String principal, Route<Q, R> route, Q request) {
+    return call(node, principal, route, request, () -> {});
+  }
+
+  /**
+   * The same, for a caller whose right may end while the record is written.
+   *
+   * @param stillAllowed refuses if it has
+   */
+  public static <Q, R> CompletableFuture<R> call(
+      NodeContext node, String principal, Route<Q, R> route, Q request, Runnable stillAllowed) {
     if (!route.changes() && route.grant() != Grant.EXPORT) {
       return node.admin().call(principal, route, request);
     }
@@ -103,17 +115,40 @@ public final class AuditedCall {
                   "Nothing was done, as the audit trail can't be written. Start the controller nodes.");
             })
         .thenCompose(
-            _ ->
-                node.admin()
-                    .call(principal, route, request)
+            asked ->
+                CompletableFuture.completedFuture(asked)
+                    .thenRun(stillAllowed)
+                    .thenCompose(_ -> call.run(route, request, _ -> {}))
                     .whenComplete((_, error) -> call.record(outcome(error))));
+  }
+
+  /**
+   * A step that fails after a commit may truly say that it did nothing, but the operation must not.
+   * Another request's commit can only make the answer more cautious.
+   */
+  private <Q, R> CompletableFuture<R> run(
+      Route<Q, R> route, Q request, Consumer<Transaction> record) {
+    long commitsBefore = node.metadata().commitsSent();
+    return node.admin()
+        .call(principal, route, request, record)
+        .exceptionallyCompose(
+            error -> {
+              Refusal refusal = Refusal.of(error);
+              boolean inDoubt =
+                  route.changes()
+                      && refusal.retriable()
+                      && node.metadata().commitsSent() != commitsBefore;
+              return CompletableFuture.failedFuture(
+                  inDoubt && refusal.kind() != Refusal.Kind.TIMED_OUT
+                      ? Refusal.timedOut("The change may have been made. " + refusal.getMessage())
+                      : error);
+            });
   }
 
   /** A request that fails may have committed nothing, so it is recorded before it is answered. */
   private <Q, R> CompletableFuture<R> recordedWithChange(Route<Q, R> route, Q request) {
     AuditTrail.Event asked = event("asked");
-    return node.admin()
-        .call(principal, route, request, tx -> PendingEvents.add(node, tx, asked))
+    return run(route, request, tx -> PendingEvents.add(node, tx, asked))
         .thenApply(
             reply -> {
               PendingEvents.whenMoved(node, id).whenComplete((_, _) -> record(outcome(null)));

@@ -1,12 +1,10 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.env.Refusal;
-
-
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.Method;
 import io.shredlog.env.Method.Lane;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,8 @@ public final class ControllerCalls {
   record Rumour(String cluster, long version) {}
 
   /** The same, from a node that may have others watching it in turn, or a relay of its own. */
-  record Watch(@Nullable String cluster, long version, boolean relays, boolean relayed) implements Addressed {}
+  record Watch(@Nullable String cluster, long version, boolean relays, boolean relayed)
+      implements Addressed {}
 
   /** The same, from a node that may have a relay to bring it what it lacks. */
   record Asker(@Nullable String cluster, long version, boolean relayed) implements Addressed {}

@@ -76,7 +76,10 @@ final class ImageFeed {
         ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,
-        (_, since) -> { since.requireOf(cluster); return loop.compose(() -> below.spread(since.version())); });
+        (_, since) -> {
+          since.requireOf(cluster);
+          return loop.compose(() -> below.spread(since.version()));
+        });
     rpc.serve(
         ControllerCalls.RELAY_LEAVE,
         (from, nothing) -> loop.run(() -> below.forget(from)).thenApply(_ -> nothing));
@@ -160,7 +163,7 @@ final class ImageFeed {
   }
 
   private CompletableFuture<Update> passOn(NodeId child, Watch watch) {
- watch.requireOf(cluster);
+    watch.requireOf(cluster);
     requireInTouch();
     return below
         .watch(child, watch)

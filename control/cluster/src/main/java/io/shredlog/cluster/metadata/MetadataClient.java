@@ -1,8 +1,5 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.concurrent.atomic.AtomicLong;
-
-
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -28,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -52,7 +50,7 @@ public final class MetadataClient implements Metadata {
 
   public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders) {
     this.env = env;
- this.cluster = settings.clusterId();
+    this.cluster = settings.clusterId();
     this.loop = env.threads().sharedLoop();
     this.cache = cache;
     this.leaders = leaders;
@@ -92,8 +90,7 @@ public final class MetadataClient implements Metadata {
   }
 
   private CompletableFuture<StoredImage> confirmed() {
-    return ask(ControllerCalls.LATEST, asker())
-        .thenComposeAsync(this::catchUp, loop);
+    return ask(ControllerCalls.LATEST, asker()).thenComposeAsync(this::catchUp, loop);
   }
 
   /** Applies an update, and waits for the relay to bring whatever it left out. */
@@ -161,16 +158,17 @@ public final class MetadataClient implements Metadata {
 
   private <T> CompletableFuture<T> commit(
       OpenTransaction draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
-    
+
     boolean hurried = draft.isHurried() && Releases.allows(image(), Release.V0_2);
     return ask(
             hurried ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT,
             new Proposal(asker(), draft.commit()))
-        .whenComplete((_, error) -> {
-          if (error == null || Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT) {
-            commitsSent.incrementAndGet();
-          }
-        })
+        .whenComplete(
+            (_, error) -> {
+              if (error == null || Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT) {
+                commitsSent.incrementAndGet();
+              }
+            })
         .thenComposeAsync(
             outcome -> catchUp(outcome.update()).thenApply(_ -> outcome.committed()), loop)
         .thenCompose(
@@ -208,7 +206,12 @@ public final class MetadataClient implements Metadata {
   @Override
   public CompletableFuture<Void> awaitSpread() {
     return leaders
-        .call(GROUP, ControllerCalls.SPREAD, new Since(cluster, image().version()), SPREAD_TRY, PATIENCE)
+        .call(
+            GROUP,
+            ControllerCalls.SPREAD,
+            new Since(cluster, image().version()),
+            SPREAD_TRY,
+            PATIENCE)
         .thenAccept(_ -> {});
   }
 

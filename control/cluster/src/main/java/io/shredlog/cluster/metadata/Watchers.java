@@ -60,9 +60,10 @@ final class Watchers {
   private boolean rechecking;
 
   /** {@code expected} may have been in touch with whoever had this job before. */
-  Watchers(Env env, String cluster, Loop loop, ImageHistory chronicle, Supplier<List<NodeId>> expected) {
+  Watchers(
+      Env env, String cluster, Loop loop, ImageHistory chronicle, Supplier<List<NodeId>> expected) {
     this.env = env;
- this.cluster = cluster;
+    this.cluster = cluster;
     this.loop = loop;
     this.chronicle = chronicle;
     this.expected = expected;
@@ -136,7 +137,12 @@ final class Watchers {
         (node, contact) -> {
           if (contact.last.relays() && isInTouch(contact)) {
             relays.add(
-                env.rpc().call(node, ControllerCalls.RELAY_SPREAD, new Since(cluster, version), RELAY_TRY));
+                env.rpc()
+                    .call(
+                        node,
+                        ControllerCalls.RELAY_SPREAD,
+                        new Since(cluster, version),
+                        RELAY_TRY));
           }
         });
     return spread.done.thenCompose(

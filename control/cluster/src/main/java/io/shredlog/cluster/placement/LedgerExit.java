@@ -1,18 +1,17 @@
 package io.shredlog.cluster.placement;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.shredlog.env.Env;
-import io.shredlog.raft.GroupHost;
-import io.shredlog.raft.GroupId;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.raft.GroupHost;
+import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
-
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets a keeper ask the ledger itself whether it has been removed. Nothing can replace the ledger,

@@ -1,12 +1,10 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.Leaders;
-
-
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
@@ -60,7 +58,7 @@ public final class ReplicaKeeper implements Hosting {
     this.loop = env.threads().sharedLoop();
     this.host = host;
     this.metadata = metadata;
- this.ledgerExit = new LedgerExit(env, host, leaders);
+    this.ledgerExit = new LedgerExit(env, host, leaders);
     metadata.watch(loop, this::imageChanged);
     loop.every(RETRY, this::tick);
   }

@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Named;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.env.Futures;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimWorld;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Changes are made on node 1, and must hold on node 2 as soon as they are answered. */
@@ -93,6 +100,53 @@ class UserAdminTest {
 
     call(UserRoutes.REMOVE, new Named("ada"));
     assertThat(ownerOf(second.token())).isEmpty();
+  }
+
+  @Test
+  void aRequestThatIsHeldUpUntilItsAdministratorIsRemovedDoesNothing() {
+    add("ada");
+    call(UserRoutes.GRANT, change(Grant.ADMIN, null));
+    add("friend");
+    world.network().isolate(new NodeId(101));
+    var request = new Change("friend", List.of(Grant.ADMIN), null, null);
+    var late = cluster.services(101).call("ada", UserRoutes.GRANT, request);
+    call(UserRoutes.REMOVE, new Named("ada"));
+    world.network().heal();
+
+    assertThatThrownBy(() -> world.await(late)).hasMessageContaining("no longer");
+  }
+
+  @Test
+  void secretsAreGivenThoughTheControllerIsLostJustAfterTheCommit() {
+    cluster.machine(3).cutPower();
+    var issued = cluster.services(1).call("test", UserRoutes.ADD, new Named("ada"));
+    world.runUntil(
+        "it is committed",
+        () -> cluster.context(1).metadata().image().get(User.TABLE, "ada") != null);
+    cluster.machine(2).cutPower();
+
+    assertThat(world.await(issued).user()).isEqualTo("ada");
+  }
+
+  @Test
+  void anOperationThatFailsAfterItsCommitDoesNotSayThatNothingHappened() {
+    NodeContext node = cluster.context(1);
+    var notes = new Table<>("notes", String.class);
+    var route = Route.action("note", "", Grant.ADMIN, Named.class, Nothing.class);
+    node.admin()
+        .serve(
+            route,
+            (_, named) ->
+                node.metadata()
+                    .update(tx -> tx.put(notes, "a", named.user()))
+                    .thenCompose(
+                        _ -> CompletableFuture.failedFuture(Refusal.unavailable("It is away."))));
+
+    for (Refusal.Kind kind : List.of(Refusal.Kind.TIMED_OUT, Refusal.Kind.UNAVAILABLE)) {
+      assertThatThrownBy(() -> world.await(AuditedCall.call(node, "test", route, new Named("ada"))))
+          .isInstanceOfSatisfying(
+              Refusal.class, refusal -> assertThat(refusal.kind()).isEqualTo(kind));
+    }
   }
 
   private Issued add(String name) {

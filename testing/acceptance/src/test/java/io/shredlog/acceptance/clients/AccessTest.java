@@ -358,6 +358,18 @@ class AccessTest {
   }
 
   /** Fetches from every node, with an open reader's client id, as a consumer and as a replica. */
+  @Test
+  void aRequestWhoseBodyComesAfterItsUserIsRemovedIsRefused() throws Exception {
+    String token = call("user/add", Map.of("user", "leaver")).path("token").asString();
+    call("grant", Map.of("user", "leaver", "grants", List.of("admin")));
+
+    String status =
+        http.postSlowly(
+            token, "/v1/user/list", "{}", () -> cluster.shredlog().run("user", "remove", "leaver"));
+
+    assertThat(status).contains(" 401 ");
+  }
+
   private static String everythingFetchedBy(String user, String topic) throws Exception {
     var text = new StringBuilder();
     for (int node = 0; node < 3; node++) {

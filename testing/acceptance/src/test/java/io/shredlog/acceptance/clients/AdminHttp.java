@@ -1,8 +1,12 @@
 package io.shredlog.acceptance.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.benchmark.operator.LocalCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,6 +54,21 @@ final class AdminHttp {
   /** Posts with no token if it is null. */
   HttpResponse<String> post(String token, String path, String body) throws Exception {
     return send(token, request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  /** Sends the headers, and the body only once {@code meanwhile} has run. Gives the status line. */
+  String postSlowly(String token, String path, String body, Runnable meanwhile) throws IOException {
+    URI node = URI.create(url);
+    try (var socket =
+        client.sslContext().getSocketFactory().createSocket(node.getHost(), node.getPort())) {
+      String headers =
+          "POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+              .formatted(path, token, body.length());
+      socket.getOutputStream().write(headers.getBytes(UTF_8));
+      meanwhile.run();
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
   }
 
   HttpResponse<String> postAsAdmin(String path, String body) throws Exception {
