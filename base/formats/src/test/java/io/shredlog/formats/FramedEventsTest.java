@@ -425,4 +425,38 @@ class FramedEventsTest {
       }
     }
   }
+
+  @Test
+  void anErasedValueOfAUnionOfTypesKeepsItsType() {
+    String policy =
+        """
+        version: 2
+        type: schema
+        entities:
+          Order: {people: [{id: $.user, owns: [$]}]}
+          Ping: {clear: [$]}
+        """;
+    String union =
+        """
+        [{"type":"record","name":"Order","fields":[{"name":"user","type":"long"},{"name":"street","type":"string"}]},
+         {"type":"record","name":"Ping","fields":[{"name":"at","type":"long"}]}, "null"]""";
+    FramedStream stream = new FramedStream(policy).with(1, AVRO, union);
+    Event order = event(hex(1, "00020278"));
+    Event sealed = stream.seal(order);
+    assertThat(sealed.value()).isEqualTo(hex(1, "000000"));
+
+    Event opened = stream.erase("1").open(sealed);
+    assertThat(stream.mask(List.of(order), Form.PRODUCED)).containsExactly(opened);
+    assertThat(stream.open(stream.seal(List.of(opened), Form.MASKED))).containsExactly(opened);
+    assertThat(stream.plan.type(0)).isEqualTo("Order");
+    assertThat(stream.plan.named(0)).doesNotContain(FramedStream.id("0"));
+  }
+
+  @Test
+  void aMessageWithTwoIdsForOnePersonMayHideAnother() {
+    FramedStream stream = stream(POLICY + "unattributed: quarantine").with(9, PROTOBUF, PROTO);
+    // The buyer is 1 and 2, and the seller has a name and no id.
+    stream.scan(List.of(event(hex(9, "000a0408010802" + "12041202426f"))), Form.PRODUCED);
+    assertThat(stream.plan.mayHideSomeone(0)).isTrue();
+  }
 }

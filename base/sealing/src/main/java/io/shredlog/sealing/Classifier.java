@@ -225,7 +225,7 @@ final class Classifier {
     int at = 0;
     for (int step = 0; step < where.steps().size() && at >= 0; step++) {
       if (where.path().steps().get(step).inside()) {
-        at = document.tape().isString(at) && isOnTape(document.scanInside(at)) ? 0 : -1;
+        at = document.tape().canHoldJson(at) && isOnTape(document.scanInside(at)) ? 0 : -1;
         document = document.inner();
       } else {
         at = document.tape().member(at, where.steps().get(step));
@@ -258,6 +258,23 @@ final class Classifier {
       }
     }
     return policy.declared();
+  }
+
+  /** Whether a document gives a type twice, as two events do that were spliced together. */
+  boolean repeatsType(JsonTape tape) {
+    for (Source where : sources) {
+      int types = 0;
+      for (int member = 1; where.path().area() == Area.JSON && member < tape.count(); member++) {
+        if (tape.isMember(member)
+            && tape.byName(member, where.steps().getLast()) != null
+            && !tape.isContainer(member)
+            && (tape.byText(member, policy.byName()) != null || (where.steps().size() == 1 && tape.parent(member) == 0))
+            && ++types == 2) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

@@ -17,7 +17,11 @@ import java.util.stream.Stream;
  * strings.
  */
 final class ErasedPaths {
+  /** In a document, as a Unicode escape. */
+  static final int MOST_BYTES_A_CHARACTER = 6;
+
   private final TreeSet<String> paths = new TreeSet<>();
+  private int longest;
 
   /** Reads the header at that position, if it isn't -1, with a tape that is free. */
   ErasedPaths(EventBatch events, int event, int header, JsonTape spare) {
@@ -31,7 +35,7 @@ final class ErasedPaths {
       if (spare.scan(events.bytes(), events.headerValueStart(event, header), length)
           == JsonTape.Result.VALID) {
         for (int item = 1; item < spare.count(); item++) {
-          paths.add(spare.text(item));
+          add(spare.text(item));
         }
       }
     }
@@ -39,6 +43,7 @@ final class ErasedPaths {
 
   void add(String path) {
     paths.add(path);
+    longest = Math.max(longest, path.length());
   }
 
   boolean contains(String path) {
@@ -68,14 +73,17 @@ final class ErasedPaths {
         .toList();
   }
 
-  private static Stream<String> steps(String parent, Tape tape, int value) {
+  private Stream<String> steps(String parent, Tape tape, int value) {
     if (!tape.isMember(value)) {
       return Stream.of(parent + "[" + tape.position(value) + "]");
     }
     if (!tape.hasOwnName(value)) {
       return Stream.of(FieldPath.member(parent, tape.name(value)));
     }
-    return Stream.of(tape.name(value), Utf8Names.placeholder(tape.position(value)))
+    String placeholder = Utf8Names.placeholder(tape.position(value));
+    // A vast name may be above every value, and is not decoded again for each.
+    boolean mayBeListed = tape.nameLength(value) / MOST_BYTES_A_CHARACTER <= longest;
+    return (mayBeListed ? Stream.of(tape.name(value), placeholder) : Stream.of(placeholder))
         .map(name -> FieldPath.member(parent, name));
   }
 

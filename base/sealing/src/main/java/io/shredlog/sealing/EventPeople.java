@@ -28,6 +28,10 @@ final class EventPeople {
 
   private final IntRows parts = new IntRows(3);
   private final Map<String, Integer> namedBindings = new HashMap<>();
+  private final Map<String, Integer> names = new HashMap<>();
+
+  // By depth, the number of the name that the trail is at, plus one. It is 0 until it is needed.
+  private final int[] namesOnTrail = new int[Walk.MOST_DEPTH];
   private long[] ids = new long[32];
 
   // By binding and role: a part's number plus one.
@@ -43,6 +47,7 @@ final class EventPeople {
     people.clear();
     if (!namedBindings.isEmpty()) {
       namedBindings.clear();
+      names.clear();
     }
     if (!formerIds.isEmpty()) {
       formerIds.clear();
@@ -57,6 +62,11 @@ final class EventPeople {
    */
   int slot(int role, int[] bindingDepths, Tape[] tapes, int[] trail) {
     return Math.addExact(Math.multiplyExact(binding(bindingDepths, tapes, trail), roles), role);
+  }
+
+  /** Says that the trail has come to another value at that depth. */
+  void moved(int depth) {
+    namesOnTrail[depth] = 0;
   }
 
   /** The part in a slot. Parts are numbered in the order that they are first asked for. */
@@ -88,10 +98,12 @@ final class EventPeople {
     for (int depth : depths) {
       Tape tape = tapes[depth];
       if (tape.isMember(trail[depth])) {
-        String name = tape.name(trail[depth]);
+        if (namesOnTrail[depth] == 0) {
+          namesOnTrail[depth] = names.computeIfAbsent(tape.name(trail[depth]), _ -> names.size() + 1);
+        }
         // A placeholder stands for some other name than the one that it spells.
         char mark = tape.nameIsPlaceholder(trail[depth]) ? '~' : ':';
-        matched.append(name.length()).append(mark).append(name);
+        matched.append(namesOnTrail[depth]).append(mark);
       } else {
         matched.append(tape.position(trail[depth])).append(',');
       }

@@ -149,9 +149,15 @@ final class FoundHoles {
   /**
    * The site of the binary value at that depth of the trail, or null if the document is going to be
    * sealed whole. The empty values of a damaged one's types may be vast.
+   *
+   * @param typedBySchema whether the name of the whole value's type may be the entity type
    */
-  BinaryHoles.@Nullable Site site(BinaryTape tape, int value, int depth) {
-    return tooMany || !tape.isValid() ? null : binary.site(inKey, depth, false, tape.blank(value));
+  BinaryHoles.@Nullable Site site(BinaryTape tape, int value, int depth, boolean typedBySchema) {
+    if (tooMany || !tape.isValid()) {
+      return null;
+    }
+    boolean isType = typedBySchema && value == 0 && !inKey;
+    return binary.site(inKey, depth, false, isType ? tape.blankOfSameType() : tape.blank(value));
   }
 
   void addBinary(BinaryTape tape, BinaryShape.Spot spot, BinaryHoles.Site site) {

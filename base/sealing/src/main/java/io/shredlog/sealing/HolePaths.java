@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.JsonText;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonDocument;
@@ -15,8 +16,17 @@ import java.util.function.IntPredicate;
 /**
  * Names some of one event's holes by their paths. Every name that is itself a hole is shown as its
  * placeholder, so an event and its stored form give the same paths.
+ *
+ * <p>So is a long name in a large document, which the paths below it would otherwise repeat without
+ * bound. That goes by what sealing and masking leave as it is, for the same reason.
  */
 final class HolePaths {
+  /** A step of up to this many bytes, as the header quotes it, always has its name. */
+  private static final int SHORT_STEP_BYTES = 72;
+
+  /** A longer one has it if this many bytes would hold it once for each value of its document. */
+  private static final int REPEATED_STEP_BYTES = 64 << 10;
+
   private final PersonalSpans holes;
   private final int endHole;
   private final IntPredicate wanted;
@@ -62,7 +72,7 @@ final class HolePaths {
         int prefix = Framing.prefixLength(events.bytes(), start, length);
         if (length > 0
             && Classifier.isOnTape(spare.scan(events.bytes(), start + prefix, length - prefix))) {
-          nameIn(spare, inKey ? FieldPath.KEY_ROOT : "$");
+          nameIn(spare, inKey ? FieldPath.KEY_ROOT : "$", Math.max(SHORT_STEP_BYTES, REPEATED_STEP_BYTES / valuesAroundHoles(spare.tape)));
         }
         // The reader library may be given a record without its key.
         while (hole < endHole && holes.kind(hole).isJson() && holes.kind(hole).isInKey() == inKey) {
@@ -82,30 +92,48 @@ final class HolePaths {
     }
   }
 
-  private void nameIn(JsonDocument document, String root) {
+  /** How many values the stored form has, where each hole is one. */
+  private int valuesAroundHoles(JsonTape tape) {
+    int values = 0;
+    int next = hole;
+    for (int value = 0; value < tape.count(); values++) {
+      while (isJsonHole(next) && holes.start(next) < tape.start(value)) {
+        next++;
+      }
+      value = isJsonHole(next) && holes.start(next) == tape.start(value) ? tape.after(value) : value + 1;
+    }
+    return values;
+  }
+
+  private void nameIn(JsonDocument document, String root, int longestStep) {
     JsonTape tape = document.tape;
     var sealedNames = new BitSet();
     for (int value = 0; value < tape.count() && isJsonHoleLeft(); value++) {
       if (tape.isMember(value) && holes.start(hole) == document.inRecord(tape.nameStart(value))) {
         sealedNames.set(value);
-        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames) + "~" : "");
+        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames, longestStep) + "~" : "");
       }
       int start = document.inRecord(tape.start(value));
       if (!isJsonHoleLeft() || holes.start(hole) < start) {
         return;
       }
       if (holes.start(hole) == start) {
-        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames).toString() : "");
+        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames, longestStep).toString() : "");
       } else if (tape.isString(value)
           && holes.start(hole) < document.inRecord(tape.start(value) + tape.length(value))
           && Classifier.isOnTape(document.scanInside(value))) {
-        nameIn(document.inner(), pathTo(root, tape, value, sealedNames) + FieldPath.INSIDE);
+        String inside = pathTo(root, tape, value, sealedNames, SHORT_STEP_BYTES) + FieldPath.INSIDE;
+nameIn(document.inner(), inside, SHORT_STEP_BYTES);
       }
     }
   }
 
   private boolean isJsonHoleLeft() {
-    return hole < endHole && holes.kind(hole).isJson();
+    return isJsonHole(hole);
+  }
+
+  private boolean isJsonHole(int number) {
+    return number < endHole && holes.kind(number).isJson();
   }
 
   /** Moves past the present hole. */
@@ -115,18 +143,25 @@ final class HolePaths {
     }
   }
 
-  private static StringBuilder pathTo(String root, JsonTape tape, int value, BitSet sealedNames) {
+  private static StringBuilder pathTo(String root, JsonTape tape, int value, BitSet sealedNames, int longestStep) {
     if (value == 0) {
       return new StringBuilder(root);
     }
-    StringBuilder path = pathTo(root, tape, tape.parent(value), sealedNames);
-    if (tape.isMember(value)) {
-      FieldPath.appendName(
-          sealedNames.get(value) ? Utf8Names.placeholder(tape.position(value)) : tape.name(value),
-          path);
-    } else {
-      path.append('[').append(tape.position(value)).append(']');
+    StringBuilder path = pathTo(root, tape, tape.parent(value), sealedNames, longestStep);
+    if (!tape.isMember(value)) {
+      return path.append('[').append(tape.position(value)).append(']');
     }
+    boolean shown = !sealedNames.get(value) && fits(tape, value, longestStep);
+    FieldPath.appendName(shown ? tape.name(value) : Utf8Names.placeholder(tape.position(value)), path);
     return path;
+  }
+
+  private static boolean fits(JsonTape tape, int member, int longestStep) {
+    if (tape.nameLength(member) > ErasedPaths.MOST_BYTES_A_CHARACTER * longestStep) {
+      return false;
+    }
+    var quoted = new StringBuilder();
+    JsonText.quote(FieldPath.member("", tape.name(member)), quoted);
+    return JsonText.bytesOf(quoted.toString()).length <= longestStep;
   }
 }

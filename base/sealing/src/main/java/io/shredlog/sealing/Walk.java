@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * attributes like its original, less what is gone, and can be masked again or sealed.
  */
 final class Walk {
+  /** More steps than a path can have. */
+  static final int MOST_DEPTH = 128;
+
   private static final int WALKS_A_BINARY_LESSON = 8;
 
   /** The entity whose rules are being followed. */
@@ -60,6 +63,11 @@ final class Walk {
   /** The parts whose id is there and could not be read, in a document that was rebuilt. */
   final BitSet unreadable = new BitSet();
 
+  /** Where a rebuilt value has its first id, and its last hole, or -1. */
+  int firstIdAt;
+
+  int lastPersonalAt;
+
   private final Classifier classifier;
   private final IdReader ids;
   private final Payload key;
@@ -67,15 +75,16 @@ final class Walk {
   private final boolean decodesKey;
 
   // The value at each depth on the way to the one being visited, and the tape that it is on.
-  private final int[] trail = new int[128];
-  private final Tape[] tapes = new Tape[128];
-  private final boolean[] namesSealed = new boolean[128];
+  private final int[] trail = new int[MOST_DEPTH];
+  private final Tape[] tapes = new Tape[MOST_DEPTH];
+  private final boolean[] namesSealed = new boolean[MOST_DEPTH];
 
   private @Nullable ErasedPaths erased;
 
   /** What is erased or lost. */
   private @Nullable ErasedPaths blanked;
 
+  private boolean valueIsErased;
   private int binaryWalks;
   private int[] slots = new int[4];
   private byte[] bytes = new byte[0];
@@ -117,6 +126,9 @@ final class Walk {
     damage = null;
     unknownSchema = null;
     readBinaryKey = false;
+    valueIsErased = false;
+    firstIdAt = -1;
+    lastPersonalAt = -1;
     int start = events.keyStart(event);
     int length = events.keyLength(event);
     if (entity.keyIsJson()) {
@@ -139,6 +151,9 @@ final class Walk {
       }
     } else if (!entity.json() && length > 0) {
       field(Kind.VALUE, entity.value(), start, length, 0, null);
+    } else if (length < 0 && erased != null && erased.contains("value")) {
+      offerGoneBelow(entity.value(), Rule.UNDECLARED, 0);
+      valueIsErased = true;
     }
   }
 
@@ -152,6 +167,10 @@ final class Walk {
       header(events, event, header);
     }
     cast.settle();
+    if (valueIsErased && cast.people.size() == 0) {
+      // The value went with somebody, though it can no longer be told what kind of event it was.
+      cast.people.add(EventPeople.GONE);
+    }
     if (found.tooMany) {
       damage = Reason.TOO_COMPLEX;
     }
@@ -306,6 +325,7 @@ final class Walk {
   private void walk(Document document, int value, Place place, int depth) {
     Tape tape = document.tape();
     trail[depth] = value;
+    cast.moved(depth);
     if (tapes[depth] != tape) {
       tapes[depth] = tape;
     }
@@ -344,7 +364,7 @@ final class Walk {
     }
     if (!place.value().isClear()) {
       visit(document, value, place, place.value(), depth);
-    } else if (place.scalarsOnly() && tape.isObject(value)) {
+    } else if (place.keepsString() || (place.scalarsOnly() && tape.isObject(value))) {
       undeclaredIfFilled(document, value, place, depth);
     } else if (place.scalarsOnly()) {
       for (int child = value + 1; child < tape.after(value); child = tape.after(child)) {
@@ -384,17 +404,27 @@ final class Walk {
 
   /** A scalar where the policy expects JSON in a string. */
   private void string(Document document, int value, Place place, int depth) {
-    boolean text = document.tape().isString(value);
-    if (text && document.tape().isEmpty(value)) {
+    Tape tape = document.tape();
+    boolean text = tape.canHoldJson(value);
+    if (text && tape.isEmpty(value)) {
       return;
     }
-    boolean readable = text && canWalk(document.inner(), document.scanInside(value));
+    boolean readable =
+        text
+            && canWalk(document.inner(), document.scanInside(value))
+            && !isEncodedAgain(document.inner().tape, Objects.requireNonNull(place.inside()));
+    boolean unread = text || (tape instanceof BinaryTape binary && binary.isBytes(value));
     if (!readable || !place.structure()) {
-      visit(document, value, place, text ? ruleForUnread(place) : place.value(), depth);
+      visit(document, value, place, unread ? ruleForUnread(place) : place.value(), depth);
     }
     if (readable) {
       walk(document.inner(), 0, Objects.requireNonNull(place.inside()), depth + 1);
     }
+  }
+
+  /** Whether a string's JSON is one more string, which would be clear with all the fields in it. */
+  private static boolean isEncodedAgain(Tape inner, Place inside) {
+    return inside.keepsContainer() && inside.inside() == null && inside.value().isClear() && inner.isString(0) && !inner.isEmpty(0);
   }
 
   /** Takes the id from a value, if it is one, and makes it a hole, if it is personal. */
@@ -409,7 +439,7 @@ final class Walk {
 
   private void visitBinary(BinaryTape tape, int value, Place place, Rule rule, int depth) {
     boolean needsSite = !rule.isClear() && (binaryLesson != null || !tape.isNull(value));
-    BinaryHoles.Site site = needsSite ? found.site(tape, value, depth) : null;
+    BinaryHoles.Site site = needsSite ? found.site(tape, value, depth, decodesKey) : null;
     var spot =
         new BinaryShape.Spot(value, place, rule, slotsOf(rule, place.valueIds()).clone(), site);
     if (binaryLesson != null) {
@@ -443,8 +473,14 @@ final class Walk {
         unreadable.set(cast.part(slots[source + 1]));
       }
     }
-    if (isPersonal(place, applied, document.bytes(), start, length, slots)) {
+    boolean personal = isPersonal(place, applied, document.bytes(), start, length, slots);
+    if (personal) {
       found.addJson(document, value, depth, applied, place, slots);
+    }
+    if (repairs != null && !found.inKey) {
+      int at = startInValue(document, value);
+      firstIdAt = firstIdAt < 0 && place.valueIds().length > 0 ? at : firstIdAt;
+      lastPersonalAt = personal ? at : lastPersonalAt;
     }
     if (lesson != null) {
       Skeletons.Fit fit = classifier.fit;
@@ -452,6 +488,12 @@ final class Walk {
           new SkeletonPlan.Spot(
               place, applied, fit.landmark(start), fit.landmark(start + length), slots.clone()));
     }
+  }
+
+  /** Where a value starts in the outermost document, or the string that holds it does. */
+  private static int startInValue(Document document, int value) {
+    Document outer = document.outer();
+    return outer == null ? document.tape().start(value) : startInValue(outer, document.string());
   }
 
   /** Also offers the value, if the place is one for ids. */

@@ -75,6 +75,15 @@ class DamagedEventsTest {
           {'type':'other','buyer_id':7,'name':'A | | true
           {'buyer_id':7,'name':'A','type':'vis | 7 | false
           junk | | true
+          {'type':'order','total':1,'total':1,'buyer':{'id':1}} | 1 | false
+          {'type':'order','total':1,'total':1,'buyer':{'id':1},'shop':'S'} | 1 | true
+          {'type':'order','total':1,'total':1,'buyer':{'id':1},'seller_id':{'id':2}} | 1 | true
+          {'type':'order','total':1,'total':1,'buyer':{'id':1},'note':'x'} | 1 | true
+          {'type':'order','buyer':{'id':1},'row':'{\\'email\\':1,\\'email\\':2}'} | 1 | true
+          {'type':'visit','buyer_id':7,'type':'visit','name':'B'} | 7 | true
+          {'type':'visit','buyer_id':7,'name':{'type':'visit','name':'B | 7 | true
+          {'type':'visit','buyer_id':7,'name':{'name':'B','buyer_id':8} | 7 | true
+          {'type':'visit','buyer_id':7,'total':1:'x','name':'B'} | 7 | true
           """)
   void wholeIdsAreRecoveredAndDoubtHoldsErasuresUp(String value, String ids, boolean doubt) {
     Event event = Event.of(0, null, json(value));
@@ -183,5 +192,18 @@ class DamagedEventsTest {
     List<String> order = Arrays.asList(members);
     Collections.shuffle(order, random);
     return "{" + String.join(",", order) + "}";
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '`', value = {"{'type':'visit','buyer_id':7,'name':'A','name':'B'}", "{'buyer_id':7,'name':'A"})
+  void whatALaterPolicyMakesPersonalGoesWithAValueThatWasErasedWhole(String value) {
+    String first = POLICY.replace("clear: [", "clear: [key, ");
+    Event left = IdsAndOwnersTest.erased(first, Event.of(0, "ada@example.com", json(value)), "7");
+    assertThat(left.key()).isNotNull();
+
+    var later = new Workbench(POLICY.replace("owns: [$.name]", "owns: [$.name, key]")).erase("7");
+    assertThat(later.mask(left, Form.MASKED).key()).isNull();
+    assertThat(later.open(later.seal(left, Form.MASKED)).key()).isNull();
+    assertThat(later.plan.findings()).isEmpty();
   }
 }

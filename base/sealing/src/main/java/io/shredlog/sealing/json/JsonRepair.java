@@ -1,5 +1,6 @@
 package io.shredlog.sealing.json;
 
+import java.util.BitSet;
 import static io.shredlog.sealing.json.JsonLexer.INVALID;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -29,6 +30,8 @@ public final class JsonRepair {
 
   private final JsonLexer lexer = new JsonLexer();
   private final List<byte[]> documents = new ArrayList<>();
+  private final List<BitSet> gaps = new ArrayList<>();
+  private BitSet gapsInOut = new BitSet();
   private final StringBuilder out = new StringBuilder();
 
   // The closer of each container that is open, outermost first.
@@ -66,6 +69,12 @@ public final class JsonRepair {
   /** Whether some text belongs to no value of the documents. It could be anyone's. */
   public boolean lostText() {
     return lost;
+  }
+
+  /** Whether text was given up between two positions in one of the documents. */
+  public boolean hasGap(int document, int after, int upTo) {
+    int gap = gaps.get(document).nextSetBit(Math.max(1, after + 1));
+    return gap >= 0 && gap <= upTo;
   }
 
   /** Whether members may be missing or at the wrong depth, so that even a full cast is in doubt. */
@@ -149,6 +158,7 @@ public final class JsonRepair {
   /** Gives up the text from there to the next member, and follows only its brackets. */
   private void resume(int from) {
     lost = true;
+    gapsInOut.set(out.length());
     at = nextMember(from);
     if (open.length() == 1) {
       sureUpTo = out.length();
@@ -198,6 +208,7 @@ public final class JsonRepair {
     if (open.length() == 1 && goesOn) {
       // An opener is missing, so the members since the damage were not the outermost ones.
       out.setLength(sureUpTo < 0 ? out.length() : sureUpTo);
+      gapsInOut.set(out.length());
       lost = true;
     } else if (open.length() == 1) {
       headless = false;
@@ -211,7 +222,9 @@ public final class JsonRepair {
   private void endDocument() {
     if (!out.isEmpty()) {
       documents.add(out.append(open.reverse()).toString().getBytes(ISO_8859_1));
+      gaps.add(gapsInOut);
     }
+    gapsInOut = new BitSet();
     out.setLength(0);
     open.setLength(0);
     sureUpTo = -1;

@@ -53,6 +53,11 @@ public interface Tape {
 
   boolean isString(int value);
 
+  /** Whether a path can lead into it: it is a string, or bytes of any length. */
+  default boolean canHoldJson(int value) {
+    return isString(value);
+  }
+
   /** Whether it is an empty string or container, or its type's empty value. */
   boolean isEmpty(int value);
 }

@@ -80,6 +80,17 @@ final class AvroBlanks extends Blanks {
     put(field.declared, out);
   }
 
+  @Override
+  byte[] ofSameType(Field root) {
+    if (root.declared.kind != Kind.UNION) {
+      return of(root);
+    }
+    var out = new Bytes();
+    out.putVarint(root.declared.members.stream().map(Type.Member::type).toList().indexOf(root.type));
+    put(root.type, out);
+    return out.toArray();
+  }
+
   private void put(Type type, Bytes out) {
     if (sizeOf(type) == 0) {
       return;

@@ -214,7 +214,7 @@ public final class BinaryTape implements Tape {
 
   /** Takes an erased value as null from now on, provided that it is blank. */
   public void markGone(int value) {
-    if (isBlank(value)) {
+    if (isBlank(value) || (value == 0 && is(value, blankOfSameType()))) {
       markNull(value);
     }
   }
@@ -234,6 +234,11 @@ public final class BinaryTape implements Tape {
     return schema.blanks.of(field(value));
   }
 
+  /** As {@link #blank} for the whole document, but a union keeps its branch. */
+  public byte[] blankOfSameType() {
+    return schema.blanks.ofSameType(field(0));
+  }
+
   /** Appends what stands for the key of a map's value. */
   public void putBlankName(int member, Bytes out) {
     schema.blanks.putKey(key(member), position(member), out);
@@ -241,7 +246,10 @@ public final class BinaryTape implements Tape {
 
   /** Whether it is what an erased value would be. */
   public boolean isBlank(int value) {
-    byte[] blank = blank(value);
+    return is(value, blank(value));
+  }
+
+  private boolean is(int value, byte[] blank) {
     return length(value) == blank.length
         && Arrays.equals(bytes, start(value), end(value), blank, 0, blank.length);
   }
@@ -475,6 +483,11 @@ public final class BinaryTape implements Tape {
   @Override
   public boolean isString(int value) {
     return !has(value, ABSENT | NULL) && field(value).kind == Kind.STRING;
+  }
+
+  @Override
+  public boolean canHoldJson(int value) {
+    return !has(value, ABSENT | NULL | CONTAINER) && form(value) == Form.DELIMITED;
   }
 
   /** Whether it is a string of bytes. */

@@ -16,6 +16,11 @@ abstract sealed class Blanks permits AvroBlanks, ProtobufBlanks {
     return blank;
   }
 
+  /** The same for a whole value, whose type's name must stay what it is. */
+  byte[] ofSameType(Field root) {
+    return of(root);
+  }
+
   abstract void put(Field field, Bytes out);
 
   /** Encodes what stands for a map's key. The position keeps the entries distinct. */

@@ -120,7 +120,8 @@ public final class Schema {
 
   private static Field branch(Field union, Type type, List<Field> made) {
     Field branch = field(union.site, new Member(union.name, type), union.type, made);
-    if (type.kind.compareTo(Kind.RECORD) < 0) {
+    // At the root, the branch is the entity type.
+ if (type.kind.compareTo(Kind.RECORD) < 0 && union.site != Site.ROOT) {
       branch.outlineId = union.id;
     }
     return branch;
