@@ -16,7 +16,7 @@ interface Chunks extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** For a heap buffer. The log stores no gzip or snappy, so those come in one chunk. */
+  /** For a heap buffer. What an append would encode again, such as gzip, is decoded whole. */
   static Chunks of(int codec, ByteBuffer from) {
     if (codec == Compression.LZ4_CODEC) {
       return new Lz4Blocks(from);
@@ -24,7 +24,7 @@ interface Chunks extends AutoCloseable {
     if (codec == Compression.NONE.codec) {
       return new Streamed(streamOf(from));
     }
-    if (codec == Compression.ZSTD.codec) {
+    if (codec == Compression.ZSTD.codec && ZstdFrames.canBeStreamed(from)) {
       return Streamed.zstd(streamOf(from));
     }
     var whole = new Bytes();
@@ -41,14 +41,9 @@ interface Chunks extends AutoCloseable {
   record Streamed(InputStream in) implements Chunks {
     private static final int CHUNK_BYTES = 64 << 10;
 
-    /** Any frame that was read whole on append must be read here, whatever window it asks for. */
-    private static final int LARGEST_WINDOW_LOG = 31;
-
     static Streamed zstd(InputStream frames) {
       try {
-        return new Streamed(
-            new ZstdInputStreamNoFinalizer(frames, RecyclingBufferPool.INSTANCE)
-                .setLongMax(LARGEST_WINDOW_LOG));
+        return new Streamed(new ZstdInputStreamNoFinalizer(frames, RecyclingBufferPool.INSTANCE));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -6,6 +6,9 @@ public final class Cursor {
   private int position;
   private int end;
 
+  /** Set by a varint that is not, or may not be, in its shortest form. */
+  boolean padded;
+
   @SuppressWarnings("ReferenceEquality")
   public void reset(byte[] bytes, int start, int end) {
     // Storing a reference costs a memory fence under some collectors.
@@ -35,6 +38,7 @@ public final class Cursor {
       byte next = bytes[position++];
       raw |= (long) (next & 0x7f) << shift;
       if (next >= 0) {
+        padded |= next == 0 || shift == Long.SIZE - 1;
         return (raw >>> 1) ^ -(raw & 1);
       }
     }

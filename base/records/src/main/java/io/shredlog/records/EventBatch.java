@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decoded events, from one Kafka batch or many, as spans of one reused array. Events are numbered
  * from 0 and keep their own offsets, gaps included. A length of -1 is a null.
+ * Every length and count in a body has its shortest form, however it was sent: equal events have
+ * equal bodies, which every client can read.
  *
  * <p>It owns a copy of what it read. One thread may change it; any number may then read it.
  */
@@ -217,6 +219,7 @@ public final class EventBatch {
     }
     int row = count * COLUMNS;
     spans[row + BODY] = cursor.position();
+    cursor.padded = false;
     indexField(spans, row + KEY, -1);
     indexField(spans, row + VALUE, -1);
     int headers = cursor.varint(0, mostHeaders);
@@ -234,6 +237,30 @@ public final class EventBatch {
     spans[row + OPAQUE_TAIL] = 0;
     offsets[count] = offset;
     timestamps[count++] = timestamp;
+    if (cursor.padded) {
+      dropPadding(row);
+    }
+  }
+
+  /** Writes the last body again where it is, which it can, since it only shrinks. */
+  private void dropPadding(int row) {
+    var body = new Bytes();
+    int start = spans[row + BODY];
+    moveField(spans, row + KEY, start, body);
+    moveField(spans, row + VALUE, start, body);
+    body.putVarint(spans[row + HEADER_COUNT]);
+    for (int at = spans[row + FIRST_HEADER]; at < headerSpansUsed; at += 2) {
+      moveField(headerSpans, at, start, body);
+    }
+    System.arraycopy(body.array(), 0, data.array(), start, body.size());
+    spans[row + END] = start + body.size();
+  }
+
+  private void moveField(int[] table, int at, int bodyStart, Bytes body) {
+    body.putVarint(table[at + 1]);
+    int from = table[at];
+    table[at] = bodyStart + body.size();
+    body.put(data.array(), from, Math.max(0, table[at + 1]));
   }
 
   private void indexField(int[] table, int at, int leastLength) {

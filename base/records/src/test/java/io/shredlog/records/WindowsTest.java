@@ -1,5 +1,8 @@
 package io.shredlog.records;
 
+import java.util.stream.IntStream;
+import java.util.HexFormat;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,6 +97,64 @@ class WindowsTest {
         continue;
       }
       assertThat(read.events()).isEqualTo(new EventBatch().read(batch).events());
+    }
+  }
+
+  private static ByteBuffer batchOf(int codec, int count, Bytes records) {
+    var batch = ByteBuffer.allocate(BatchHeader.SIZE + records.size());
+    batch.put(BatchHeader.SIZE, records.array(), 0, records.size());
+    BatchHeader.write(batch, codec, new BatchHeader.Span(count, 0, count - 1, 0, 0), -1, (short) -1, -1);
+    return batch;
+  }
+
+  private static void putRecord(int number, byte[] body, Bytes out) {
+    out.putVarint(3L + body.length);
+    out.put(new byte[2]);
+    out.putVarint(number);
+    out.put(body);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x88, 0x89, 0xa8, 0xab})
+  void aZstdFrameIsReadWhateverWindowItAsksFor(int window) {
+    var body = EventBatch.of(List.of(Event.of(0, null, "x".repeat(100_000))));
+    var frames = new Bytes();
+    for (int n = 0; n < 30; n++) {
+      var record = new Bytes();
+      putRecord(n, Arrays.copyOf(body.bytes(), body.bodyLength(0)), record);
+      // Each frame is one raw block, and only the last asks for the window.
+      int block = record.size() << 3 | 1;
+      frames.put(HexFormat.of().parseHex("28b52ffd00"));
+      IntStream.of(n == 29 ? window : 0x50, block, block >> 8, block >> 16).forEach(frames::put);
+      frames.put(record.array(), 0, record.size());
+    }
+    ByteBuffer batch = batchOf(Compression.ZSTD.codec, 30, frames);
+
+    var read = new EventBatch();
+    for (long next = 0; next < 30; ) {
+      next = read.readWindow(batch, next, 30, WINDOW);
+    }
+    assertThat(read.count()).isEqualTo(30);
+    assertThat(BatchHeader.isWellCompressed(batch)).isEqualTo(window == 0x88);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%02x", "8%x00", "8%x8080808000", "8%x808080808080808002"})
+  void paddedLengthsAreReadAsTheShortest(String varint) {
+    String one = varint.formatted(2);
+    String nothing = varint.formatted(1);
+    String body = one + "6b" + one + "76" + varint.formatted(4) + one + "61" + nothing + one + "62" + one + "63";
+    var records = new Bytes();
+    putRecord(0, HexFormat.of().parseHex(body), records);
+    putRecord(1, HexFormat.of().parseHex(body), records);
+    ByteBuffer batch = batchOf(Compression.NONE.codec, 2, records);
+
+    EventBatch read = new EventBatch().read(batch);
+    read.add(read.event(0));
+    for (int event = 0; event < 3; event++) {
+      int start = read.bodyStart(event);
+      assertThat(HexFormat.of().formatHex(read.bytes(), start, start + read.bodyLength(event))).isEqualTo("026b02760402610102620263");
+      assertThat(read.event(event).headerText("b")).isEqualTo("c");
     }
   }
 }
