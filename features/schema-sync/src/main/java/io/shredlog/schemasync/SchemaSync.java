@@ -1,5 +1,8 @@
 package io.shredlog.schemasync;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.net.URI;
 import io.shredlog.env.Refusal;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.SchemaRoutes;
@@ -12,7 +15,6 @@ import io.shredlog.schemasync.RegistryClient.Reference;
 import io.shredlog.sealing.schema.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,8 @@ public final class SchemaSync implements AutoCloseable {
   private static final int CALLS_AT_ONCE = 4;
   private static final int SCHEMAS_AT_ONCE = 100;
   private static final int BATCH_CHARS = 2 << 20;
+  private static final Pattern QUALIFIED = Pattern.compile(":\\.([^:]*):");
+  private static final Pattern CONTEXT_IN_URL = Pattern.compile("/contexts/:?\\.?([^/:]*)");
   private static final Map<String, Schema.Format> FORMATS =
       Map.of(
           "AVRO",
@@ -105,7 +109,9 @@ public final class SchemaSync implements AutoCloseable {
 
   /** Each of a registry's contexts has ids of its own, and the URL says which is meant. */
   private boolean isInContext(String subject) {
-    return !subject.startsWith(":.") || registry.url().contains("/contexts/");
+    Matcher qualified = QUALIFIED.matcher(subject);
+    Matcher inUrl = CONTEXT_IN_URL.matcher(URI.create(registry.url()).getPath());
+    return !qualified.lookingAt() || qualified.group(1).equals(inUrl.find() ? inUrl.group(1) : "");
   }
 
   @Override
@@ -118,7 +124,10 @@ public final class SchemaSync implements AutoCloseable {
     private final Map<Place, Integer> ids = new HashMap<>();
     private final Map<String, Definition> batch = new LinkedHashMap<>();
     private final Map<String, Refused> refused = new TreeMap<>();
-    private final Set<String> queued = new HashSet<>();
+    
+/** The hash of each one's text, by its name. */
+private final Map<String, Integer> queued = new HashMap<>();
+
     private int batchChars;
     private int added;
     private int held;
@@ -128,11 +137,19 @@ public final class SchemaSync implements AutoCloseable {
       if (place != null) {
         ids.put(place, entry.id());
       }
-      if (!queued.add(name)) {
+      Integer first = queued.putIfAbsent(name, entry.text().hashCode());
+      if (first != null) {
+        if (first != entry.text().hashCode()) {
+          refused.put(name, new Refused(name, true, "The registry has two schemas under the id " + name + "."));
+        }
         return;
       }
       var references = new TreeMap<String, Integer>();
       for (Reference reference : entry.references()) {
+        if (!isInContext(reference.place().subject())) {
+          refuse(name, "refers to one in another context, whose ids are not this one's. Add that one with `schema add` under an id that the registry will never reach, and then this one with `--reference`");
+          return;
+        }
         Integer id = idAt(reference.place(), depth + 1);
         if (id == null) {
           refuse(name, "refers to one that can't be read from the registry");

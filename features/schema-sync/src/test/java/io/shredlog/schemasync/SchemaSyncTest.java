@@ -187,4 +187,35 @@ class SchemaSyncTest {
           .hasMessageContaining("doesn't answer as a schema registry");
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {":.shared:address", ":.:address"})
+  void onlyAReferenceIntoItsOwnContextIsFollowed(String subject) {
+    answers.put("/subjects?deleted=true", "['order','user']");
+    register("order", 2, referringTo(subject));
+    register(subject.replace(":", "%3A"), 7, "");
+    register("user", 1, "");
+
+    try (SchemaSync sync = sync(Map.of())) {
+      List<Refused> refused = sync.copyAll(_ -> {}).refused();
+      if (subject.contains("shared")) {
+        assertThat(refused).singleElement().asString().contains("Schema 2", "another context");
+        assertThat(sent).extracting(Definition::id).containsExactly(1);
+      } else {
+        assertThat(sent).extracting(Definition::id).containsExactly(7, 2, 1);
+      }
+    }
+  }
+
+  @Test
+  void twoTextsUnderOneIdAreAConflict() {
+    answers.put("/subjects?deleted=true", "['order','user']");
+    register("order", 1, "");
+    register("user", 1, "");
+    answers.put("/subjects/user/versions/1?deleted=true", "{'id':1,'schema':'y'}");
+
+    try (SchemaSync sync = sync(Map.of())) {
+      assertThat(sync.copyAll(_ -> {}).refused()).extracting(Refused::conflict).containsExactly(true);
+    }
+  }
 }
