@@ -29,8 +29,9 @@ class EmbeddedJsonTest {
   private static FramedStream avro(String payload) {
     String schema =
         """
-        {"type":"record","name":"Outbox","fields":[{"name":"id","type":["null","long"]},{"name":"payload","type":%s}]}""";
-    return new FramedStream(POLICY).with(1, AVRO, schema.formatted(payload));
+        {"type":"record","name":"Outbox","fields":[{"name":"id","type":["null","long"]},{"name":"payload","type":%s}]}"""
+            .formatted(payload);
+    return new FramedStream(POLICY).with(1, AVRO, schema);
   }
 
   private static Event binary(String bytes) {
@@ -54,11 +55,17 @@ class EmbeddedJsonTest {
   @Test
   void bytesAreLookedIntoLikeAString() {
     String blanked = JSON.replace("\"secret\"", "null");
-    assertThat(afterErasure(avro("\"bytes\""), binary("\2\2" + avroBytes(JSON)))).endsWith(avroBytes(blanked));
+    assertThat(afterErasure(avro("\"bytes\""), binary("\2\2" + avroBytes(JSON))))
+        .endsWith(avroBytes(blanked));
 
     FramedStream protobuf =
-        new FramedStream(POLICY).with(1, PROTOBUF, "syntax = \"proto3\"; message Outbox { int64 id = 1; bytes payload = 2; }");
-    assertThat(afterErasure(protobuf, binary("\0\10\1\22" + (char) JSON.length() + JSON))).endsWith((char) blanked.length() + blanked);
+        new FramedStream(POLICY)
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message Outbox { int64 id = 1; bytes payload = 2; }");
+    assertThat(afterErasure(protobuf, binary("\0\10\1\22" + (char) JSON.length() + JSON)))
+        .endsWith((char) blanked.length() + blanked);
   }
 
   @Test
@@ -69,15 +76,22 @@ class EmbeddedJsonTest {
 
   @Test
   void bytesThatCannotBeLookedIntoAreSealedWhole() {
-    assertThat(afterErasure(avro("\"bytes\""), binary("\2\2" + avroBytes("\u00ffsecret")))).doesNotContain("secret");
+    assertThat(afterErasure(avro("\"bytes\""), binary("\2\2" + avroBytes("\377secret"))))
+        .doesNotContain("secret");
     String fixed = "{\"type\":\"fixed\",\"name\":\"F\",\"size\":" + JSON.length() + "}";
     assertThat(afterErasure(avro(fixed), binary("\2\2" + JSON))).doesNotContain("secret");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{'email':'secret'}", "['secret']", "'\\'{\\\\\\'email\\\\\\':\\\\\\'secret\\\\\\'}\\''"})
+  @ValueSource(
+      strings = {
+        "{'email':'secret'}",
+        "['secret']",
+        "'\\'{\\\\\\'email\\\\\\':\\\\\\'secret\\\\\\'}\\''"
+      })
   void soAreAnObjectAListAndJsonThatIsEncodedTwice(String payload) {
     Event event = Event.of(0, null, ("{'id':1,'payload':" + payload + "}").replace('\'', '"'));
-    assertThat(afterErasure(new FramedStream(POLICY), event)).isEqualTo("{\"id\":1,\"payload\":null}");
+    assertThat(afterErasure(new FramedStream(POLICY), event))
+        .isEqualTo("{\"id\":1,\"payload\":null}");
   }
 }

@@ -140,7 +140,8 @@ public final class BatchHeader {
 
   /** Whether its codec is zstd or lz4, which are compact and can be read a little at a time. */
   public static boolean isWellCompressed(ByteBuffer batch) {
-    return (codec(batch) == Compression.ZSTD.codec && ZstdFrames.canBeStreamed(records(batch))) || codec(batch) == Compression.LZ4_CODEC;
+    return (codec(batch) == Compression.ZSTD.codec && ZstdFrames.canBeStreamed(records(batch)))
+        || codec(batch) == Compression.LZ4_CODEC;
   }
 
   /** Whether its codec is one that only we write, which a client must neither send nor get. */

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decoded events, from one Kafka batch or many, as spans of one reused array. Events are numbered
- * from 0 and keep their own offsets, gaps included. A length of -1 is a null.
- * Every length and count in a body has its shortest form, however it was sent: equal events have
- * equal bodies, which every client can read.
+ * from 0 and keep their own offsets, gaps included. A length of -1 is a null. Every length and
+ * count in a body has its shortest form, however it was sent: equal events have equal bodies, which
+ * every client can read.
  *
  * <p>It owns a copy of what it read. One thread may change it; any number may then read it.
  */

@@ -27,11 +27,15 @@ final class ZstdFrames {
         return false;
       }
       // A single segment's window is its content, which has a limit of its own.
-      if ((heap.get(at + DESCRIPTOR_AT) & SINGLE_SEGMENT) == 0 && Byte.toUnsignedInt(heap.get(at + WINDOW_AT)) > LARGEST_WINDOW) {
+      if ((heap.get(at + DESCRIPTOR_AT) & SINGLE_SEGMENT) == 0
+          && Byte.toUnsignedInt(heap.get(at + WINDOW_AT)) > LARGEST_WINDOW) {
         return false;
       }
       try {
-        at += (int) Zstd.findFrameCompressedSize(heap.array(), heap.arrayOffset() + at, heap.limit() - at);
+        at +=
+            (int)
+                Zstd.findFrameCompressedSize(
+                    heap.array(), heap.arrayOffset() + at, heap.limit() - at);
       } catch (ZstdException _) {
         return false;
       }

@@ -1,15 +1,15 @@
 package io.shredlog.records;
 
-import java.util.stream.IntStream;
-import java.util.HexFormat;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,7 +103,8 @@ class WindowsTest {
   private static ByteBuffer batchOf(int codec, int count, Bytes records) {
     var batch = ByteBuffer.allocate(BatchHeader.SIZE + records.size());
     batch.put(BatchHeader.SIZE, records.array(), 0, records.size());
-    BatchHeader.write(batch, codec, new BatchHeader.Span(count, 0, count - 1, 0, 0), -1, (short) -1, -1);
+    BatchHeader.write(
+        batch, codec, new BatchHeader.Span(count, 0, count - 1, 0, 0), -1, (short) -1, -1);
     return batch;
   }
 
@@ -143,7 +144,19 @@ class WindowsTest {
   void paddedLengthsAreReadAsTheShortest(String varint) {
     String one = varint.formatted(2);
     String nothing = varint.formatted(1);
-    String body = one + "6b" + one + "76" + varint.formatted(4) + one + "61" + nothing + one + "62" + one + "63";
+    String body =
+        one
+            + "6b"
+            + one
+            + "76"
+            + varint.formatted(4)
+            + one
+            + "61"
+            + nothing
+            + one
+            + "62"
+            + one
+            + "63";
     var records = new Bytes();
     putRecord(0, HexFormat.of().parseHex(body), records);
     putRecord(1, HexFormat.of().parseHex(body), records);
@@ -153,7 +166,8 @@ class WindowsTest {
     read.add(read.event(0));
     for (int event = 0; event < 3; event++) {
       int start = read.bodyStart(event);
-      assertThat(HexFormat.of().formatHex(read.bytes(), start, start + read.bodyLength(event))).isEqualTo("026b02760402610102620263");
+      assertThat(HexFormat.of().formatHex(read.bytes(), start, start + read.bodyLength(event)))
+          .isEqualTo("026b02760402610102620263");
       assertThat(read.event(event).headerText("b")).isEqualTo("c");
     }
   }

@@ -120,7 +120,10 @@ final class Attribution {
     if (reason.isDamage()
         && (walk.readBinaryKey || (classifier.result != null && !classifier.value.isJson()))) {
       // Nothing shows where the next value starts, so only the ids before the damage are known.
-      mayHideSomeone = walk.damage != null || !isSound(classifier.result) || DamagedEventSearch.mayHideSomeone(walk, false);
+      mayHideSomeone =
+          walk.damage != null
+              || !isSound(classifier.result)
+              || DamagedEventSearch.mayHideSomeone(walk, false);
     } else if (reason.isDamage()) {
       recovery = recovery != null ? recovery : new DamagedEventSearch(rules, classifier);
       mayHideSomeone = recovery.recover(entity, events, event, headers, cast);

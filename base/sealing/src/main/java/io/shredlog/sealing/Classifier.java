@@ -268,7 +268,8 @@ final class Classifier {
         if (tape.isMember(member)
             && tape.byName(member, where.steps().getLast()) != null
             && !tape.isContainer(member)
-            && (tape.byText(member, policy.byName()) != null || (where.steps().size() == 1 && tape.parent(member) == 0))
+            && (tape.byText(member, policy.byName()) != null
+                || (where.steps().size() == 1 && tape.parent(member) == 0))
             && ++types == 2) {
           return true;
         }

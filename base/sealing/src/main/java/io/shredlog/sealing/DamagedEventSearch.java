@@ -1,13 +1,13 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.policy.FieldPath;
-import java.util.HashMap;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonRepair;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -49,7 +49,8 @@ final class DamagedEventSearch {
       readings.add(read(entity, events, event, headers, List.of(), 0, false));
     } else {
       JsonRepair repair = classifier.value.json.repair();
-      List<byte[]> documents = repair.documents().isEmpty() ? List.of(NO_MEMBERS) : repair.documents();
+      List<byte[]> documents =
+          repair.documents().isEmpty() ? List.of(NO_MEMBERS) : repair.documents();
       for (int number = 0; number < documents.size(); number++) {
         int nth = number;
         byte[] document = documents.get(nth);
@@ -60,7 +61,9 @@ final class DamagedEventSearch {
                 : List.of(entity);
         List<Reading> tried =
             candidates.stream()
-                .map(candidate -> read(candidate, events, event, headers, List.of(repair), nth, repeats))
+                .map(
+                    candidate ->
+                        read(candidate, events, event, headers, List.of(repair), nth, repeats))
                 .toList();
         boolean anyFits = tried.stream().anyMatch(Reading::fits);
         tried.stream().filter(reading -> reading.fits() || !anyFits).forEach(readings::add);
@@ -93,7 +96,10 @@ final class DamagedEventSearch {
     boolean doubtful =
         (lost && (repeats || hasStrayId(entity)))
             || classifier.repeatsType(rebuilt.tape)
-            || (walk.lastPersonalAt >= 0 && made.stream().anyMatch(repair -> repair.hasGap(document, walk.firstIdAt, walk.lastPersonalAt)))
+            || (walk.lastPersonalAt >= 0
+                && made.stream()
+                    .anyMatch(
+                        repair -> repair.hasGap(document, walk.firstIdAt, walk.lastPersonalAt)))
             || repairs.stream().anyMatch(JsonRepair::doubtful)
             || repairs.stream().skip(made.size()).anyMatch(inner -> inner.documents().size() > 1);
     boolean hides = doubtful || mayHideSomeone(walk, lost);
@@ -128,9 +134,12 @@ final class DamagedEventSearch {
    */
   static boolean mayHideSomeone(Walk walk, boolean lost) {
     for (int hole = 0; hole < walk.found.holes.size(); hole++) {
-      int owner = walk.found.holes.isLength(hole) ? FoundHoles.UNDECLARED : walk.found.holes.owner(hole);
+      int owner =
+          walk.found.holes.isLength(hole) ? FoundHoles.UNDECLARED : walk.found.holes.owner(hole);
       int part = owner <= FoundHoles.EXPANDED_ID ? FoundHoles.EXPANDED_ID - owner : owner;
-      if (part >= 0 && !walk.isEmpty(hole) && (walk.cast.person(part) < 0 || walk.unreadable.get(part))) {
+      if (part >= 0
+          && !walk.isEmpty(hole)
+          && (walk.cast.person(part) < 0 || walk.unreadable.get(part))) {
         return true;
       }
     }
@@ -139,7 +148,8 @@ final class DamagedEventSearch {
 
   private static boolean hasUndeclared(Walk walk) {
     PersonalSpans holes = walk.found.holes;
-    return IntStream.range(0, holes.size()).anyMatch(hole -> holes.owner(hole) == FoundHoles.UNDECLARED);
+    return IntStream.range(0, holes.size())
+        .anyMatch(hole -> holes.owner(hole) == FoundHoles.UNDECLARED);
   }
 
   /** Whether everyone that an event of this entity can be about is named. */

@@ -99,7 +99,8 @@ final class EventPeople {
       Tape tape = tapes[depth];
       if (tape.isMember(trail[depth])) {
         if (namesOnTrail[depth] == 0) {
-          namesOnTrail[depth] = names.computeIfAbsent(tape.name(trail[depth]), _ -> names.size() + 1);
+          namesOnTrail[depth] =
+              names.computeIfAbsent(tape.name(trail[depth]), _ -> names.size() + 1);
         }
         // A placeholder stands for some other name than the one that it spells.
         char mark = tape.nameIsPlaceholder(trail[depth]) ? '~' : ':';

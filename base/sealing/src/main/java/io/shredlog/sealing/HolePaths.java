@@ -1,10 +1,10 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.json.JsonText;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Framing;
@@ -72,7 +72,10 @@ final class HolePaths {
         int prefix = Framing.prefixLength(events.bytes(), start, length);
         if (length > 0
             && Classifier.isOnTape(spare.scan(events.bytes(), start + prefix, length - prefix))) {
-          nameIn(spare, inKey ? FieldPath.KEY_ROOT : "$", Math.max(SHORT_STEP_BYTES, REPEATED_STEP_BYTES / valuesAroundHoles(spare.tape)));
+          nameIn(
+              spare,
+              inKey ? FieldPath.KEY_ROOT : "$",
+              Math.max(SHORT_STEP_BYTES, REPEATED_STEP_BYTES / valuesAroundHoles(spare.tape)));
         }
         // The reader library may be given a record without its key.
         while (hole < endHole && holes.kind(hole).isJson() && holes.kind(hole).isInKey() == inKey) {
@@ -100,7 +103,10 @@ final class HolePaths {
       while (isJsonHole(next) && holes.start(next) < tape.start(value)) {
         next++;
       }
-      value = isJsonHole(next) && holes.start(next) == tape.start(value) ? tape.after(value) : value + 1;
+      value =
+          isJsonHole(next) && holes.start(next) == tape.start(value)
+              ? tape.after(value)
+              : value + 1;
     }
     return values;
   }
@@ -118,12 +124,15 @@ final class HolePaths {
         return;
       }
       if (holes.start(hole) == start) {
-        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames, longestStep).toString() : "");
+        give(
+            wanted.test(hole)
+                ? pathTo(root, tape, value, sealedNames, longestStep).toString()
+                : "");
       } else if (tape.isString(value)
           && holes.start(hole) < document.inRecord(tape.start(value) + tape.length(value))
           && Classifier.isOnTape(document.scanInside(value))) {
         String inside = pathTo(root, tape, value, sealedNames, SHORT_STEP_BYTES) + FieldPath.INSIDE;
-nameIn(document.inner(), inside, SHORT_STEP_BYTES);
+        nameIn(document.inner(), inside, SHORT_STEP_BYTES);
       }
     }
   }
@@ -143,7 +152,8 @@ nameIn(document.inner(), inside, SHORT_STEP_BYTES);
     }
   }
 
-  private static StringBuilder pathTo(String root, JsonTape tape, int value, BitSet sealedNames, int longestStep) {
+  private static StringBuilder pathTo(
+      String root, JsonTape tape, int value, BitSet sealedNames, int longestStep) {
     if (value == 0) {
       return new StringBuilder(root);
     }
@@ -152,7 +162,8 @@ nameIn(document.inner(), inside, SHORT_STEP_BYTES);
       return path.append('[').append(tape.position(value)).append(']');
     }
     boolean shown = !sealedNames.get(value) && fits(tape, value, longestStep);
-    FieldPath.appendName(shown ? tape.name(value) : Utf8Names.placeholder(tape.position(value)), path);
+    FieldPath.appendName(
+        shown ? tape.name(value) : Utf8Names.placeholder(tape.position(value)), path);
     return path;
   }
 

@@ -424,7 +424,11 @@ final class Walk {
 
   /** Whether a string's JSON is one more string, which would be clear with all the fields in it. */
   private static boolean isEncodedAgain(Tape inner, Place inside) {
-    return inside.keepsContainer() && inside.inside() == null && inside.value().isClear() && inner.isString(0) && !inner.isEmpty(0);
+    return inside.keepsContainer()
+        && inside.inside() == null
+        && inside.value().isClear()
+        && inner.isString(0)
+        && !inner.isEmpty(0);
   }
 
   /** Takes the id from a value, if it is one, and makes it a hole, if it is personal. */

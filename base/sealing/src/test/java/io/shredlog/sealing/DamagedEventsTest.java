@@ -195,7 +195,10 @@ class DamagedEventsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', value = {"{'type':'visit','buyer_id':7,'name':'A','name':'B'}", "{'buyer_id':7,'name':'A"})
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"{'type':'visit','buyer_id':7,'name':'A','name':'B'}", "{'buyer_id':7,'name':'A"})
   void whatALaterPolicyMakesPersonalGoesWithAValueThatWasErasedWhole(String value) {
     String first = POLICY.replace("clear: [", "clear: [key, ");
     Event left = IdsAndOwnersTest.erased(first, Event.of(0, "ada@example.com", json(value)), "7");

@@ -1,8 +1,5 @@
 package io.shredlog.schemasync;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.net.URI;
 import io.shredlog.env.Refusal;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.SchemaRoutes;
@@ -13,6 +10,7 @@ import io.shredlog.schemasync.RegistryClient.Entry;
 import io.shredlog.schemasync.RegistryClient.Place;
 import io.shredlog.schemasync.RegistryClient.Reference;
 import io.shredlog.sealing.schema.Schema;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +23,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -124,9 +124,9 @@ public final class SchemaSync implements AutoCloseable {
     private final Map<Place, Integer> ids = new HashMap<>();
     private final Map<String, Definition> batch = new LinkedHashMap<>();
     private final Map<String, Refused> refused = new TreeMap<>();
-    
-/** The hash of each one's text, by its name. */
-private final Map<String, Integer> queued = new HashMap<>();
+
+    /** The hash of each one's text, by its name. */
+    private final Map<String, Integer> queued = new HashMap<>();
 
     private int batchChars;
     private int added;
@@ -140,14 +140,18 @@ private final Map<String, Integer> queued = new HashMap<>();
       Integer first = queued.putIfAbsent(name, entry.text().hashCode());
       if (first != null) {
         if (first != entry.text().hashCode()) {
-          refused.put(name, new Refused(name, true, "The registry has two schemas under the id " + name + "."));
+          refused.put(
+              name,
+              new Refused(name, true, "The registry has two schemas under the id " + name + "."));
         }
         return;
       }
       var references = new TreeMap<String, Integer>();
       for (Reference reference : entry.references()) {
         if (!isInContext(reference.place().subject())) {
-          refuse(name, "refers to one in another context, whose ids are not this one's. Add that one with `schema add` under an id that the registry will never reach, and then this one with `--reference`");
+          refuse(
+              name,
+              "refers to one in another context, whose ids are not this one's. Add that one with `schema add` under an id that the registry will never reach, and then this one with `--reference`");
           return;
         }
         Integer id = idAt(reference.place(), depth + 1);

@@ -215,7 +215,9 @@ class SchemaSyncTest {
     answers.put("/subjects/user/versions/1?deleted=true", "{'id':1,'schema':'y'}");
 
     try (SchemaSync sync = sync(Map.of())) {
-      assertThat(sync.copyAll(_ -> {}).refused()).extracting(Refused::conflict).containsExactly(true);
+      assertThat(sync.copyAll(_ -> {}).refused())
+          .extracting(Refused::conflict)
+          .containsExactly(true);
     }
   }
 }

@@ -1,10 +1,10 @@
 package io.shredlog.sealing.json;
 
-import java.util.BitSet;
 import static io.shredlog.sealing.json.JsonLexer.INVALID;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**

@@ -86,7 +86,8 @@ final class AvroBlanks extends Blanks {
       return of(root);
     }
     var out = new Bytes();
-    out.putVarint(root.declared.members.stream().map(Type.Member::type).toList().indexOf(root.type));
+    out.putVarint(
+        root.declared.members.stream().map(Type.Member::type).toList().indexOf(root.type));
     put(root.type, out);
     return out.toArray();
   }

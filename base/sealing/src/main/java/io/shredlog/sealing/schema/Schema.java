@@ -121,7 +121,7 @@ public final class Schema {
   private static Field branch(Field union, Type type, List<Field> made) {
     Field branch = field(union.site, new Member(union.name, type), union.type, made);
     // At the root, the branch is the entity type.
- if (type.kind.compareTo(Kind.RECORD) < 0 && union.site != Site.ROOT) {
+    if (type.kind.compareTo(Kind.RECORD) < 0 && union.site != Site.ROOT) {
       branch.outlineId = union.id;
     }
     return branch;
