@@ -39,6 +39,11 @@ public record Tie(
     return values > 1 && repeatedIds >= ENOUGH && 10 * splitIds <= repeatedIds;
   }
 
+  /** Whether many ids were seen, with differing values, and too few came back to show anything. */
+  public boolean isUntested() {
+    return values > 1 && together >= 10 * ENOUGH && repeatedIds < ENOUGH;
+  }
+
   /** Whether a value keeps its id. */
   public boolean isExclusive() {
     return repeatedValues >= ENOUGH && 50 * sharedValues <= repeatedValues;

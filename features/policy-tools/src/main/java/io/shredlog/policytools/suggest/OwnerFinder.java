@@ -68,8 +68,7 @@ final class OwnerFinder {
     Optional<Person> named = best(near, person -> person.claimTo(field));
     if (isHarmless(field) && named.filter(person -> person.namesake(field) > 0).isEmpty()) {
       return theOnly(near.stream().filter(person -> isAnotherIdOf(person, field)).toList())
-          .map(Verdict::of)
-          .orElse(Verdict.CLEAR);
+          .map(Verdict::of).orElseGet(() -> asCode(field, near));
     }
     Optional<Person> owner =
         shownOwner(field).or(() -> named).or(() -> ownerOfItsObject(field)).or(() -> theOnly(near));
@@ -77,6 +76,19 @@ final class OwnerFinder {
       return new Verdict(false, owner.get(), doubtAbout(owner.get(), field).orElse(null));
     }
     return near.isEmpty() ? withNobody(field) : amongSeveral(field, near);
+  }
+
+  /** The last word of {@code hiv_status} says little, so its values decide if they can. */
+  private Verdict asCode(Field field, List<Person> near) {
+    if (!Signs.isCodeOfTheUnknown(field)) {
+      return Verdict.CLEAR;
+    }
+    List<Person> steady = near.stream().filter(person -> tie(person, field).isSteady()).toList();
+    if (steady.size() == 1 && Vocabulary.CODES.contains(field.lastWord())) {
+      return Verdict.of(steady.getFirst());
+    }
+    boolean untested = !near.isEmpty() && near.stream().allMatch(person -> tie(person, field).isUntested());
+    return untested ? Verdict.CLEAR.doubted(Doubt.GUESSED_CODE) : Verdict.CLEAR;
   }
 
   private List<Person> peopleFor(Field field) {
@@ -242,12 +254,9 @@ final class OwnerFinder {
     } else if (Signs.seemsPersonal(field) || isInPersonalObject(field)) {
       return Verdict.undeclared(Doubt.NO_ID);
     }
-    boolean noText = field.shape().count(Trait.STRING) == field.shape().count(Trait.PLACEHOLDER);
-    boolean plain =
-        noText
-            || Signs.isChoice(field)
-            || Signs.describesGoods(field)
-            || field.shape().mostly(Trait.TIME);
+    // A number may be a phone's, and a date a birthday.
+    boolean empty = field.shape().count(Trait.STRING) + field.shape().count(Trait.NUMBER) == field.shape().count(Trait.PLACEHOLDER);
+    boolean plain = empty || Signs.isChoice(field) || Signs.describesGoods(field);
     return plain && !staysWithAStranger(field)
         ? Verdict.CLEAR
         : Verdict.CLEAR.doubted(Doubt.GUESSED_CLEAR);
