@@ -85,6 +85,9 @@ public interface Partition {
   /** The people to whom the event at an offset was assigned, in any generation; usually none. */
   List<KeyId> assignedTo(long offset);
 
+  /** The offsets of the events that were assigned, in order. */
+  List<Long> assignedOffsets();
+
   /**
    * Rises whenever this replica may have taken an assignment. What was worked out of its events
    * under a lower number may give one of them to the wrong people.

@@ -1,5 +1,10 @@
 package io.shredlog.backup;
 
+import io.shredlog.erasureapi.CopyHandler;
+import java.util.stream.IntStream;
+import io.shredlog.cluster.admin.OffsetRoutes;
+
+
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -284,6 +289,32 @@ class BackupTest {
     owner.loseLogNodes();
     drill.takeOver(store, null).visit("cat");
     assertThat(drill.backUp(new MemoryStore()).backup().plaintext()).isEmpty();
+  }
+
+  @Test
+  void offsetsAreRestoredInRequestsOfBoundedSizeAndNeverSentBackForALaterBackup() {
+    Site owner = Site.owner(41, POLICY).visit("ada");
+    IntStream.range(0, 3000).forEach(n -> owner.offsets.add(new OffsetRoutes.Committed("g" + n, Site.STREAM, 0, 1, "m".repeat(4000))));
+    owner.backUp(store);
+    owner.backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.offsets.size()).isEqualTo(3000);
+    assertThat(List.of(owner.largestRequest, drill.largestRequest)).allMatch(bytes -> bytes < 6 << 20);
+  }
+
+  @Test
+  void aWriteOffOfTheQuarantineKeyDoesNotCoverLaterEvents() {
+    Site owner = Site.owner(42, POLICY + "unattributed: quarantine\n").visit("ada", "ben");
+    owner.tryAppend(List.of("harmless"));
+    owner.writeOff("quarantine-").erase("ada", ERASED);
+
+    owner.tryAppend(List.of("about ben"));
+
+    owner.eraseAndSeeHeld("ben");
+    assertThat(owner.call(CopyHandler.LIST, new CopyHandler.Filter(true))).filteredOn(copy -> copy.writtenOff() != null).hasSize(1);
+    owner.writeOff("quarantine-").awaitErasure("ben", ERASED);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.shredlog.backup;
 
+import io.shredlog.env.Codec;
+
+
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,6 +103,12 @@ final class Site implements AdminCalls, JobHost {
   final SimWorld world;
   final ClusterSettings settings;
   final SimCluster<Optional<Services>> cluster;
+  /** What stands in for the consumer groups' commits. */
+  final List<OffsetRoutes.Committed> offsets = new ArrayList<>();
+
+  /** The bytes of the largest request so far. */
+  int largestRequest;
+
   private Keys appendersKeys;
 
   /**
@@ -168,7 +177,7 @@ final class Site implements AdminCalls, JobHost {
         false);
   }
 
-  private static Optional<Services> start(NodeContext node, long segmentBytes) {
+  private Optional<Services> start(NodeContext node, long segmentBytes) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
       return Optional.empty();
@@ -180,8 +189,8 @@ final class Site implements AdminCalls, JobHost {
         new Services(keys, LogService.start(node, keys, migration.histories(), segmentBytes));
     migration.start(services.partitions);
     BackupService.start(node, keys, services.partitions);
-    node.admin().serve(OffsetRoutes.LIST, (_, _) -> completedFuture(new OffsetRoutes.Committed[0]));
-    node.admin().serve(OffsetRoutes.SET, (_, _) -> completedFuture(NOTHING));
+    node.admin().serve(OffsetRoutes.LIST, (_, _) -> completedFuture(offsets.toArray(OffsetRoutes.Committed[]::new)));
+    node.admin().serve(OffsetRoutes.SET, (_, set) -> completedFuture(offsets.addAll(set.offsets())).thenApply(_ -> NOTHING));
     return Optional.of(services);
   }
 
@@ -219,7 +228,8 @@ final class Site implements AdminCalls, JobHost {
 
   @Override
   public <Q, R> R call(Route<Q, R> route, Q request) {
-    for (int tries = 0; ; tries++) {
+    largestRequest = Math.max(largestRequest, Codec.cbor(route.request()).encode(request).length);
+ for (int tries = 0; ; tries++) {
       try {
         return world.await(node().admin().call("tester", route, request));
       } catch (Refusal refusal) {

@@ -93,6 +93,9 @@ public interface Ledger {
    */
   CompletableFuture<byte[]> secret(String name);
 
+  /** The names, with a prefix, of the secrets that exist and whose destruction has not begun. */
+  CompletableFuture<List<String>> livingSecrets(String prefix);
+
   /** Completes once the secret's slot is punctured and the roots that reached it are destroyed. */
   CompletableFuture<Void> destroySecret(String name);
 

@@ -1,5 +1,11 @@
 package io.shredlog.node.admin;
 
+import io.shredlog.backup.api.BackupRoutes;
+import java.io.OutputStream;
+import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.env.Rpc;
+
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -37,12 +43,17 @@ public final class ApiHandler implements HttpHandler {
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
       Set.of(StatusRoutes.STATUS, StatusRoutes.ALARMS);
 
+  /** These carry what a backup holds, and that came from its node in one message. */
+  private static final Set<Route<?, ?>> LARGE = Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
+
+  private static final int ROOM = 2 * LARGEST_BODY;
+
   private final NodeContext context;
   private final GrantLease grants;
   private final Tokens tokens;
 
   /** Bytes of request bodies that may be in memory at once. */
-  private final Semaphore room = new Semaphore(2 * LARGEST_BODY, true);
+  private final Semaphore room = new Semaphore(ROOM, true);
 
   public ApiHandler(NodeContext context, GrantLease grants) {
     this.grants = grants;
@@ -60,6 +71,11 @@ public final class ApiHandler implements HttpHandler {
         LOG.error("An admin request failed", failure);
       }
       Tokens.refuse(exchange, failure);
+      if (!(cause instanceof Tokens.Unknown)) {
+        // A client that is still sending would see a broken connection, and never the reason.
+        exchange.getResponseBody().flush();
+        exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      }
     }
   }
 
@@ -95,7 +111,7 @@ public final class ApiHandler implements HttpHandler {
   private <Q> Object call(HttpExchange exchange, String principal, Route<Q, ?> route)
       throws IOException {
     admit(exchange, route);
-    Q request = request(exchange, route.request());
+    Q request = request(exchange, route);
     boolean granted = admit(exchange, route);
     var reply = AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
@@ -122,21 +138,24 @@ public final class ApiHandler implements HttpHandler {
     return granted;
   }
 
-  private <Q> Q request(HttpExchange exchange, Class<Q> type) throws IOException {
+  private <Q> Q request(HttpExchange exchange, Route<Q, ?> route) throws IOException {
+ Class<Q> type = route.request();
+ int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST_BODY;
     // The server has already refused a length that isn't a number.
     String declared = exchange.getRequestHeaders().getFirst("Content-Length");
     boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
-    long length = chunked ? LARGEST_BODY : declared == null ? 0 : Long.parseLong(declared);
-    requireSmall(length);
-    room.acquireUninterruptibly((int) length);
+    long length = chunked ? largest : declared == null ? 0 : Long.parseLong(declared);
+    requireSmall(length, largest);
+ int needed = (int) Math.min(length, ROOM);
+ room.acquireUninterruptibly(needed);
     try {
       byte[] body = exchange.getRequestBody().readNBytes((int) length + 1);
-      requireSmall(body.length);
+      requireSmall(body.length, largest);
       return body.length == 0
           ? Encoding.JSON.read("{}".getBytes(UTF_8), type)
           : encodingOf(exchange).read(body, type);
     } finally {
-      room.release((int) length);
+      room.release(needed);
     }
   }
 
@@ -145,9 +164,7 @@ public final class ApiHandler implements HttpHandler {
     return Encoding.CBOR.mediaType.equals(type) ? Encoding.CBOR : Encoding.JSON;
   }
 
-  private static void requireSmall(long length) {
-    if (length > LARGEST_BODY) {
-      throw Refusal.invalid("A request is at most 32 MiB. Send it in parts.");
+  private static void requireSmall(long length, int largest) { if (length > largest) { throw Refusal.invalid("A request is at most %d MiB. Send it in parts.".formatted(largest >> 20));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+
 import io.shredlog.cluster.Grant;
 import io.shredlog.env.Nothing;
 import java.util.List;
@@ -23,5 +26,17 @@ public final class OffsetRoutes {
       String group, String stream, int partition, long offset, String metadata) {}
 
   /** Some groups' offsets. */
-  public record Offsets(List<Committed> offsets) {}
+  public record Offsets(List<Committed> offsets) {
+    private static final int BYTES_BESIDE_TEXT = 80;
+
+    /** The first offsets, and at least one, that take no more than about that many bytes. */
+    public static Offsets pageOf(List<Committed> offsets, int mostBytes) {
+      int count = 0;
+      for (long bytes = 0; count < offsets.size() && bytes < mostBytes; count++) {
+        Committed one = offsets.get(count);
+        bytes += BYTES_BESIDE_TEXT + (one.group() + one.stream() + one.metadata()).getBytes(UTF_8).length;
+      }
+      return new Offsets(List.copyOf(offsets.subList(0, count)));
+    }
+  }
 }

@@ -1,5 +1,12 @@
 package io.shredlog.kafka.groups;
 
+import java.util.Comparator;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+
+
 import static io.shredlog.env.Nothing.NOTHING;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -59,6 +66,15 @@ public final class CommittedOffsets {
   private static final Method<Offsets, Nothing> SET =
       Method.of("offsets.set", Method.Lane.BULK, Offsets.class, Nothing.class);
 
+  private static final Method<After, Offsets> LIST_PAGE =
+      Method.of("offsets.list-page", Method.Lane.BULK, After.class, Offsets.class);
+
+  private static final int PAGE_BYTES = 32 << 20;
+  private static final Comparator<Committed> ORDER =
+      Comparator.comparing(Committed::group).thenComparing(Committed::stream).thenComparingInt(Committed::partition);
+
+  private record After(int shard, @Nullable Committed last) {}
+
   private record Stored(Committed committed, boolean own) {}
 
   private final NodeContext node;
@@ -72,7 +88,8 @@ public final class CommittedOffsets {
     this.node = node;
     this.coordinator = coordinator;
     node.env().rpc().serve(LIST, (_, shard) -> listHere(shard));
-    node.env().rpc().serve(SET, (_, offsets) -> setHere(offsets.offsets()));
+    node.env().rpc().serve(LIST_PAGE, (_, after) -> pageHere(after));
+ node.env().rpc().serve(SET, (_, offsets) -> setHere(offsets.offsets()));
     node.admin().serve(OffsetRoutes.LIST, (_, _) -> list());
     node.admin().serve(OffsetRoutes.SET, (_, offsets) -> set(offsets.offsets()));
   }
@@ -177,10 +194,29 @@ public final class CommittedOffsets {
   private CompletableFuture<Committed[]> list() {
     return Futures.all(
             IntStream.range(0, node.settings().groupShards())
-                .mapToObj(n -> node.leaders().call(GroupKind.GROUP_SHARD.group(n), LIST, n))
+                .mapToObj(this::list)
                 .toList())
         .thenApply(
             all -> all.stream().flatMap(s -> s.offsets().stream()).toArray(Committed[]::new));
+  }
+
+  private CompletableFuture<Offsets> list(int shard) {
+    return Releases.allows(node.metadata().image(), Release.V0_3)
+        ? listOn(shard, new ArrayList<>())
+        : node.leaders().call(GroupKind.GROUP_SHARD.group(shard), LIST, shard);
+  }
+
+  private CompletableFuture<Offsets> listOn(int shard, List<Committed> found) {
+    var after = new After(shard, found.isEmpty() ? null : found.getLast());
+    return node.leaders()
+        .call(GroupKind.GROUP_SHARD.group(shard), LIST_PAGE, after, Duration.ofSeconds(10), Duration.ofSeconds(20))
+        .thenCompose(page -> found.addAll(page.offsets()) ? listOn(shard, found) : CompletableFuture.completedFuture(new Offsets(found)));
+  }
+
+  private CompletableFuture<Offsets> pageHere(After after) {
+    Committed last = after.last();
+    return listHere(after.shard())
+        .thenApply(all -> Offsets.pageOf(all.offsets().stream().filter(offset -> last == null || ORDER.compare(offset, last) > 0).sorted(ORDER).toList(), PAGE_BYTES));
   }
 
   private CompletableFuture<Offsets> listHere(int shard) {

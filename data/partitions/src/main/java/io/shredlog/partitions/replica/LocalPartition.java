@@ -305,6 +305,11 @@ public final class LocalPartition implements Partition {
   }
 
   @Override
+  public List<Long> assignedOffsets() {
+    return machine.assignments().all().stream().map(Control.Assign::offset).toList();
+  }
+
+  @Override
   public long assignmentChanges() {
     return machine.assignmentChanges();
   }

@@ -35,8 +35,13 @@ public final class BackupRoutes {
   /** One partition of a stream in a backup. */
   public record Place(String backup, SavedStream stream, int partition) {}
 
-  /** A partition's committed offsets, from {@code start} up to but not including {@code end}. */
-  public record Bounds(long start, long end) {}
+  /**
+   * A partition's committed offsets, from {@code start} up to but not including {@code end}.
+   *
+   * @param past the same for as long as each offset would be saved as the same event. Absent if
+   *     that can't be told.
+   */
+  public record Bounds(long start, long end, @Nullable String past) {}
 
   /** Asks for a chunk of the events from an offset, which must be below the partition's end. */
   public record EventsFrom(Place place, long offset) {}

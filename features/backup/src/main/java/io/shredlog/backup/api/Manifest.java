@@ -43,7 +43,12 @@ public record Manifest(
       int keyShards,
       List<SavedStream> streams,
       List<ConsumerInfo> consumers,
-      List<Committed> offsets) {}
+      List<Committed> offsets) {
+    /** All that a later backup needs of it. */
+    public Outline withoutConsumers() {
+      return new Outline(id, createdAtMillis, clusterId, registryId, epoch, keyShards, streams, List.of(), List.of());
+    }
+  }
 
   /**
    * A stream, of which the backup holds the newest generation.
@@ -56,8 +61,10 @@ public record Manifest(
   /**
    * Chunks that cover the offsets, or rows, from {@code start} to the last one's end. The first may
    * begin earlier.
+   *
+   * @param past as the partition's {@link BackupRoutes.Bounds} gave it before the chunks were read
    */
-  public record Run(long start, List<Chunk> chunks) {
+  public record Run(long start, List<Chunk> chunks, @Nullable String past) {
     /** The first offset or row that it lacks. */
     public long end() {
       return chunks.isEmpty() ? start : chunks.getLast().to;
@@ -75,7 +82,7 @@ public record Manifest(
   public Run eventsOf(BackupRoutes.Place place) {
     List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
     List<Run> runs = partitions.get(ids.indexOf(place.stream().info.id()));
-    return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of());
+    return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of(), null);
   }
 
   /** Every chunk. */

@@ -68,8 +68,9 @@ public final class BackupJob {
     String id = admin.call(BackupRoutes.NEW_ID, wanted).backup();
     var begin =
         new BackupRoutes.Begin(
-            id, repository.location(), skipStreams, parent == null ? null : parent.outline());
-    try {
+            id, repository.location(), skipStreams, parent == null ? null : parent.outline().withoutConsumers());
+ BackupRoutes.Finish finish;
+ try {
       Outline outline = admin.call(BackupRoutes.BEGIN, begin);
       var manifest =
           new Manifest(
@@ -80,10 +81,23 @@ public final class BackupJob {
               copySchemas());
       String digest = repository.write(manifest).claim().manifestSha256();
       long keyRows = manifest.keys().stream().mapToLong(Run::end).sum();
-      var finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);
-      return new Result(admin.call(BackupRoutes.FINISH, finish), newBytes.get());
+      finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);
     } catch (Refusal failure) {
       throw abandon(id, failure);
+    }
+    return new Result(register(finish), newBytes.get());
+  }
+
+  /** A backup that may be registered is never abandoned: it may have replaced earlier ones. */
+  private BackupInfo register(BackupRoutes.Finish finish) {
+    try {
+      return admin.call(BackupRoutes.FINISH, finish);
+    } catch (Refusal failure) {
+      if (failure.kind() == Refusal.Kind.CONFLICT) {
+        throw abandon(finish.backup(), failure);
+      }
+      String advice = " If `shredlog backup list` shows " + finish.backup() + " as incomplete, revoke it.";
+      throw new Refusal(failure.kind(), failure.getMessage() + advice, null);
     }
   }
 
@@ -129,7 +143,7 @@ public final class BackupJob {
     for (int i = 0; i < places.size(); i++) {
       Place place = places.get(i);
       long end = bounds.get(i).end();
-      Run shared = shared(earlierEvents(place), bounds.get(i));
+      Run shared = shared(earlierEvents(place, bounds.get(i).past()), bounds.get(i));
       missing += end - shared.end();
       tasks.add(() -> copyPartition(place, shared, end));
     }
@@ -157,7 +171,7 @@ public final class BackupJob {
       chunks.add(write(offset, events.to(), events.bytes()));
       host.advance(Math.min(events.to(), end) - offset);
     }
-    return new Run(shared.start(), chunks);
+    return new Run(shared.start(), chunks, shared.past());
   }
 
   private List<Run> copyKeys(Outline outline) {
@@ -166,7 +180,7 @@ public final class BackupJob {
     for (int shard = 0; shard < outline.keyShards(); shard++) {
       int number = shard;
       int size = admin.call(BackupRoutes.KEYS, new RowsFrom(shard, 0, 0, false)).size();
-      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size));
+      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size, null));
       missing += size - shared.end();
       tasks.add(() -> copyShard(number, shared, size));
     }
@@ -182,7 +196,7 @@ public final class BackupJob {
       chunks.add(write(row, (long) row + count, rows.bytes()));
       host.advance(count);
     }
-    return new Run(0, chunks);
+    return new Run(0, chunks, null);
   }
 
   private @Nullable List<Chunk> copySchemas() {
@@ -198,10 +212,9 @@ public final class BackupJob {
     return chunks.isEmpty() ? null : chunks;
   }
 
-  private List<Chunk> earlierEvents(Place place) {
+  private List<Chunk> earlierEvents(Place place, @Nullable String past) {
     Manifest earlier = parent;
-    return earlier != null && place.stream().continued()
-        ? earlier.eventsOf(place).chunks()
+    return earlier != null && place.stream().continued() && past != null && past.equals(earlier.eventsOf(place).past()) ? earlier.eventsOf(place).chunks()
         : List.of();
   }
 
@@ -225,7 +238,7 @@ public final class BackupJob {
             .dropWhile(chunk -> chunk.to() <= wanted.start())
             .takeWhile(chunk -> !shrank && intact.contains(chunk.sha256()))
             .toList();
-    return new Run(wanted.start(), kept);
+    return new Run(wanted.start(), kept, wanted.past());
   }
 
   private Chunk write(long from, long to, byte[] bytes) {

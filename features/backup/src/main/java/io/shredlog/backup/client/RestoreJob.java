@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 public final class RestoreJob {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final int MAX_POLLS = 600;
+ private static final int OFFSETS_BYTES = 4 << 20;
 
   private final AdminCalls admin;
   private final Repository repository;
@@ -84,12 +85,7 @@ public final class RestoreJob {
       KeyLoader.load(admin, repository, manifest, standing, host);
       SchemaChunks.load(admin, repository, manifest);
       loadEvents(streams);
-      admin.call(
-          OffsetRoutes.SET,
-          new OffsetRoutes.Offsets(
-              manifest.outline().offsets().stream()
-                  .filter(offset -> !skipStreams.contains(offset.stream()))
-                  .toList()));
+      setOffsets(manifest.outline().offsets().stream().filter(offset -> !skipStreams.contains(offset.stream())).toList());
     }
     // Asked again, since a policy may have been attached during a long load. A drill from an
     // earlier run needs them too, or it would take over with personal fields in the clear.
@@ -101,6 +97,14 @@ public final class RestoreJob {
       }
     }
     admin.call(RestoreRoutes.OPEN, NOTHING);
+  }
+
+  private void setOffsets(List<OffsetRoutes.Committed> offsets) {
+    for (int from = 0; from < offsets.size(); ) {
+      var page = OffsetRoutes.Offsets.pageOf(offsets.subList(from, offsets.size()), OFFSETS_BYTES);
+      admin.call(OffsetRoutes.SET, page);
+      from += page.offsets().size();
+    }
   }
 
   private void loadEvents(List<SavedStream> streams) {

@@ -62,20 +62,24 @@ final class BackupCopies {
                 node.metadata().update(tx -> list(catalogue, tx)).thenApply(_ -> catalogue));
   }
 
-  /** Destroys the secrets of some of a backup's streams. */
-  CompletableFuture<Void> revoke(Begun backup, List<Held> streams) {
-    return Futures.all(streams.stream().map(held -> revoke(backup.backup(), held)).toList())
-        .thenAccept(_ -> {});
+  /** Takes what has been revoked off the list. */
+  CompletableFuture<Void> unlistRevoked(Catalogue catalogue) {
+    var ids = new ArrayList<String>();
+    for (Begun backup : catalogue.all(Begun.class)) {
+      backup.held().stream()
+          .filter(held -> catalogue.revoked(backup, held))
+          .map(held -> idOf(backup, held))
+          .filter(id -> node.metadata().image().get(PlaintextCopy.TABLE, id) != null)
+          .forEach(ids::add);
+    }
+    return ids.isEmpty() ? Futures.done() : node.metadata().update(tx -> ids.forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
   }
 
-  private CompletableFuture<Void> revoke(String backup, Held held) {
-    return ledger
-        .destroySecret(ChunkCipher.secretName(backup, held.streamId()))
-        .thenCompose(
-            _ -> Catalogue.write(ledger, new BackupFact.StreamRevoked(backup, held.streamId())));
+  private static String idOf(Begun backup, Held held) {
+    return KIND + "-" + backup.backup() + "-" + held.streamId().substring(0, 8);
   }
 
-  /** Only a change to a stream, or a finished backup, gives a review anything to do. */
+  /** Only a change to a stream, or a new backup, gives a review anything to do. */
   private Timer keepReviewing(Loop loop) {
     reviewedVersion = -1;
     return loop.every(
@@ -94,7 +98,7 @@ final class BackupCopies {
     reviewedVersion = streamsVersion;
   }
 
-  /** Notes each newer policy for restores, and revokes what a retirement has made needless. */
+  /** Notes each newer policy for restores. */
   private CompletableFuture<Void> followMigrations(Catalogue catalogue) {
     Rows rows = node.metadata().image();
     var steps = new ArrayList<CompletableFuture<Void>>();
@@ -106,14 +110,12 @@ final class BackupCopies {
           continue;
         }
         int newest = RestoredGenerations.shift(rows, stream) + stream.newestGeneration();
-        int oldest = RestoredGenerations.shift(rows, stream) + stream.oldestGeneration();
+        
         var attached = new BackupFact.PolicyAttached(stream.id(), newest, policy);
         if (newest > held.generation() && !catalogue.has(attached)) {
           steps.add(Catalogue.write(ledger, attached));
         }
-        if (oldest > held.generation() && catalogue.covers(stream.id(), oldest)) {
-          steps.add(revoke(backup.backup(), held));
-        }
+        
       }
     }
     return Futures.all(steps).thenAccept(_ -> {});
@@ -149,7 +151,7 @@ final class BackupCopies {
   private static void listBackups(Catalogue catalogue, Transaction tx) {
     for (Begun backup : catalogue.all(Begun.class)) {
       for (Held held : backup.held()) {
-        String id = KIND + "-" + backup.backup() + "-" + held.streamId().substring(0, 8);
+        String id = idOf(backup, held);
         boolean listed = tx.get(PlaintextCopy.TABLE, id) != null;
         boolean revoked = catalogue.revoked(backup, held);
         if (listed && revoked) {

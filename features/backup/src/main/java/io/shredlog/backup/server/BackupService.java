@@ -23,10 +23,12 @@ public final class BackupService {
     var cipher = new ChunkCipher(tables.ledger(), env.entropy(), env.threads().bulk());
     var copies = new BackupCopies(node, keys);
     var chunks = new PartitionCalls(node, keys, partitions, cipher);
-    var backups = new Backups(node, keys, cipher, copies);
+    var revoker = new Revoker(node, keys, copies);
+ var backups = new Backups(node, keys, cipher, copies, revoker);
     var drills = new Drills(node, tables);
     var takeover = new Takeover(node, tables, copies, drills);
     copies.start();
+ revoker.start();
     new DrillWatch(node, tables.ledger()).start();
     chunks.serve();
 

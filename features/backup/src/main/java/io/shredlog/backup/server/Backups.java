@@ -1,5 +1,8 @@
 package io.shredlog.backup.server;
 
+import java.time.Duration;
+
+
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest.Outline;
@@ -33,13 +36,17 @@ final class Backups {
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS").withZone(ZoneOffset.UTC);
 
-  private final NodeContext node;
+  private static final Duration SWEEP_WAIT = Duration.ofSeconds(5);
+
+ private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
   private final ChunkCipher cipher;
   private final BackupCopies copies;
+ private final Revoker revoker;
 
-  Backups(NodeContext node, Keys keys, ChunkCipher cipher, BackupCopies copies) {
+  Backups(NodeContext node, Keys keys, ChunkCipher cipher, BackupCopies copies, Revoker revoker) {
+ this.revoker = revoker;
     this.node = node;
     this.keys = keys;
     this.ledger = keys.tables().ledger();
@@ -102,10 +109,14 @@ final class Backups {
                 }
               }
             })
-        .thenCompose(_ -> Catalogue.write(ledger, done))
-        .thenCompose(_ -> copies.review())
+        .thenCompose(_ -> Catalogue.write(ledger, done)).thenCompose(_ -> trySweep())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenApply(catalogue -> info(catalogue, finish.backup()));
+  }
+
+  /** The backup is complete whatever comes of this, and the controller does what is left. */
+  private CompletableFuture<Void> trySweep() {
+    return node.env().threads().controlLoop().within(SWEEP_WAIT, revoker.sweep(), "").exceptionally(_ -> null);
   }
 
   CompletableFuture<PlaintextCopy[]> copies() {
@@ -134,7 +145,7 @@ final class Backups {
   CompletableFuture<BackupInfo> revoke(String id) {
     return Catalogue.read(ledger)
         .thenApply(catalogue -> catalogue.require(id))
-        .thenCompose(backup -> copies.revoke(backup, backup.held()))
+        .thenCompose(revoker::revoke)
         .thenCompose(_ -> Catalogue.write(ledger, new BackupFact.Revoked(id)))
         .thenCompose(_ -> copies.settle())
         .thenApply(catalogue -> info(catalogue, id));

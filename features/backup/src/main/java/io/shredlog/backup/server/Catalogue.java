@@ -1,5 +1,8 @@
 package io.shredlog.backup.server;
 
+import java.util.Set;
+
+
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupInfo.State;
 import io.shredlog.backup.api.BackupRoutes.Claim;
@@ -28,14 +31,18 @@ final class Catalogue {
   private final SortedMap<String, BackupFact> facts = new TreeMap<>();
   private final List<BackupFact.PolicyAttached> policies;
 
-  private Catalogue(Map<String, byte[]> notes) {
+  private final Set<String> livingSecrets;
+
+  private Catalogue(Map<String, byte[]> notes, List<String> livingSecrets) {
+ this.livingSecrets = Set.copyOf(livingSecrets);
     notes.forEach(
         (name, bytes) -> facts.put(name, BackupFact.FORMAT.decode("Note " + name, bytes)));
     policies = all(BackupFact.PolicyAttached.class);
   }
 
+  /** The secrets are read last, so every backup that is noted as done had made its own. */
   static CompletableFuture<Catalogue> read(Ledger ledger) {
-    return ledger.notes(BackupFact.BACKUPS).thenApply(Catalogue::new);
+    return ledger.notes(BackupFact.BACKUPS).thenCompose(notes -> ledger.livingSecrets(BackupFact.BACKUPS).thenApply(living -> new Catalogue(notes, living)));
   }
 
   static CompletableFuture<Void> write(Ledger ledger, BackupFact fact) {
@@ -68,6 +75,13 @@ final class Catalogue {
     }
   }
 
+  /** Whether a stream can't be restored. That is so from the moment its revocation begins. */
+  boolean unreadable(Begun backup, Held held) {
+    return revoked(backup, held)
+        || (done(backup).isPresent() && !livingSecrets.contains(ChunkCipher.secretName(backup.backup(), held.streamId())));
+  }
+
+  /** Whether the keepers have finished destroying a stream's secret. */
   boolean revoked(Begun backup, Held held) {
     return has(new BackupFact.StreamRevoked(backup.backup(), held.streamId()));
   }
@@ -86,7 +100,7 @@ final class Catalogue {
         .anyMatch(
             backup ->
                 backup.held().stream()
-                    .filter(held -> held.streamId().equals(streamId) && !revoked(backup, held))
+                    .filter(held -> held.streamId().equals(streamId) && !unreadable(backup, held))
                     .anyMatch(held -> held.generation() >= generation));
   }
 
@@ -99,7 +113,7 @@ final class Catalogue {
         done(backup).map(Done::bytes).orElse(0L),
         names(backup, _ -> true),
         names(backup, held -> !revoked(backup, held) && plaintext(held, rows)),
-        names(backup, held -> revoked(backup, held)));
+        names(backup, held -> unreadable(backup, held)));
   }
 
   /** Whether a copy is out of an erasure's reach, though its stream may be gone. */

@@ -1,5 +1,11 @@
 package io.shredlog.backup.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.shredlog.env.Sha256;
+import io.shredlog.raft.core.Terms;
+
+
+import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
@@ -79,6 +85,21 @@ final class ChunkReader {
         .readPlaintext(generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
         .thenApply(page -> new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes))
         .thenComposeAsync(events -> seal(partition, stream, offset, events), env.threads().bulk());
+  }
+
+  /**
+   * What is saved for an offset changes with the policy, an assignment, and a recovery. Below the
+   * expired offset it changes with every legal hold, so nothing is said of a partition with those.
+   */
+  static Bounds boundsOf(Partition partition) {
+    PartitionState state = partition.state();
+    PartitionState.AttachedPolicy policy = state.policy();
+    String past = "%d %s %s".formatted(
+        Terms.recoveries(partition.replica().status().term()),
+        partition.assignedOffsets(),
+        policy == null ? "" : policy.version() + policy.text());
+    boolean keepsHeld = state.expiredOffset() > state.startOffset();
+    return new Bounds(state.startOffset(), state.endOffset(), keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)));
   }
 
   static Refusal changed(StreamInfo stream) {

@@ -50,9 +50,7 @@ final class PartitionCalls {
     rpc.serve(
         BOUNDS,
         (_, place) ->
-            leading(place)
-                .thenApply(Partition::state)
-                .thenApply(state -> new Bounds(state.startOffset(), state.endOffset())));
+            leading(place).thenApply(ChunkReader::boundsOf));
     rpc.serve(
         READ,
         (_, read) ->

@@ -186,6 +186,11 @@ public final class LedgerClient implements Ledger {
   }
 
   @Override
+  public CompletableFuture<List<String>> livingSecrets(String prefix) {
+    return call(LedgerQueries.SECRETS, new LedgerCalls.Named(cluster, prefix)).thenApply(LedgerQueries.Names::names);
+  }
+
+  @Override
   public CompletableFuture<Void> destroySecret(String name) {
     return submit(new Command.DestroySecret(name)).thenAccept(_ -> {});
   }

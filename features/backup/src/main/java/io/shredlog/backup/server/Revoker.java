@@ -1,0 +1,98 @@
+package io.shredlog.backup.server;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.shredlog.env.Futures;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.env.Loop;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+
+
+import io.shredlog.backup.server.BackupFact.Begun;
+import io.shredlog.backup.server.BackupFact.Held;
+
+/**
+ * Destroys backups' secrets. A secret is gone once that is committed, but is noted as revoked, and
+ * frees erasures, only after a change of the root. That can take as long as keepers are away, so
+ * the controller's leader finishes whatever has begun.
+ */
+final class Revoker {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Duration SWEEP_EVERY = Duration.ofSeconds(5);
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Ledger ledger;
+  private final BackupCopies copies;
+  private boolean sweeping;
+  private long sweptVersion;
+  private long sweptAtNanos;
+
+  Revoker(NodeContext node, Keys keys, BackupCopies copies) {
+    this.node = node;
+    this.keys = keys;
+    this.ledger = keys.tables().ledger();
+    this.copies = copies;
+  }
+
+  void start() {
+    Loop loop = node.env().threads().controlLoop();
+    node.metadata().whileLeading(loop, () -> loop.every(LOOK_EVERY, () -> sweepIfDue(loop)));
+  }
+
+  /** Destroys the secrets of all of a backup's streams. */
+  CompletableFuture<?> revoke(Begun backup) {
+    return Futures.all(backup.held().stream().map(held -> revoke(backup, held)).toList());
+  }
+
+  /** Revokes what a retirement has made needless, and finishes revocations that were cut short. */
+  CompletableFuture<Void> sweep() {
+    return Catalogue.read(ledger)
+        .thenCompose(
+            catalogue -> {
+              var steps = new ArrayList<CompletableFuture<Void>>();
+              for (Begun backup : catalogue.all(Begun.class)) {
+                backup.held().stream()
+                    .filter(held -> !catalogue.revoked(backup, held))
+                    .filter(held -> catalogue.unreadable(backup, held) || isNeedless(catalogue, held))
+                    .forEach(held -> steps.add(revoke(backup, held)));
+              }
+              return steps.isEmpty()
+                  ? CompletableFuture.completedFuture(catalogue)
+                  : Futures.all(steps).thenCompose(_ -> Catalogue.read(ledger));
+            })
+        .thenCompose(copies::unlistRevoked);
+  }
+
+  private void sweepIfDue(Loop loop) {
+    long version = node.metadata().image().versionOf(StreamInfo.TABLE);
+    long now = node.env().clock().nanos();
+    boolean due = version != sweptVersion || now - sweptAtNanos > SWEEP_EVERY.toNanos();
+    if (due && !sweeping && keys.leased() && !keys.readOnly()) {
+      sweeping = true;
+      sweptVersion = version;
+      sweptAtNanos = now;
+      loop.when(sweep(), _ -> sweeping = false, _ -> sweeping = false);
+    }
+  }
+
+  private boolean isNeedless(Catalogue catalogue, Held held) {
+    Rows rows = node.metadata().image();
+    StreamInfo stream = StreamInfo.withId(rows, held.streamId());
+    if (stream == null || stream.policy() == null) {
+      return false;
+    }
+    int oldest = RestoredGenerations.shift(rows, stream) + stream.oldestGeneration();
+    return oldest > held.generation() && catalogue.covers(stream.id(), oldest);
+  }
+
+  private CompletableFuture<Void> revoke(Begun backup, Held held) {
+    return ledger
+        .destroySecret(ChunkCipher.secretName(backup.backup(), held.streamId()))
+        .thenCompose(_ -> Catalogue.write(ledger, new BackupFact.StreamRevoked(backup.backup(), held.streamId())));
+  }
+}

@@ -1,0 +1,83 @@
+package io.shredlog.backup;
+
+import io.shredlog.erasureapi.ErasureRoutes;
+import java.util.stream.IntStream;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.cluster.Streams;
+
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import io.shredlog.keeper.ErasureState;
+import java.util.List;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.migration.api.Step;
+import org.junit.jupiter.api.Test;
+
+
+/** A later backup shares chunks only while the partition's past is as it was. */
+class IncrementalTest {
+  private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
+
+  private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void anEventThatWasAssignedSinceIsSavedAsItsOwners() {
+    Site owner = Site.owner(1, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("junk"));
+    owner.backUp(store);
+    owner.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("ada")));
+    owner.backUp(store);
+    owner.erase("ada", ErasureState.KEY_DESTROYED);
+
+    assertThat(owner.attached().restore(store).read().getLast().valueText()).isNull();
+  }
+
+  @Test
+  void historyThatAnAmendmentAttributedIsSealedAgain() {
+    Site owner = Site.owner(2, null).visit("ada");
+    owner.tryAppend(List.of("{\"type\":\"call\",\"id\":\"ben\",\"name\":\"BEN\"}"));
+    owner.migrate(QUARANTINING, Step.READERS, Step.READERS);
+    owner.backUp(store);
+    String amended = Site.POLICY + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\nunattributed: quarantine\n";
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, amended));
+    owner.backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.readSealed()).noneMatch(event -> event.headerText("shredlog-quarantined") != null);
+  }
+
+  @Test
+  void eventsThatRetentionDeletedAroundAHoldStayDeleted() {
+    Site owner = Site.owner(new SimWorld(4), 1 << 10).withStream(Site.POLICY).visit("ada");
+    IntStream.range(0, 20).forEach(n -> owner.visit("p" + n));
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada"), "CASE-1"));
+    owner.backUp(store);
+    owner.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 1L, null, null));
+    owner.sleep(Duration.ofSeconds(30));
+    owner.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 0L, null, null));
+    owner.backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.readSealed().size()).isEqualTo(owner.readSealed().size()).isLessThan(21);
+  }
+
+  @Test
+  void eventsThatARecoveryDroppedStayDropped() {
+    Site owner = Site.owner(3, null).visit("ada");
+    List<SimDisk> images = owner.images();
+    owner.visit("ben").backUp(store);
+    owner.sleep(Duration.ofSeconds(3));
+    owner.putBack(images);
+    owner.sleep(Duration.ofSeconds(20));
+    owner.recoverPartitions(1);
+    owner.visit("cat").backUp(store);
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "CAT");
+  }
+}
