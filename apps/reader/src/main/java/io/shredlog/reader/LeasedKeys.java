@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that a reader holds, and its lease on them. Thread-safe.
@@ -28,6 +29,7 @@ final class LeasedKeys {
   private final Clock clock;
   private final int capacity;
   private final LinkedHashMap<KeyId, byte[]> held = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<KeyId> withheld = new HashSet<>();
   private long position = Lending.NO_POSITION;
   private long renewedAtNanos;
 
@@ -68,9 +70,22 @@ final class LeasedKeys {
         hold(id, ERASED);
       }
     }
+    withhold(answer.withheld());
     position = answer.position();
     if (answer.granted()) {
       renewedAtNanos = askedAtNanos;
+    }
+  }
+
+  private void withhold(byte @Nullable [] packed) {
+    withheld.clear();
+    for (var ids = ByteBuffer.wrap(packed == null ? new byte[0] : packed); ids.hasRemaining(); ) {
+      KeyId id = KeyId.read(ids);
+      withheld.add(id);
+      byte[] dropped = held.remove(id);
+      if (dropped != null) {
+        Arrays.fill(dropped, (byte) 0);
+      }
     }
   }
 
@@ -103,7 +118,9 @@ final class LeasedKeys {
     callPosition = position;
     for (int entry = 0; entry < batch.size(); entry++) {
       byte[] key = afresh ? null : held.get(batch.id(entry));
-      if (key == null) {
+      if (withheld.contains(batch.id(entry))) {
+        batch.setNotErased(entry);
+      } else if (key == null) {
         batch.setPending(entry);
       } else if (key.length == 0) {
         batch.setErased(entry, position);
@@ -125,9 +142,7 @@ final class LeasedKeys {
     byte[] firstKeys = reply.firstKeys();
     for (int i = 0; current && i < entries.size(); i++) {
       int entry = entries.get(i);
-      switch (erasedDuringCall.contains(batch.id(entry))
-          ? Outcome.ERASED
-          : OUTCOMES[reply.outcomes()[i]]) {
+      switch (asOfNow(batch.id(entry), OUTCOMES[reply.outcomes()[i]])) {
         case LIVE -> {
           int start = i * KeyBatch.KEY_SIZE;
           batch.setLive(entry, reply.keys(), start);
@@ -148,15 +163,30 @@ final class LeasedKeys {
     return current;
   }
 
+  /** A renewal may have overtaken the reply. */
+  private Outcome asOfNow(KeyId id, Outcome replied) {
+    if (withheld.contains(id)) {
+      return Outcome.NOT_ERASED;
+    }
+    return erasedDuringCall.contains(id) ? Outcome.ERASED : replied;
+  }
+
   /** Whether what the call opened with its batch may be handed out now. */
   synchronized boolean stillHolds(KeyBatch batch) {
-    for (KeyId id : erasedDuringCall) {
+    return callIsTracked
+        && leased()
+        && !usesAny(batch, erasedDuringCall)
+        && !usesAny(batch, withheld);
+  }
+
+  private static boolean usesAny(KeyBatch batch, Set<KeyId> ids) {
+    for (KeyId id : ids) {
       int entry = batch.indexOf(id.hi(), id.lo());
       if (entry >= 0 && batch.outcome(entry) == Outcome.LIVE) {
-        return false;
+        return true;
       }
     }
-    return callIsTracked && leased();
+    return false;
   }
 
   synchronized void endCall() {

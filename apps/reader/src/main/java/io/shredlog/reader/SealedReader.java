@@ -167,7 +167,7 @@ public final class SealedReader implements AutoCloseable {
       }
     }
     var opened = new EventBatch();
-    opening.open(people.count(Outcome.NOT_ERASED) == 0, opened);
+    opening.open(true, opened);
     if (!keys.stillHolds(people)) {
       throw keys.leased() ? overtaken() : renewer.failure();
     }

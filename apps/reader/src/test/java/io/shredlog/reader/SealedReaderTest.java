@@ -45,6 +45,8 @@ class SealedReaderTest {
     long nanos;
     boolean cutOff;
     int keysLent;
+    boolean lendsQuarantineKey;
+    byte[] withheld;
 
     /** Those whose key was lost, and who have a new one. */
     final List<KeyId> rekeyed = new ArrayList<>();
@@ -64,7 +66,8 @@ class SealedReaderTest {
       tombstones
           .subList(tombstones.size() - erased.capacity() / KeyId.SIZE, tombstones.size())
           .forEach(id -> id.write(erased));
-      return travel(new Renewed(true, erased.array(), renewal.position() < 0, tombstones.size()));
+      return travel(
+          new Renewed(true, erased.array(), renewal.position() < 0, tombstones.size(), withheld));
     }
 
     @Override
@@ -78,7 +81,7 @@ class SealedReaderTest {
       byte[] outcomes = new byte[batch.size()];
       for (int entry = 0; entry < batch.size(); entry++) {
         Outcome outcome =
-            batch.id(entry).equals(RULES.quarantineKey())
+            batch.id(entry).equals(RULES.quarantineKey()) && !lendsQuarantineKey
                 ? Outcome.NOT_ERASED
                 : batch.outcome(entry);
         outcomes[entry] = (byte) outcome.ordinal();
@@ -164,6 +167,21 @@ class SealedReaderTest {
 
   private Event open(Event event) {
     return reader.openEvents(List.of(event)).getFirst();
+  }
+
+  @Test
+  void aQuarantineKeyThatARenewalWithholdsIsDropped() {
+    cluster.lendsQuarantineKey = true;
+    Event junk = seal(Event.of(0, "k", "{junk"));
+    assertThat(open(junk).valueText()).isEqualTo("{junk");
+
+    var id = ByteBuffer.allocate(KeyId.SIZE);
+    RULES.quarantineKey().write(id);
+    cluster.withheld = id.array();
+    reader.renewer().renew();
+
+    assertThat(open(junk).valueText()).isNull();
+    assertThat(open(junk).headerText("shredlog-quarantined")).isEqualTo("true");
   }
 
   @Test

@@ -227,6 +227,7 @@ public final class Opening {
 
   /**
    * Appends every event as an open reader gets it. Returns how many lacked an erased person's key.
+   * A quarantined event stays closed if its key was not given.
    *
    * @throws UnopenableException if a key is unknown or an envelope does not authenticate, unless
    *     {@linkplain KeyBatch#keysWereLost keys were lost} and that can be why: those values are
@@ -236,13 +237,19 @@ public final class Opening {
     int lost = 0;
     lostEnvelopes = 0;
     for (int event = 0; event < types.size(); event++) {
-      boolean withhold = quarantined.get(event) && !mayReadQuarantine;
+      boolean withhold = quarantined.get(event) && (!mayReadQuarantine || lacksKey(event));
       unseal(event, withhold);
       write(event, withhold, out.beginEvent());
       out.endEvent(events.offset(event), events.timestamp(event));
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
+  }
+
+  private boolean lacksKey(int event) {
+    return owners(event).stream()
+        .anyMatch(
+            id -> keys.outcome(keys.indexOf(id.hi(), id.lo())) == KeyBatch.Outcome.NOT_ERASED);
   }
 
   /** Whether the last {@link #open} met an envelope whose key is lost. */

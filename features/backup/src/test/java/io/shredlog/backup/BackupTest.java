@@ -1,10 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.erasureapi.CopyHandler;
-import java.util.stream.IntStream;
-import io.shredlog.cluster.admin.OffsetRoutes;
-
-
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -18,7 +13,9 @@ import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -29,6 +26,7 @@ import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
@@ -294,14 +292,19 @@ class BackupTest {
   @Test
   void offsetsAreRestoredInRequestsOfBoundedSizeAndNeverSentBackForALaterBackup() {
     Site owner = Site.owner(41, POLICY).visit("ada");
-    IntStream.range(0, 3000).forEach(n -> owner.offsets.add(new OffsetRoutes.Committed("g" + n, Site.STREAM, 0, 1, "m".repeat(4000))));
+    IntStream.range(0, 3000)
+        .forEach(
+            n ->
+                owner.offsets.add(
+                    new OffsetRoutes.Committed("g" + n, Site.STREAM, 0, 1, "m".repeat(4000))));
     owner.backUp(store);
     owner.backUp(store);
 
     Site drill = owner.attached().restore(store);
 
     assertThat(drill.offsets.size()).isEqualTo(3000);
-    assertThat(List.of(owner.largestRequest, drill.largestRequest)).allMatch(bytes -> bytes < 6 << 20);
+    assertThat(List.of(owner.largestRequest, drill.largestRequest))
+        .allMatch(bytes -> bytes < 6 << 20);
   }
 
   @Test
@@ -313,7 +316,9 @@ class BackupTest {
     owner.tryAppend(List.of("about ben"));
 
     owner.eraseAndSeeHeld("ben");
-    assertThat(owner.call(CopyHandler.LIST, new CopyHandler.Filter(true))).filteredOn(copy -> copy.writtenOff() != null).hasSize(1);
+    assertThat(owner.call(CopyHandler.LIST, new CopyHandler.Filter(true)))
+        .filteredOn(copy -> copy.writtenOff() != null)
+        .hasSize(1);
     owner.writeOff("quarantine-").awaitErasure("ben", ERASED);
   }
 

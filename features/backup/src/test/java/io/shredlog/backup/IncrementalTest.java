@@ -1,22 +1,20 @@
 package io.shredlog.backup;
 
-import io.shredlog.erasureapi.ErasureRoutes;
-import java.util.stream.IntStream;
-import io.shredlog.envsim.SimWorld;
-import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.cluster.Streams;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
+
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
-import java.util.List;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
-import io.shredlog.envsim.SimDisk;
 import io.shredlog.migration.api.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
 
 /** A later backup shares chunks only while the partition's past is as it was. */
 class IncrementalTest {
@@ -29,7 +27,9 @@ class IncrementalTest {
     Site owner = Site.owner(1, QUARANTINING).visit("ada");
     owner.tryAppend(List.of("junk"));
     owner.backUp(store);
-    owner.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("ada")));
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("ada")));
     owner.backUp(store);
     owner.erase("ada", ErasureState.KEY_DESTROYED);
 
@@ -42,13 +42,16 @@ class IncrementalTest {
     owner.tryAppend(List.of("{\"type\":\"call\",\"id\":\"ben\",\"name\":\"BEN\"}"));
     owner.migrate(QUARANTINING, Step.READERS, Step.READERS);
     owner.backUp(store);
-    String amended = Site.POLICY + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\nunattributed: quarantine\n";
+    String amended =
+        Site.POLICY
+            + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\nunattributed: quarantine\n";
     owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, amended));
     owner.backUp(store);
 
     Site drill = owner.attached().restore(store);
 
-    assertThat(drill.readSealed()).noneMatch(event -> event.headerText("shredlog-quarantined") != null);
+    assertThat(drill.readSealed())
+        .noneMatch(event -> event.headerText("shredlog-quarantined") != null);
   }
 
   @Test

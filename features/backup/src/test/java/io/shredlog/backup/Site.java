@@ -1,8 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.env.Codec;
-
-
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +27,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.Codec;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
@@ -103,6 +101,7 @@ final class Site implements AdminCalls, JobHost {
   final SimWorld world;
   final ClusterSettings settings;
   final SimCluster<Optional<Services>> cluster;
+
   /** What stands in for the consumer groups' commits. */
   final List<OffsetRoutes.Committed> offsets = new ArrayList<>();
 
@@ -189,8 +188,14 @@ final class Site implements AdminCalls, JobHost {
         new Services(keys, LogService.start(node, keys, migration.histories(), segmentBytes));
     migration.start(services.partitions);
     BackupService.start(node, keys, services.partitions);
-    node.admin().serve(OffsetRoutes.LIST, (_, _) -> completedFuture(offsets.toArray(OffsetRoutes.Committed[]::new)));
-    node.admin().serve(OffsetRoutes.SET, (_, set) -> completedFuture(offsets.addAll(set.offsets())).thenApply(_ -> NOTHING));
+    node.admin()
+        .serve(
+            OffsetRoutes.LIST,
+            (_, _) -> completedFuture(offsets.toArray(OffsetRoutes.Committed[]::new)));
+    node.admin()
+        .serve(
+            OffsetRoutes.SET,
+            (_, set) -> completedFuture(offsets.addAll(set.offsets())).thenApply(_ -> NOTHING));
     return Optional.of(services);
   }
 
@@ -229,7 +234,7 @@ final class Site implements AdminCalls, JobHost {
   @Override
   public <Q, R> R call(Route<Q, R> route, Q request) {
     largestRequest = Math.max(largestRequest, Codec.cbor(route.request()).encode(request).length);
- for (int tries = 0; ; tries++) {
+    for (int tries = 0; ; tries++) {
       try {
         return world.await(node().admin().call("tester", route, request));
       } catch (Refusal refusal) {

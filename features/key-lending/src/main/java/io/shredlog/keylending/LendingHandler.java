@@ -22,7 +22,9 @@ import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +88,10 @@ public final class LendingHandler {
             granted ->
                 starting
                     ? CompletableFuture.completedFuture(
-                        new Renewed(granted, new byte[0], true, position))
-                    : awaitTombstones(position, POLLS).thenApply(_ -> renewed(granted, position)));
+                        new Renewed(
+                            granted, new byte[0], true, position, packedWithheldFrom(principal)))
+                    : awaitTombstones(position, POLLS)
+                        .thenApply(_ -> renewed(principal, granted, position)));
   }
 
   private CompletableFuture<Void> awaitTombstones(long position, int pollsLeft) {
@@ -96,14 +100,14 @@ public final class LendingHandler {
         : loop.sleep(POLL_EVERY).thenCompose(_ -> awaitTombstones(position, pollsLeft - 1));
   }
 
-  private Renewed renewed(boolean granted, long from) {
+  private Renewed renewed(String principal, boolean granted, long from) {
     long through = Math.max(from, keys.ledgerPosition());
     boolean dropAll = through - from > Lending.MOST_IDS;
     var erased = ByteBuffer.allocate(dropAll ? 0 : (int) (through - from) * KeyId.SIZE);
     for (long position = from + 1; erased.hasRemaining(); position++) {
       keys.tombstoneAt(position).write(erased);
     }
-    return new Renewed(granted, erased.array(), dropAll, through);
+    return new Renewed(granted, erased.array(), dropAll, through, packedWithheldFrom(principal));
   }
 
   private CompletableFuture<KeyReply> lend(String principal, KeyRequest request) {
@@ -140,15 +144,14 @@ public final class LendingHandler {
 
   private KeyReply reply(
       String principal, KeyBatch batch, ErasureGuard ticket, boolean askFirstKeys) {
-    // The list covers deleted streams, and the streams cover a key that was listed a moment ago.
-    Rows rows = node.metadata().image();
-    Quarantines.listed(rows)
-        .forEach(copy -> withhold(Quarantines.keyOf(copy), copy.stream(), principal, batch));
     var quarantines = new Quarantines(node.metadata(), keys);
-    rows.all(StreamInfo.TABLE)
-        .forEach(
-            stream ->
-                withhold(quarantines.currentKey(stream.id()), stream.name(), principal, batch));
+    for (StreamInfo stream : node.metadata().image().all(StreamInfo.TABLE)) {
+      // Its key may have been listed only a moment ago.
+      if (!node.access().allows(principal, Grant.QUARANTINE, stream.name())) {
+        withhold(quarantines.currentKey(stream.id()), batch);
+      }
+    }
+    withheldFrom(principal).forEach(key -> withhold(key, batch));
     byte[] outcomes = new byte[batch.size()];
     byte[] firstKeys = new byte[batch.size()];
     for (int entry = 0; entry < outcomes.length; entry++) {
@@ -166,12 +169,28 @@ public final class LendingHandler {
         askFirstKeys ? firstKeys : null);
   }
 
-  private void withhold(
-      KeyId quarantineKey, @Nullable String stream, String principal, KeyBatch batch) {
+  /** The quarantine keys that a user lacks the grant for, and those that nobody is lent. */
+  private List<KeyId> withheldFrom(String principal) {
+    Rows rows = node.metadata().image();
+    return Stream.concat(
+            Quarantines.assignedFrom(rows).stream(),
+            Quarantines.listed(rows).stream()
+                .filter(copy -> !node.access().allows(principal, Grant.QUARANTINE, copy.stream()))
+                .map(Quarantines::keyOf))
+        .toList();
+  }
+
+  private byte @Nullable [] packedWithheldFrom(String principal) {
+    List<KeyId> withheld = withheldFrom(principal);
+    var ids = ByteBuffer.allocate(withheld.size() * KeyId.SIZE);
+    withheld.forEach(key -> key.write(ids));
+    return withheld.isEmpty() ? null : ids.array();
+  }
+
+  /** A destroyed key is withheld too, as its assigned events are not erased. */
+  private static void withhold(KeyId quarantineKey, KeyBatch batch) {
     int entry = batch.indexOf(quarantineKey.hi(), quarantineKey.lo());
-    if (entry >= 0
-        && batch.outcome(entry) == KeyBatch.Outcome.LIVE
-        && !node.access().allows(principal, Grant.QUARANTINE, stream)) {
+    if (entry >= 0) {
       batch.setNotErased(entry);
     }
   }

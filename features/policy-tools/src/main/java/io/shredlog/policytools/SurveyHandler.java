@@ -1,11 +1,16 @@
 package io.shredlog.policytools;
 
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.Words;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.EventPage;
@@ -14,13 +19,18 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.View;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.policytools.PolicyRoutes.SurveyPage;
 import io.shredlog.policytools.PolicyRoutes.SurveyRequest;
 import io.shredlog.policytools.survey.Surveyor;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.FieldPath;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Surveys a page of a partition on a node that holds it, so that no value leaves that node. */
@@ -51,7 +61,61 @@ final class SurveyHandler {
     node.admin()
         .serve(
             PolicyRoutes.SURVEY,
-            (_, request) -> node.metadata().latest().thenCompose(_ -> forward(request)));
+            (principal, request) ->
+                node.metadata()
+                    .latest()
+                    .thenCompose(image -> admit(image, principal, request))
+                    .thenCompose(_ -> forward(request)));
+  }
+
+  /**
+   * A survey shows the values that it takes for types. The caller may aim that at any field, so
+   * unless they are the stream's own types it needs the right to open them, and is recorded.
+   */
+  private CompletableFuture<?> admit(Rows rows, String principal, SurveyRequest request) {
+    StreamInfo stream = StreamInfo.require(rows, request.stream());
+    var paths =
+        new ArrayList<>(
+            request.policy() == null
+                ? request.typePaths()
+                : Policy.parse(request.policy()).compiled().typePaths());
+    paths.remove(FieldPath.SCHEMA);
+    if (stream.policy() != null) {
+      paths.removeAll(Policy.parse(stream.policy()).compiled().typePaths());
+    }
+    if (paths.isEmpty() || request.endOffset() <= request.offset()) {
+      return Futures.done();
+    }
+    if (stream.policy() != null) {
+      require(principal, Grant.OPEN, stream);
+      if (Quarantines.listed(rows).stream().anyMatch(copy -> stream.id().equals(copy.streamId()))) {
+        require(principal, Grant.QUARANTINE, stream);
+      }
+    }
+    var details =
+        new TreeMap<>(
+            Map.of(
+                "stream",
+                stream.name(),
+                "partition",
+                Integer.toString(request.partition()),
+                "offset",
+                Long.toString(request.offset()),
+                "type",
+                paths.toString()));
+    String at = Words.time(node.env().clock().epochMillis());
+    return AuditTrail.record(
+        node,
+        new AuditTrail.Event(
+            node.env().entropy().hex(8), at, principal, "policy survey", details, "asked"));
+  }
+
+  private void require(String principal, Grant grant, StreamInfo stream) {
+    if (!node.access().allows(principal, grant, stream.name())) {
+      throw Refusal.denied(
+          "Taking types from another place than the stream's policy does shows its values, so it needs the stream's %s grant. See `shredlog grant`."
+              .formatted(Words.of(grant)));
+    }
   }
 
   private CompletableFuture<SurveyPage> forward(SurveyRequest request) {

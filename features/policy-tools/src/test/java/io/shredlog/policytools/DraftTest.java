@@ -65,31 +65,64 @@ class DraftTest {
 
   @Test
   void numbersAndDatesOfEventsThatNameNobodyAreDoubted() {
-    assertUnsure(many(200, i -> event(null, "{'type':'call','msisdn':%d}", 447700900000L + i)), "$.msisdn");
-    assertUnsure(many(200, i -> event(null, "{'type':'kunde','geburtstag':'%d-03-10'}", 1900 + i % 99)), "$.geburtstag");
+    assertUnsure(
+        many(200, i -> event(null, "{'type':'call','msisdn':%d}", 447700900000L + i)), "$.msisdn");
+    assertUnsure(
+        many(200, i -> event(null, "{'type':'kunde','geburtstag':'%d-03-10'}", 1900 + i % 99)),
+        "$.geburtstag");
   }
 
   @Test
   void aCodeThatStaysWithAPersonIsTheirs() {
-    List<Event> tests = many(300, i -> event(null, "{'type':'test','patient_id':%d,'hiv_status':'%s'}", i % 100, i % 2 == 0 ? "positive" : "negative"));
+    List<Event> tests =
+        many(
+            300,
+            i ->
+                event(
+                    null,
+                    "{'type':'test','patient_id':%d,'hiv_status':'%s'}",
+                    i % 100,
+                    i % 2 == 0 ? "positive" : "negative"));
 
     assertThat(masked(suggest(tests), tests)).doesNotContain("positive");
   }
 
   @Test
   void anIdOfUnknownMeaningIsDoubtedWhenEachPersonHasOneEvent() {
-    assertUnsure(many(200, i -> event(null, "{'type':'signup','user_id':%d,'government_id':'X%d'}", i, 7 * i)), "$.government_id");
+    assertUnsure(
+        many(
+            200,
+            i -> event(null, "{'type':'signup','user_id':%d,'government_id':'X%d'}", i, 7 * i)),
+        "$.government_id");
   }
 
   @Test
   void aReferrersNameIsNotAPagesName() {
-    assertUnsure(many(200, i -> event(null, "{'type':'order','buyer_id':%d,'seller_id':%d,'referrer_name':'Given%c Family%c'}", i % 50, 500 + i % 7, 'a' + i % 26, 'a' + i % 23)), "$.referrer_name");
+    assertUnsure(
+        many(
+            200,
+            i ->
+                event(
+                    null,
+                    "{'type':'order','buyer_id':%d,'seller_id':%d,'referrer_name':'Given%c Family%c'}",
+                    i % 50,
+                    500 + i % 7,
+                    'a' + i % 26,
+                    'a' + i % 23)),
+        "$.referrer_name");
   }
 
   @Test
   void debeziumsKeyHeadersAndLongBinaryValuesAreUnreadable() {
-    assertUnsure(many(200, i -> event(null, "{'user_id':%d}", i).withHeader("__debezium.oldkey", "{\"email\":\"u" + i + "@example.org\"}")), "header:__debezium.oldkey");
-    assertUnsure(many(200, i -> event(null, "{'user_id':%d,'state':'0x1f8b08%040x'}", i, i)), "$.state");
+    assertUnsure(
+        many(
+            200,
+            i ->
+                event(null, "{'user_id':%d}", i)
+                    .withHeader("__debezium.oldkey", "{\"email\":\"u" + i + "@example.org\"}")),
+        "header:__debezium.oldkey");
+    assertUnsure(
+        many(200, i -> event(null, "{'user_id':%d,'state':'0x1f8b08%040x'}", i, i)), "$.state");
   }
 
   @Test

@@ -103,6 +103,8 @@ public final class CopyHandler {
                             progress.drills().containsKey(request.id())
                                 ? ledger.note(request.id(), new byte[0])
                                 : Futures.done()))
+        // Whoever adds to the copy afterwards must know to list it again.
+        .thenCompose(_ -> metadata.awaitSpread())
         .thenApply(_ -> Nothing.NOTHING);
   }
 

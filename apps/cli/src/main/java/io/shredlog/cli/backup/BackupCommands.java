@@ -129,13 +129,21 @@ public final class BackupCommands {
         var repository = new Repository(store);
         Repository.Stored stored = id == null ? repository.newest() : repository.manifest(id);
         BackupInfo backup = client().call(BackupRoutes.CHECK, stored.claim()).info();
-        backup.requireReadable(backup.revokedStreams().equals(backup.streams()) ? backup.streams() : List.of());
+        backup.requireReadable(
+            backup.revokedStreams().equals(backup.streams()) ? backup.streams() : List.of());
         repository.verify(
             stored.manifest().chunks(), new JobResources(DEFAULT_PARALLEL, this::progress));
-        String but = backup.revokedStreams().isEmpty() ? "" : " but for the revoked " + Text.word(backup.revokedStreams()) + ", which a restore must skip";
+        String but =
+            backup.revokedStreams().isEmpty()
+                ? ""
+                : " but for the revoked "
+                    + Text.word(backup.revokedStreams())
+                    + ", which a restore must skip";
         print(
             backup,
-            () -> "Backup %s is whole%s: %s.".formatted(backup.id(), but, Text.bytes(backup.bytes())));
+            () ->
+                "Backup %s is whole%s: %s."
+                    .formatted(backup.id(), but, Text.bytes(backup.bytes())));
       }
     }
   }

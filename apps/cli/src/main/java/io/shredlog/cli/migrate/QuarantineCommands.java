@@ -110,7 +110,10 @@ final class QuarantineCommands {
       confirmation.require(
           "The event will be lost when any of these people is erased, and nobody else's erasure will wait for it. This can't be undone.");
       var assignment = new QuarantineRoutes.Assignment(stream, partition, offset, ids);
-      print(client().call(QuarantineRoutes.ASSIGN, assignment), () -> "Assigned.");
+      print(
+          client().call(QuarantineRoutes.ASSIGN, assignment),
+          () ->
+              "Assigned. Sealed consumers that keep records must fetch this stream's quarantined ones again.");
     }
   }
 }

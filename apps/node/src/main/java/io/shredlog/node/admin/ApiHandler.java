@@ -1,15 +1,11 @@
 package io.shredlog.node.admin;
 
-import io.shredlog.backup.api.BackupRoutes;
-import java.io.OutputStream;
-import io.shredlog.backup.api.RestoreRoutes;
-import io.shredlog.env.Rpc;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -17,11 +13,13 @@ import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Rpc;
 import io.shredlog.env.Words;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -44,7 +42,8 @@ public final class ApiHandler implements HttpHandler {
       Set.of(StatusRoutes.STATUS, StatusRoutes.ALARMS);
 
   /** These carry what a backup holds, and that came from its node in one message. */
-  private static final Set<Route<?, ?>> LARGE = Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
+  private static final Set<Route<?, ?>> LARGE =
+      Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
 
   private static final int ROOM = 2 * LARGEST_BODY;
 
@@ -139,15 +138,15 @@ public final class ApiHandler implements HttpHandler {
   }
 
   private <Q> Q request(HttpExchange exchange, Route<Q, ?> route) throws IOException {
- Class<Q> type = route.request();
- int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST_BODY;
+    Class<Q> type = route.request();
+    int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST_BODY;
     // The server has already refused a length that isn't a number.
     String declared = exchange.getRequestHeaders().getFirst("Content-Length");
     boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
     long length = chunked ? largest : declared == null ? 0 : Long.parseLong(declared);
     requireSmall(length, largest);
- int needed = (int) Math.min(length, ROOM);
- room.acquireUninterruptibly(needed);
+    int needed = (int) Math.min(length, ROOM);
+    room.acquireUninterruptibly(needed);
     try {
       byte[] body = exchange.getRequestBody().readNBytes((int) length + 1);
       requireSmall(body.length, largest);
@@ -164,7 +163,10 @@ public final class ApiHandler implements HttpHandler {
     return Encoding.CBOR.mediaType.equals(type) ? Encoding.CBOR : Encoding.JSON;
   }
 
-  private static void requireSmall(long length, int largest) { if (length > largest) { throw Refusal.invalid("A request is at most %d MiB. Send it in parts.".formatted(largest >> 20));
+  private static void requireSmall(long length, int largest) {
+    if (length > largest) {
+      throw Refusal.invalid(
+          "A request is at most %d MiB. Send it in parts.".formatted(largest >> 20));
     }
   }
 

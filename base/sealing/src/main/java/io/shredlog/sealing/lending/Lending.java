@@ -32,8 +32,10 @@ public final class Lending {
    *
    * @param dropAll whether they were too many to list, so that the reader must drop every key
    * @param position the reader's position once it has done so
+   * @param withheld the quarantine keys that this reader may not use now, if there are any
    */
-  public record Renewed(boolean granted, byte[] erased, boolean dropAll, long position) {}
+  public record Renewed(
+      boolean granted, byte[] erased, boolean dropAll, long position, byte @Nullable [] withheld) {}
 
   /**
    * Asks for keys.

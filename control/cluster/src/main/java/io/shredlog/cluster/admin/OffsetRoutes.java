@@ -2,7 +2,6 @@ package io.shredlog.cluster.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-
 import io.shredlog.cluster.Grant;
 import io.shredlog.env.Nothing;
 import java.util.List;
@@ -34,7 +33,9 @@ public final class OffsetRoutes {
       int count = 0;
       for (long bytes = 0; count < offsets.size() && bytes < mostBytes; count++) {
         Committed one = offsets.get(count);
-        bytes += BYTES_BESIDE_TEXT + (one.group() + one.stream() + one.metadata()).getBytes(UTF_8).length;
+        bytes +=
+            BYTES_BESIDE_TEXT
+                + (one.group() + one.stream() + one.metadata()).getBytes(UTF_8).length;
       }
       return new Offsets(List.copyOf(offsets.subList(0, count)));
     }

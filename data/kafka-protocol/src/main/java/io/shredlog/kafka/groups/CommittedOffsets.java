@@ -1,18 +1,12 @@
 package io.shredlog.kafka.groups;
 
-import java.util.Comparator;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-
-
 import static io.shredlog.env.Nothing.NOTHING;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
@@ -21,13 +15,16 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Request;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +43,7 @@ import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Committed offsets as the cluster itself reads and writes them: for backups, and for groups that
@@ -71,7 +69,9 @@ public final class CommittedOffsets {
 
   private static final int PAGE_BYTES = 32 << 20;
   private static final Comparator<Committed> ORDER =
-      Comparator.comparing(Committed::group).thenComparing(Committed::stream).thenComparingInt(Committed::partition);
+      Comparator.comparing(Committed::group)
+          .thenComparing(Committed::stream)
+          .thenComparingInt(Committed::partition);
 
   private record After(int shard, @Nullable Committed last) {}
 
@@ -89,7 +89,7 @@ public final class CommittedOffsets {
     this.coordinator = coordinator;
     node.env().rpc().serve(LIST, (_, shard) -> listHere(shard));
     node.env().rpc().serve(LIST_PAGE, (_, after) -> pageHere(after));
- node.env().rpc().serve(SET, (_, offsets) -> setHere(offsets.offsets()));
+    node.env().rpc().serve(SET, (_, offsets) -> setHere(offsets.offsets()));
     node.admin().serve(OffsetRoutes.LIST, (_, _) -> list());
     node.admin().serve(OffsetRoutes.SET, (_, offsets) -> set(offsets.offsets()));
   }
@@ -193,9 +193,7 @@ public final class CommittedOffsets {
 
   private CompletableFuture<Committed[]> list() {
     return Futures.all(
-            IntStream.range(0, node.settings().groupShards())
-                .mapToObj(this::list)
-                .toList())
+            IntStream.range(0, node.settings().groupShards()).mapToObj(this::list).toList())
         .thenApply(
             all -> all.stream().flatMap(s -> s.offsets().stream()).toArray(Committed[]::new));
   }
@@ -209,14 +207,30 @@ public final class CommittedOffsets {
   private CompletableFuture<Offsets> listOn(int shard, List<Committed> found) {
     var after = new After(shard, found.isEmpty() ? null : found.getLast());
     return node.leaders()
-        .call(GroupKind.GROUP_SHARD.group(shard), LIST_PAGE, after, Duration.ofSeconds(10), Duration.ofSeconds(20))
-        .thenCompose(page -> found.addAll(page.offsets()) ? listOn(shard, found) : CompletableFuture.completedFuture(new Offsets(found)));
+        .call(
+            GroupKind.GROUP_SHARD.group(shard),
+            LIST_PAGE,
+            after,
+            Duration.ofSeconds(10),
+            Duration.ofSeconds(20))
+        .thenCompose(
+            page ->
+                found.addAll(page.offsets())
+                    ? listOn(shard, found)
+                    : CompletableFuture.completedFuture(new Offsets(found)));
   }
 
   private CompletableFuture<Offsets> pageHere(After after) {
     Committed last = after.last();
     return listHere(after.shard())
-        .thenApply(all -> Offsets.pageOf(all.offsets().stream().filter(offset -> last == null || ORDER.compare(offset, last) > 0).sorted(ORDER).toList(), PAGE_BYTES));
+        .thenApply(
+            all ->
+                Offsets.pageOf(
+                    all.offsets().stream()
+                        .filter(offset -> last == null || ORDER.compare(offset, last) > 0)
+                        .sorted(ORDER)
+                        .toList(),
+                    PAGE_BYTES));
   }
 
   private CompletableFuture<Offsets> listHere(int shard) {

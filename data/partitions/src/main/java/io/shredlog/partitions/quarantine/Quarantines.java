@@ -4,11 +4,14 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of events that name nobody. No person's erasure reaches what is under one, so it is
@@ -19,6 +22,10 @@ public final class Quarantines {
   public static final String KIND = "quarantine";
 
   private static final String ID_PREFIX = KIND + "-";
+
+  /** The keys, by themselves in hexadecimal, of which some event has been assigned. */
+  private static final Table<String> ASSIGNED_FROM =
+      new Table<>("assigned-quarantines", String.class);
 
   private final Metadata metadata;
   private final Keys keys;
@@ -38,16 +45,23 @@ public final class Quarantines {
     }
   }
 
-  /** Lists the key as a copy. Nothing may be sealed under it until this completes. */
+  /**
+   * Lists the key as a copy. Nothing may be sealed under it until this completes. A write-off
+   * covers only what was there, so it is set aside, where receipts still find it.
+   */
   public CompletableFuture<Void> declare(String streamId, KeyId key) {
     String id = ID_PREFIX + key.hex();
-    if (metadata.image().get(PlaintextCopy.TABLE, id) != null) {
+    if (isOutstanding(metadata.image().get(PlaintextCopy.TABLE, id))) {
       return Futures.done();
     }
     return metadata.update(
         tx -> {
           StreamInfo stream = StreamInfo.withId(tx, streamId);
-          if (stream != null && tx.get(PlaintextCopy.TABLE, id) == null) {
+          PlaintextCopy earlier = tx.get(PlaintextCopy.TABLE, id);
+          if (stream != null && !isOutstanding(earlier)) {
+            if (earlier != null) {
+              setAside(tx, earlier);
+            }
             String description =
                 "events of %s that name nobody, until `shredlog quarantine destroy %<s`"
                     .formatted(stream.name());
@@ -58,6 +72,41 @@ public final class Quarantines {
                     id, KIND, description, stream.name(), streamId, null, null, 0, null));
           }
         });
+  }
+
+  private static boolean isOutstanding(@Nullable PlaintextCopy copy) {
+    return copy != null && copy.writtenOff() == null;
+  }
+
+  private static void setAside(Transaction tx, PlaintextCopy copy) {
+    String prefix = "earlier-" + copy.id() + "-";
+    String id = prefix + (tx.withPrefix(PlaintextCopy.TABLE, prefix).size() + 1);
+    tx.put(
+        PlaintextCopy.TABLE,
+        id,
+        new PlaintextCopy(
+            id,
+            KIND,
+            "earlier " + copy.description(),
+            copy.stream(),
+            copy.streamId(),
+            null,
+            null,
+            0,
+            copy.writtenOff()));
+  }
+
+  /**
+   * Notes that an event under one of these keys is now someone's. A reader's own copy of it does
+   * not say so, and the key is never lent again.
+   */
+  public static void noteAssignment(Transaction tx, List<KeyId> keys) {
+    keys.forEach(key -> tx.put(ASSIGNED_FROM, key.hex(), key.hex()));
+  }
+
+  /** The keys of {@link #noteAssignment}, destroyed or not. */
+  public static List<KeyId> assignedFrom(Rows rows) {
+    return rows.all(ASSIGNED_FROM).stream().map(KeyId::fromHex).toList();
   }
 
   /** Every quarantine key that may have been used, and is not yet known to be destroyed. */

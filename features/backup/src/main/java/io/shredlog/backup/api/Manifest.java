@@ -46,7 +46,16 @@ public record Manifest(
       List<Committed> offsets) {
     /** All that a later backup needs of it. */
     public Outline withoutConsumers() {
-      return new Outline(id, createdAtMillis, clusterId, registryId, epoch, keyShards, streams, List.of(), List.of());
+      return new Outline(
+          id,
+          createdAtMillis,
+          clusterId,
+          registryId,
+          epoch,
+          keyShards,
+          streams,
+          List.of(),
+          List.of());
     }
   }
 
@@ -82,7 +91,9 @@ public record Manifest(
   public Run eventsOf(BackupRoutes.Place place) {
     List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
     List<Run> runs = partitions.get(ids.indexOf(place.stream().info.id()));
-    return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of(), null);
+    return place.partition() < runs.size()
+        ? runs.get(place.partition())
+        : new Run(0, List.of(), null);
   }
 
   /** Every chunk. */

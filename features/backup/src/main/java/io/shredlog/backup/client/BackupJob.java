@@ -68,9 +68,12 @@ public final class BackupJob {
     String id = admin.call(BackupRoutes.NEW_ID, wanted).backup();
     var begin =
         new BackupRoutes.Begin(
-            id, repository.location(), skipStreams, parent == null ? null : parent.outline().withoutConsumers());
- BackupRoutes.Finish finish;
- try {
+            id,
+            repository.location(),
+            skipStreams,
+            parent == null ? null : parent.outline().withoutConsumers());
+    BackupRoutes.Finish finish;
+    try {
       Outline outline = admin.call(BackupRoutes.BEGIN, begin);
       var manifest =
           new Manifest(
@@ -96,7 +99,8 @@ public final class BackupJob {
       if (failure.kind() == Refusal.Kind.CONFLICT) {
         throw abandon(finish.backup(), failure);
       }
-      String advice = " If `shredlog backup list` shows " + finish.backup() + " as incomplete, revoke it.";
+      String advice =
+          " If `shredlog backup list` shows " + finish.backup() + " as incomplete, revoke it.";
       throw new Refusal(failure.kind(), failure.getMessage() + advice, null);
     }
   }
@@ -214,7 +218,11 @@ public final class BackupJob {
 
   private List<Chunk> earlierEvents(Place place, @Nullable String past) {
     Manifest earlier = parent;
-    return earlier != null && place.stream().continued() && past != null && past.equals(earlier.eventsOf(place).past()) ? earlier.eventsOf(place).chunks()
+    return earlier != null
+            && place.stream().continued()
+            && past != null
+            && past.equals(earlier.eventsOf(place).past())
+        ? earlier.eventsOf(place).chunks()
         : List.of();
   }
 

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 public final class RestoreJob {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final int MAX_POLLS = 600;
- private static final int OFFSETS_BYTES = 4 << 20;
+  private static final int OFFSETS_BYTES = 4 << 20;
 
   private final AdminCalls admin;
   private final Repository repository;
@@ -85,7 +85,10 @@ public final class RestoreJob {
       KeyLoader.load(admin, repository, manifest, standing, host);
       SchemaChunks.load(admin, repository, manifest);
       loadEvents(streams);
-      setOffsets(manifest.outline().offsets().stream().filter(offset -> !skipStreams.contains(offset.stream())).toList());
+      setOffsets(
+          manifest.outline().offsets().stream()
+              .filter(offset -> !skipStreams.contains(offset.stream()))
+              .toList());
     }
     // Asked again, since a policy may have been attached during a long load. A drill from an
     // earlier run needs them too, or it would take over with personal fields in the clear.

@@ -14,7 +14,6 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -72,7 +71,9 @@ final class BackupCopies {
           .filter(id -> node.metadata().image().get(PlaintextCopy.TABLE, id) != null)
           .forEach(ids::add);
     }
-    return ids.isEmpty() ? Futures.done() : node.metadata().update(tx -> ids.forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
+    return ids.isEmpty()
+        ? Futures.done()
+        : node.metadata().update(tx -> ids.forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
   }
 
   private static String idOf(Begun backup, Held held) {
@@ -110,12 +111,11 @@ final class BackupCopies {
           continue;
         }
         int newest = RestoredGenerations.shift(rows, stream) + stream.newestGeneration();
-        
+
         var attached = new BackupFact.PolicyAttached(stream.id(), newest, policy);
         if (newest > held.generation() && !catalogue.has(attached)) {
           steps.add(Catalogue.write(ledger, attached));
         }
-        
       }
     }
     return Futures.all(steps).thenAccept(_ -> {});

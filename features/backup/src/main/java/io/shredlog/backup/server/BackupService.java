@@ -24,11 +24,11 @@ public final class BackupService {
     var copies = new BackupCopies(node, keys);
     var chunks = new PartitionCalls(node, keys, partitions, cipher);
     var revoker = new Revoker(node, keys, copies);
- var backups = new Backups(node, keys, cipher, copies, revoker);
+    var backups = new Backups(node, keys, cipher, copies, revoker);
     var drills = new Drills(node, tables);
     var takeover = new Takeover(node, tables, copies, drills);
     copies.start();
- revoker.start();
+    revoker.start();
     new DrillWatch(node, tables.ledger()).start();
     chunks.serve();
 

@@ -1,8 +1,5 @@
 package io.shredlog.backup.server;
 
-import java.time.Duration;
-
-
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest.Outline;
@@ -22,6 +19,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -38,15 +36,15 @@ final class Backups {
 
   private static final Duration SWEEP_WAIT = Duration.ofSeconds(5);
 
- private final NodeContext node;
+  private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
   private final ChunkCipher cipher;
   private final BackupCopies copies;
- private final Revoker revoker;
+  private final Revoker revoker;
 
   Backups(NodeContext node, Keys keys, ChunkCipher cipher, BackupCopies copies, Revoker revoker) {
- this.revoker = revoker;
+    this.revoker = revoker;
     this.node = node;
     this.keys = keys;
     this.ledger = keys.tables().ledger();
@@ -109,14 +107,19 @@ final class Backups {
                 }
               }
             })
-        .thenCompose(_ -> Catalogue.write(ledger, done)).thenCompose(_ -> trySweep())
+        .thenCompose(_ -> Catalogue.write(ledger, done))
+        .thenCompose(_ -> trySweep())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenApply(catalogue -> info(catalogue, finish.backup()));
   }
 
   /** The backup is complete whatever comes of this, and the controller does what is left. */
   private CompletableFuture<Void> trySweep() {
-    return node.env().threads().controlLoop().within(SWEEP_WAIT, revoker.sweep(), "").exceptionally(_ -> null);
+    return node.env()
+        .threads()
+        .controlLoop()
+        .within(SWEEP_WAIT, revoker.sweep(), "")
+        .exceptionally(_ -> null);
   }
 
   CompletableFuture<PlaintextCopy[]> copies() {

@@ -1,8 +1,5 @@
 package io.shredlog.backup.server;
 
-import java.util.Set;
-
-
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupInfo.State;
 import io.shredlog.backup.api.BackupRoutes.Claim;
@@ -19,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +32,7 @@ final class Catalogue {
   private final Set<String> livingSecrets;
 
   private Catalogue(Map<String, byte[]> notes, List<String> livingSecrets) {
- this.livingSecrets = Set.copyOf(livingSecrets);
+    this.livingSecrets = Set.copyOf(livingSecrets);
     notes.forEach(
         (name, bytes) -> facts.put(name, BackupFact.FORMAT.decode("Note " + name, bytes)));
     policies = all(BackupFact.PolicyAttached.class);
@@ -42,7 +40,13 @@ final class Catalogue {
 
   /** The secrets are read last, so every backup that is noted as done had made its own. */
   static CompletableFuture<Catalogue> read(Ledger ledger) {
-    return ledger.notes(BackupFact.BACKUPS).thenCompose(notes -> ledger.livingSecrets(BackupFact.BACKUPS).thenApply(living -> new Catalogue(notes, living)));
+    return ledger
+        .notes(BackupFact.BACKUPS)
+        .thenCompose(
+            notes ->
+                ledger
+                    .livingSecrets(BackupFact.BACKUPS)
+                    .thenApply(living -> new Catalogue(notes, living)));
   }
 
   static CompletableFuture<Void> write(Ledger ledger, BackupFact fact) {
@@ -78,7 +82,8 @@ final class Catalogue {
   /** Whether a stream can't be restored. That is so from the moment its revocation begins. */
   boolean unreadable(Begun backup, Held held) {
     return revoked(backup, held)
-        || (done(backup).isPresent() && !livingSecrets.contains(ChunkCipher.secretName(backup.backup(), held.streamId())));
+        || (done(backup).isPresent()
+            && !livingSecrets.contains(ChunkCipher.secretName(backup.backup(), held.streamId())));
   }
 
   /** Whether the keepers have finished destroying a stream's secret. */

@@ -1,9 +1,6 @@
 package io.shredlog.backup.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.shredlog.env.Sha256;
-import io.shredlog.raft.core.Terms;
-
 
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
@@ -11,6 +8,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -19,6 +17,7 @@ import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
@@ -94,12 +93,17 @@ final class ChunkReader {
   static Bounds boundsOf(Partition partition) {
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
-    String past = "%d %s %s".formatted(
-        Terms.recoveries(partition.replica().status().term()),
-        partition.assignedOffsets(),
-        policy == null ? "" : policy.version() + policy.text());
+    String past =
+        "%d %s %s"
+            .formatted(
+                Terms.recoveries(partition.replica().status().term()),
+                partition.assignedOffsets(),
+                policy == null ? "" : policy.version() + policy.text());
     boolean keepsHeld = state.expiredOffset() > state.startOffset();
-    return new Bounds(state.startOffset(), state.endOffset(), keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)));
+    return new Bounds(
+        state.startOffset(),
+        state.endOffset(),
+        keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)));
   }
 
   static Refusal changed(StreamInfo stream) {

@@ -47,10 +47,7 @@ final class PartitionCalls {
 
   void serve() {
     Rpc rpc = node.env().rpc();
-    rpc.serve(
-        BOUNDS,
-        (_, place) ->
-            leading(place).thenApply(ChunkReader::boundsOf));
+    rpc.serve(BOUNDS, (_, place) -> leading(place).thenApply(ChunkReader::boundsOf));
     rpc.serve(
         READ,
         (_, read) ->

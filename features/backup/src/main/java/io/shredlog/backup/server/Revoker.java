@@ -1,19 +1,17 @@
 package io.shredlog.backup.server;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.shredlog.env.Futures;
-import io.shredlog.keyshards.Keys;
-import io.shredlog.keeper.Ledger;
-import io.shredlog.env.Loop;
+import io.shredlog.backup.server.BackupFact.Begun;
+import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-
-
-import io.shredlog.backup.server.BackupFact.Begun;
-import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keyshards.Keys;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Destroys backups' secrets. A secret is gone once that is committed, but is noted as revoked, and
@@ -58,7 +56,8 @@ final class Revoker {
               for (Begun backup : catalogue.all(Begun.class)) {
                 backup.held().stream()
                     .filter(held -> !catalogue.revoked(backup, held))
-                    .filter(held -> catalogue.unreadable(backup, held) || isNeedless(catalogue, held))
+                    .filter(
+                        held -> catalogue.unreadable(backup, held) || isNeedless(catalogue, held))
                     .forEach(held -> steps.add(revoke(backup, held)));
               }
               return steps.isEmpty()
@@ -93,6 +92,9 @@ final class Revoker {
   private CompletableFuture<Void> revoke(Begun backup, Held held) {
     return ledger
         .destroySecret(ChunkCipher.secretName(backup.backup(), held.streamId()))
-        .thenCompose(_ -> Catalogue.write(ledger, new BackupFact.StreamRevoked(backup.backup(), held.streamId())));
+        .thenCompose(
+            _ ->
+                Catalogue.write(
+                    ledger, new BackupFact.StreamRevoked(backup.backup(), held.streamId())));
   }
 }

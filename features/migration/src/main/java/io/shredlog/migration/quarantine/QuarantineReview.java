@@ -109,8 +109,23 @@ public final class QuarantineReview {
                     + stream.name()
                     + "` first.");
           }
-          return ask(ASSIGN, rows, stream, place, to.ids());
+          return ask(ASSIGN, rows, stream, place, to.ids())
+              .thenCompose(_ -> stopLending(keysOf(rows, stream)));
         });
+  }
+
+  private CompletableFuture<Nothing> stopLending(List<KeyId> quarantineKeys) {
+    return node.metadata()
+        .update(tx -> Quarantines.noteAssignment(tx, quarantineKeys))
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .handle(
+            (_, error) -> {
+              if (error != null) {
+                throw Refusal.timedOut(
+                    "The event is assigned, but the reader library may not know. Run the command again.");
+              }
+              return Nothing.NOTHING;
+            });
   }
 
   private <R> CompletableFuture<R> latest(

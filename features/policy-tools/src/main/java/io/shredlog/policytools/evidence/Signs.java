@@ -115,7 +115,9 @@ public final class Signs {
     List<String> path = field.pathWords().stream().filter(word -> !word.equals("*")).toList();
     int subject = path.size() - (LABELS.contains(field.lastWord()) ? 2 : 1);
     // A referrer is a page, but one with a name is a person.
-    return subject >= 0 && Vocabulary.GOODS.contains(path.get(subject)) && !(path.get(subject).equals("referrer") && field.lastWord().equals("name"));
+    return subject >= 0
+        && Vocabulary.GOODS.contains(path.get(subject))
+        && !(path.get(subject).equals("referrer") && field.lastWord().equals("name"));
   }
 
   /** Whether its name and its values agree that it is a code, an id, a time or an amount. */
@@ -137,13 +139,23 @@ public final class Signs {
         || (isMeasure(field) && noText && shape.scalars() > 0);
   }
 
-  /** Whether it is a code or an id of something that we have no word for, as {@code hiv_status} is. */
+  /**
+   * Whether it is a code or an id of something that we have no word for, as {@code hiv_status} is.
+   */
   public static boolean isCodeOfTheUnknown(Field field) {
     List<String> words = field.words();
     return words.size() > 1
         && (Vocabulary.CODES.contains(field.lastWord()) || Vocabulary.ID.contains(field.lastWord()))
-        && words.subList(0, words.size() - 1).stream().noneMatch(word -> Vocabulary.isPerson(word)
-            || Stream.of(Vocabulary.DEALINGS, Vocabulary.GOODS, Vocabulary.FILLER, Vocabulary.CODES).anyMatch(known -> known.contains(word)));
+        && words.subList(0, words.size() - 1).stream()
+            .noneMatch(
+                word ->
+                    Vocabulary.isPerson(word)
+                        || Stream.of(
+                                Vocabulary.DEALINGS,
+                                Vocabulary.GOODS,
+                                Vocabulary.FILLER,
+                                Vocabulary.CODES)
+                            .anyMatch(known -> known.contains(word)));
   }
 
   public static boolean isMeasure(Field field) {

@@ -18,7 +18,7 @@ enum Doubt {
   GUESSED_OWNER("Nothing shows whose this is, so it is listed under the nearest person"),
   NO_OWNER("Nothing shows which person's this is, so it is not listed"),
   GUESSED_CODE("This is listed as clear by its name alone, and may describe a person"),
- GUESSED_CLEAR("This is listed as clear only because its events name nobody");
+  GUESSED_CLEAR("This is listed as clear only because its events name nobody");
 
   final String text;
 

@@ -86,7 +86,8 @@ final class Envelope {
   /** Whether the field is the format's, and holds nothing of the data. */
   boolean owns(Field field) {
     return (own.contains(field) || blockOf(field).isPresent())
-        && field.shape().count(Trait.EMAIL) == 0 && !(field.step() == Step.HEADER && field.shape().inside() != null)
+        && field.shape().count(Trait.EMAIL) == 0
+        && !(field.step() == Step.HEADER && field.shape().inside() != null)
         && !isStatement(field);
   }
 

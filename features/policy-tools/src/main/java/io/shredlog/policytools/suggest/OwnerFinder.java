@@ -68,7 +68,8 @@ final class OwnerFinder {
     Optional<Person> named = best(near, person -> person.claimTo(field));
     if (isHarmless(field) && named.filter(person -> person.namesake(field) > 0).isEmpty()) {
       return theOnly(near.stream().filter(person -> isAnotherIdOf(person, field)).toList())
-          .map(Verdict::of).orElseGet(() -> asCode(field, near));
+          .map(Verdict::of)
+          .orElseGet(() -> asCode(field, near));
     }
     Optional<Person> owner =
         shownOwner(field).or(() -> named).or(() -> ownerOfItsObject(field)).or(() -> theOnly(near));
@@ -87,7 +88,8 @@ final class OwnerFinder {
     if (steady.size() == 1 && Vocabulary.CODES.contains(field.lastWord())) {
       return Verdict.of(steady.getFirst());
     }
-    boolean untested = !near.isEmpty() && near.stream().allMatch(person -> tie(person, field).isUntested());
+    boolean untested =
+        !near.isEmpty() && near.stream().allMatch(person -> tie(person, field).isUntested());
     return untested ? Verdict.CLEAR.doubted(Doubt.GUESSED_CODE) : Verdict.CLEAR;
   }
 
@@ -255,7 +257,9 @@ final class OwnerFinder {
       return Verdict.undeclared(Doubt.NO_ID);
     }
     // A number may be a phone's, and a date a birthday.
-    boolean empty = field.shape().count(Trait.STRING) + field.shape().count(Trait.NUMBER) == field.shape().count(Trait.PLACEHOLDER);
+    boolean empty =
+        field.shape().count(Trait.STRING) + field.shape().count(Trait.NUMBER)
+            == field.shape().count(Trait.PLACEHOLDER);
     boolean plain = empty || Signs.isChoice(field) || Signs.describesGoods(field);
     return plain && !staysWithAStranger(field)
         ? Verdict.CLEAR

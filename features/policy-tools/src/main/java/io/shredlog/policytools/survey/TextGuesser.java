@@ -29,6 +29,7 @@ final class TextGuesser {
   private static final Pattern NUMBERED = Pattern.compile("\\d.*\\d.*\\d|[-:]\\d");
   private static final Pattern BASE64 = Pattern.compile("[\\w+/\\r\\n-]{16,}+={0,2}");
   private static final Pattern HEX = Pattern.compile("\\p{XDigit}{130,}+");
+
   /** How Avro's and Protobuf's bytes are spelt, when there are more than a UUID has. */
   private static final Pattern BYTES = Pattern.compile("0x\\p{XDigit}{33,}+");
 
@@ -49,8 +50,8 @@ final class TextGuesser {
   /** Made-up ids use base64's letters too, so short text counts only if padded or recognised. */
   private static boolean isEncoded(String text) {
     if (text.startsWith("0x") && BYTES.matcher(text).matches()) {
- return true;
- } else if (text.startsWith("eyJ") || text.startsWith("H4sI")) {
+      return true;
+    } else if (text.startsWith("eyJ") || text.startsWith("H4sI")) {
       return BASE64.matcher(text).matches() || WEB_TOKEN.matcher(text).matches();
     } else if (text.length() < 16 || text.indexOf(' ') >= 0 || !BASE64.matcher(text).matches()) {
       return text.startsWith("<") && text.contains("</");

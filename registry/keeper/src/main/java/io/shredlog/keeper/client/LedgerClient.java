@@ -187,7 +187,8 @@ public final class LedgerClient implements Ledger {
 
   @Override
   public CompletableFuture<List<String>> livingSecrets(String prefix) {
-    return call(LedgerQueries.SECRETS, new LedgerCalls.Named(cluster, prefix)).thenApply(LedgerQueries.Names::names);
+    return call(LedgerQueries.SECRETS, new LedgerCalls.Named(cluster, prefix))
+        .thenApply(LedgerQueries.Names::names);
   }
 
   @Override

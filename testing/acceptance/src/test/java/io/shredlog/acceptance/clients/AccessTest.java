@@ -370,6 +370,23 @@ class AccessTest {
     assertThat(status).contains(" 401 ");
   }
 
+  @Test
+  void aSurveyShowsSealedValuesAsTypesOnlyToThoseWhoMayOpenThem() throws Exception {
+    String body =
+        "{\"stream\":\"orders\",\"partition\":0,\"offset\":0,\"end_offset\":9,\"type\":\"$.name\"}";
+
+    assertThat(http.post(token("no-open"), "/v1/policy/survey", body).statusCode()).isEqualTo(403);
+    assertThat(http.post(token("all"), "/v1/policy/survey", body).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aRestoreMaySendAChunkOfMoreThan32MiB() throws Exception {
+    String padded = "{" + " ".repeat(40 << 20) + "}";
+
+    assertThat(http.postAsAdmin("/v1/restore/events", padded).body()).doesNotContain("at most");
+    assertThat(http.postAsAdmin("/v1/user/list", padded).body()).contains("at most 32 MiB");
+  }
+
   private static String everythingFetchedBy(String user, String topic) throws Exception {
     var text = new StringBuilder();
     for (int node = 0; node < 3; node++) {

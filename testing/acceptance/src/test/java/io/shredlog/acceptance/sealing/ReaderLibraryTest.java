@@ -105,6 +105,33 @@ class ReaderLibraryTest {
   }
 
   @Test
+  void aRecordThatWasAssignedOutOfQuarantineIsWithheldAndNeverCalledErased() throws Exception {
+    var notices = new Shelf(cluster, "notices");
+    shredlog.run(
+        "stream",
+        "create",
+        "notices",
+        "--partitions",
+        1,
+        "--policy",
+        shelf.file("notices.yaml", POLICY));
+    shredlog.run("consumer", "set", "admin", "--stream", "notices", "--reads", "sealed");
+    notices.append(List.of(Event.of(0, "k", "{canary")));
+    List<Event> archive = Shelf.events(notices.read("archive", 1));
+    try (var reader = SealedReader.connect(settings)) {
+      assertThat(reader.openEvents(archive)).allMatch(ReaderLibraryTest::readable);
+
+      shredlog.run(
+          "quarantine", "assign", "notices", "--partition", 0, "--offset", 0, "ada", "--yes");
+      shredlog.run("erase", "ada", "--yes", "--until", "key-destroyed", "--timeout", 30);
+      assertThat(reader.openEvents(archive)).noneMatch(ReaderLibraryTest::readable);
+
+      shredlog.run("quarantine", "destroy", "notices", "--yes");
+      assertThat(reader.openEvents(archive).getFirst().headerText("shredlog-erased")).isNull();
+    }
+  }
+
+  @Test
   void cutOffWithWarmKeysItOpensNobodyOnceTheirKeyIsDestroyed() throws Exception {
     try (var relay = new Relay(settings.admin().getFirst());
         var reader =
