@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.partitions.append.AppendPath;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.holds.DeletionCheck;
@@ -26,12 +27,14 @@ public final class LogService implements Partitions {
   public static final long SEGMENT_BYTES = 32 << 20;
 
   private final Keys keys;
+  private final LedgerEnd ledgerEnd;
   private final Replicas replicas;
   private final AppendPath appends;
   private final FetchPath fetches;
 
   private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producers) {
     this.keys = keys;
+    ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
     replicas = new Replicas(node, keys, segmentBytes, producers);
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, appends::recentAppendNanos);
@@ -69,6 +72,11 @@ public final class LogService implements Partitions {
   @Override
   public ServedEvents servedEvents(Partition partition) {
     return ServedEvents.of(partition, keys);
+  }
+
+  @Override
+  public CompletableFuture<Void> learnOfErasures() {
+    return ledgerEnd.reach();
   }
 
   @Override

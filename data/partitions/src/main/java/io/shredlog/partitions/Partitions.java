@@ -27,6 +27,9 @@ public interface Partitions {
   /** Compares events read from a replica here with those that were sent to it. */
   ServedEvents servedEvents(Partition partition);
 
+  /** Completes once {@link #servedEvents} knows of every erasure that masked an earlier read. */
+  CompletableFuture<Void> learnOfErasures();
+
   /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all
    * are. Missing keys give no events and no error. The future never fails; cancel it to stop

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,9 @@ final class Copier implements ImportTask {
     } catch (OffsetOutOfRangeException e) {
       source.requireUnchanged(row);
       var lost = e.offsetOutOfRangePartitions().entrySet().iterator().next();
+      if (!(e instanceof LogTruncationException)) {
+        source.requireLacking(lost.getKey().partition(), lost.getValue());
+      }
       throw new ImportStopped(
           "The source's partition %d was trimmed or truncated, and no longer has offset %d. Import it into a new stream."
               .formatted(lost.getKey().partition(), lost.getValue()));

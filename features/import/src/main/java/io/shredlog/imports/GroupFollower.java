@@ -12,10 +12,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.common.GroupState;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +36,31 @@ final class GroupFollower implements ImportTask {
    *
    * @param failure why nothing was learnt from the source, if so
    * @param doubts for each group whose position here may not be the source's, why
-   * @param reading the groups that have a position at the source, and members there
+   * @param reading the groups that have a position at the source, and may go on reading there
+   * @param offsets the positions that were read; absent between nodes
    */
-  record Pass(@Nullable String failure, Map<String, String> doubts, List<String> reading) {
+  record Pass(
+      @Nullable String failure,
+      Map<String, String> doubts,
+      List<String> reading,
+      @Nullable List<Committed> offsets) {
     static Pass failed(String why) {
-      return new Pass(why, Map.of(), List.of());
+      return new Pass(why, Map.of(), List.of(), null);
+    }
+
+    /** Counts as reading every group that has events left. A batch job has no members meanwhile. */
+    Pass withUnfinished(List<Long> starts, List<Long> ends) {
+      Map<String, List<Long>> positions = new TreeMap<>();
+      for (Committed at : Objects.requireNonNullElse(offsets, List.<Committed>of())) {
+        positions
+            .computeIfAbsent(at.group(), _ -> new ArrayList<>(starts))
+            .set(at.partition(), at.offset());
+      }
+      positions
+          .values()
+          .removeIf(at -> IntStream.range(0, ends.size()).allMatch(n -> at.get(n) >= ends.get(n)));
+      var all = Stream.concat(reading.stream(), positions.keySet().stream()).distinct().toList();
+      return new Pass(failure, doubts, all, null);
     }
   }
 
@@ -130,7 +153,8 @@ final class GroupFollower implements ImportTask {
     return new Pass(
         null,
         doubts,
-        offsets.stream().map(Committed::group).filter(withMembers::contains).distinct().toList());
+        offsets.stream().map(Committed::group).filter(withMembers::contains).distinct().toList(),
+        offsets);
   }
 
   /** The groups' offsets under the stream's name. One group's refusal doesn't hold up the rest. */
@@ -152,9 +176,10 @@ final class GroupFollower implements ImportTask {
         positions.forEach(
             (partition, at) -> {
               if (at != null) {
+                long offset = row.positionHere(partition.partition(), at.offset());
                 offsets.add(
                     new Committed(
-                        group, row.stream(), partition.partition(), at.offset(), at.metadata()));
+                        group, row.stream(), partition.partition(), offset, at.metadata()));
               }
             });
       } catch (Refusal unanswered) {

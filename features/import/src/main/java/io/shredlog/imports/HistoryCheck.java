@@ -57,6 +57,7 @@ final class HistoryCheck implements AutoCloseable {
     for (CheckProgress checked : checks) {
       if (ends.getOrDefault(source.partition(checked.partition()), Long.MAX_VALUE)
           < checked.through()) {
+        source.requireLacking(checked.partition(), checked.through());
         throw truncated(checked.partition());
       }
     }

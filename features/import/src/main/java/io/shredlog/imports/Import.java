@@ -43,7 +43,8 @@ public record Import(
    *
    * @param allAccepted all do, on the operator's word
    * @param accepted these do, on the operator's word
-   * @param leftBehind these were still reading the source at promotion, so it vouched for none
+   * @param leftBehind these had members or unread events at the source at promotion, so it vouched
+   *     for none
    */
   public record Groups(boolean allAccepted, List<String> accepted, List<String> leftBehind) {
     static final Groups UNTOLD = new Groups(false, List.of(), List.of());
@@ -88,6 +89,11 @@ public record Import(
   public static boolean refusesAppends(Rows rows, String stream) {
     Import row = of(rows, stream);
     return row != null && row.finalOffsets == null;
+  }
+
+  /** A position at the source, as one here. Past the promotion, offsets name other events. */
+  long positionHere(int partition, long offset) {
+    return finalOffsets == null ? offset : Math.min(offset, finalOffsets.get(partition));
   }
 
   /** The id of the source in the list of plaintext copies. */

@@ -23,11 +23,12 @@ import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -154,6 +155,11 @@ final class ImportAdmin {
           "Stream '%s' was not made this way. Delete it, or choose another name."
               .formatted(stream.name()));
     }
+    if (start.policy() != null && !sealsBy(stream, start.policy())) {
+      throw Refusal.conflict(
+          "Stream '%s' is not sealed by that policy. Change it with `shredlog policy apply` or a migration, or delete the stream. To resume as it is, leave out --policy."
+              .formatted(stream.name()));
+    }
     Import following = row.following(stream.id(), address);
     tx.put(Import.TABLE, stream.name(), following);
     String id = following.copyId();
@@ -165,6 +171,12 @@ final class ImportAdmin {
           id,
           PlaintextCopy.of(id, "import-source", description, stream.name()));
     }
+  }
+
+  private static boolean sealsBy(StreamInfo stream, String policy) {
+    return stream.contents() == Contents.SEALED
+        && !stream.migrating()
+        && policy.equals(stream.policy());
   }
 
   private void requireUpgraded() {
@@ -183,7 +195,8 @@ final class ImportAdmin {
       return describe(row, null, row.finalOffsets(), List.of());
     }
     try (var source = credentials.connect(row.source())) {
-      return describe(row, row.stopped(), ends(source, row), notCarried(source, row));
+      List<Long> ends = source.offsets(row.startOffsets().size(), OffsetSpec.latest());
+      return describe(row, row.stopped(), ends, notCarried(source, row));
     } catch (Refusal unreachable) {
       return describe(
           row,
@@ -259,30 +272,15 @@ final class ImportAdmin {
    */
   private Import drain(SourceTopic source, Import row) throws InterruptedException {
     try (var history = new HistoryCheck(source, row)) {
-      List<Long> ends = ends(source, row);
-      long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
-      while (behind(row, ends) > 0 && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(20);
-      }
-      if (behind(row, ends) > 0) {
-        throw Refusal.conflict(
-            "The import is %d offsets behind its source. Let it catch up, and end any open transaction there."
-                .formatted(behind(row, ends)));
-      }
-      Import.Groups groups = positions.settle(row);
+      List<Long> ends = source.ends(row.startOffsets().size());
+      awaitCaughtUp(row, ends);
+      Import.Groups groups = settleGroups(source, row, ends);
       history.require(checks(row));
       source.requireUnchanged(row);
-      if (!ends(source, row).equals(ends)) {
+      if (!source.ends(ends.size()).equals(ends)) {
         throw Refusal.conflict("A producer is still writing to the source. Stop it first.");
       }
-      List<Long> copied = copied(row);
-      for (int partition = 0; partition < ends.size(); partition++) {
-        if (copied.get(partition) > ends.get(partition)) {
-          throw Refusal.conflict(
-              "Partition %d is longer here than at the source, which is being written to or was truncated."
-                  .formatted(partition));
-        }
-      }
+      requireSameEnds(row, ends);
       return row.promotedAt(ends, groups);
     } catch (ImportStopped changed) {
       throw Refusal.conflict(changed.getMessage());
@@ -291,21 +289,59 @@ final class ImportAdmin {
     }
   }
 
-  private static List<Long> ends(SourceTopic source, Import row) {
-    return source.offsets(row.startOffsets().size(), OffsetSpec.latest());
+  private void awaitCaughtUp(Import row, List<Long> ends) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
+    for (long behind; (behind = shortOf(ends, compared(row, copied(row)))) > 0; Thread.sleep(20)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw Refusal.conflict(
+            "The import is %d offsets behind its source. Let it catch up, and end any open transaction there."
+                .formatted(behind));
+      }
+    }
   }
 
-  private long behind(Import row, List<Long> ends) {
-    return checks(row).stream()
-        .mapToLong(c -> Math.max(0, ends.get(c.partition()) - c.through()))
-        .sum();
+  private Import.Groups settleGroups(SourceTopic source, Import row, List<Long> ends) {
+    if (row.groups().allAccepted()) {
+      return positions.settle(row, ends);
+    }
+    Optional<String> before = source.doubtAboutGroups();
+    Import.Groups groups = positions.settle(row, ends);
+    Optional<String> doubt = before.or(source::doubtAboutGroups);
+    if (doubt.isPresent()) {
+      throw Refusal.conflict(
+          "The source may not be listing all of its groups. %s Remove the cause, or run `shredlog stream accept-positions --all`."
+              .formatted(doubt.get()));
+    }
+    return groups;
   }
 
-  private long toCopy(Import row, List<Long> ends) {
-    List<Long> copied = copied(row);
+  /** Only each leader's own word counts: a log may have gone back since it was compared. */
+  private void requireSameEnds(Import row, List<Long> ends) {
+    Map<Integer, Long> here = logEnds(row);
+    for (int partition = 0; partition < ends.size(); partition++) {
+      Long end = here.get(partition);
+      if (end == null || end < ends.get(partition)) {
+        throw Refusal.conflict(
+            "Partition %d has no leader here, or is behind its source. Let it catch up."
+                .formatted(partition));
+      }
+      if (end > ends.get(partition)) {
+        throw Refusal.conflict(
+            "Partition %d is longer here than at the source, which is being written to or was truncated."
+                .formatted(partition));
+      }
+    }
+  }
+
+  private static long shortOf(List<Long> ends, List<Long> reached) {
     return IntStream.range(0, ends.size())
-        .mapToLong(i -> Math.max(0, ends.get(i) - copied.get(i)))
+        .mapToLong(i -> Math.max(0, ends.get(i) - reached.get(i)))
         .sum();
+  }
+
+  /** How far each partition has been compared, of what it has. */
+  private List<Long> compared(Import row, List<Long> copied) {
+    return checks(row).stream().map(c -> Math.min(c.through(), copied.get(c.partition()))).toList();
   }
 
   private List<CheckProgress> checks(Import row) {
@@ -315,15 +351,27 @@ final class ImportAdmin {
         .toList();
   }
 
-  /** Where each partition ends here or, if its leader is silent, how far it has been compared. */
+  /**
+   * Where each partition ends here or, if its leader is silent, how far it has been compared. A log
+   * that has yet to be moved to the source's start counts as one offset short of it.
+   */
   private List<Long> copied(Import row) {
+    List<CheckProgress> checks = checks(row);
+    Map<Integer, Long> here = logEnds(row);
+    return checks.stream()
+        .map(
+            c ->
+                Math.max(
+                    here.getOrDefault(c.partition(), c.through()),
+                    row.startOffsets().get(c.partition()) - 1))
+        .toList();
+  }
+
+  /** The ends of the partitions whose leaders answer. */
+  private Map<Integer, Long> logEnds(Import row) {
     var stats = node.admin().call("import", LogRoutes.STATS, new LogRoutes.OfStream(row.stream()));
-    List<Long> ends = new ArrayList<>(checks(row).stream().map(CheckProgress::through).toList());
-    for (PartitionStats partition : stats.join().partitions()) {
-      ends.set(
-          partition.partition(), Math.max(ends.get(partition.partition()), partition.endOffset()));
-    }
-    return ends;
+    return stats.join().partitions().stream()
+        .collect(Collectors.toMap(PartitionStats::partition, PartitionStats::endOffset, Math::max));
   }
 
   private Status describe(
@@ -334,14 +382,18 @@ final class ImportAdmin {
       checked.events().forEach((type, count) -> events.merge(type, count, Long::sum));
       skipped += checked.skipped();
     }
-    Long behind = ends == null ? null : behind(row, ends);
+    Long behind = null;
+    Long toCopy = null;
     if (row.finalOffsets() != null) {
       // What a lost source left uncompared will stay so.
-      skipped += behind(row, row.finalOffsets());
+      skipped += shortOf(row.finalOffsets(), compared(row, row.finalOffsets()));
       behind = 0L;
+      toCopy = 0L;
+    } else if (ends != null) {
+      List<Long> copied = copied(row);
+      behind = shortOf(ends, compared(row, copied));
+      toCopy = shortOf(ends, copied);
     }
-    Long toCopy =
-        ends == null || Objects.equals(behind, 0L) ? behind : Long.valueOf(toCopy(row, ends));
     State unpromoted = row.stopped() == null ? State.FOLLOWING : State.STOPPED;
     return new Status(
         row.stream(),

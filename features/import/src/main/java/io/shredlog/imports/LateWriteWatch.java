@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 
 /** After promotion, raises an alarm if anyone is still writing to the source. */
 record LateWriteWatch(SourceTopic source, LedPartitions led, List<Long> finalOffsets, Alarms alarms)
@@ -14,10 +15,15 @@ record LateWriteWatch(SourceTopic source, LedPartitions led, List<Long> finalOff
   @Override
   public void step() throws InterruptedException {
     if (led.now().containsKey(0)) {
-      List<Long> ends = source.offsets(finalOffsets.size(), OffsetSpec.latest());
+      // A producer makes a deleted topic again, and then none of its events are here.
+      TopicDescription topic = source.describe();
+      int copied = topic.topicId().toString().equals(led.row().topicId()) ? finalOffsets.size() : 0;
+      List<Long> ends = source.offsets(topic.partitions().size(), OffsetSpec.latest());
       long stranded =
           IntStream.range(0, ends.size())
-              .mapToLong(index -> Math.max(0, ends.get(index) - finalOffsets.get(index)))
+              .mapToLong(
+                  index ->
+                      Math.max(0, ends.get(index) - (index < copied ? finalOffsets.get(index) : 0)))
               .sum();
       if (stranded > 0) {
         String message =

@@ -39,7 +39,8 @@ final class Positions implements GroupGate.Voucher {
   private static final Method<Shard, Pass> SETTLE =
       Method.of("import.settle", Method.Lane.BULK, Shard.class, Pass.class);
 
-  private record Shard(String stream, int number) {}
+  /** The {@code ends} are those of the promotion, and absent before release 0.3.0. */
+  private record Shard(String stream, int number, @Nullable List<Long> ends) {}
 
   private final NodeContext node;
   private final CommittedOffsets book;
@@ -100,7 +101,7 @@ final class Positions implements GroupGate.Voucher {
   }
 
   /** Copies every group's position once more, and refuses if one is in doubt. It blocks. */
-  Import.Groups settle(Import row) {
+  Import.Groups settle(Import row, List<Long> ends) {
     List<Pass> passes =
         Futures.all(
                 IntStream.range(0, node.settings().groupShards())
@@ -110,7 +111,7 @@ final class Positions implements GroupGate.Voucher {
                                 .call(
                                     GroupKind.GROUP_SHARD.group(n),
                                     SETTLE,
-                                    new Shard(row.stream(), n),
+                                    new Shard(row.stream(), n, ends),
                                     PASS_WAIT,
                                     PASS_WAIT))
                     .toList())
@@ -140,6 +141,11 @@ final class Positions implements GroupGate.Voucher {
 
   private CompletableFuture<Pass> settleHere(Shard shard) {
     book.requireLeading(shard.number());
+    Import row = Import.of(node.metadata().image(), shard.stream());
+    if (row == null) {
+      throw Refusal.unavailable("This node has not heard of the import yet. Try again.");
+    }
+    List<Long> ends = Objects.requireNonNullElse(shard.ends(), row.startOffsets());
     // The second pass names the doubtful groups, so that those with members here are written too.
     return pass(shard.stream(), List.of())
         .thenCompose(
@@ -147,6 +153,7 @@ final class Positions implements GroupGate.Voucher {
                 first.doubts().isEmpty()
                     ? completedFuture(first)
                     : pass(shard.stream(), first.doubts().keySet()))
+        .thenApply(pass -> pass.withUnfinished(row.startOffsets(), ends))
         .whenComplete((_, _) -> book.requireLeading(shard.number()));
   }
 

@@ -48,6 +48,9 @@ final class SourceChecker implements ImportTask {
   private final Map<Integer, CheckProgress> progress = new HashMap<>();
   private Map<Integer, Partition> partitions = Map.of();
 
+  /** Where each log ended when the reader was opened. */
+  private final Map<Integer, Long> copiedFirst = new HashMap<>();
+
   /** The partitions whose next events may not follow on from those that were compared. */
   private final Set<Integer> doubted = new HashSet<>();
 
@@ -135,6 +138,8 @@ final class SourceChecker implements ImportTask {
     Map<Integer, Long> points = new HashMap<>();
     partitions.forEach(
         (index, partition) -> {
+          copiedFirst.put(index, partition.state().endOffset());
+          forgetIfLost(partition);
           // Only what was copied may be skipped: the copier must be left to notice a loss.
           long trimmed = Math.min(earliest.get(index), partition.state().endOffset());
           CheckProgress checked =
@@ -146,11 +151,27 @@ final class SourceChecker implements ImportTask {
     return points;
   }
 
+  /** A log that was recovered or restored is copied again, so its comparison starts afresh. */
+  private void forgetIfLost(Partition partition) {
+    int index = partition.id().index();
+    CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
+    if (checked.through()
+        > Math.max(partition.state().endOffset(), row.startOffsets().get(index))) {
+      source.await(partition.replica().confirmLeadership());
+      source.await(metadata.update(tx -> tx.delete(CheckProgress.TABLE, checked.key())));
+    }
+  }
+
   private void check(Run run) {
     Partition partition = Objects.requireNonNull(partitions.get(run.partition()));
     awaitCopied(partition, run.to());
     var view = new View(partition.state().oldestGeneration(), true, true);
-    var comparison = new RunComparison(run, led.partitions().servedEvents(partition));
+    var comparison =
+        new RunComparison(
+            run,
+            copiedFirst.getOrDefault(run.partition(), 0L),
+            led.partitions().servedEvents(partition),
+            () -> source.await(led.partitions().learnOfErasures()));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
       if (partition.state().startOffset() > offset) {

@@ -1,7 +1,5 @@
 package io.shredlog.imports;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -85,27 +84,34 @@ final class SourceReader implements AutoCloseable {
   /** Adds what one poll brings, and says whether that was any events. */
   private boolean gather(Duration wait, List<Run> runs) {
     ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(wait);
-    for (var position : positions.entrySet()) {
-      TopicPartition partition = source.partition(position.getKey());
+    // A partition also moves on past markers, with no events. Looking at all is for now and then.
+    Set<TopicPartition> moved =
+        records.isEmpty() || runs.isEmpty() ? consumer.assignment() : records.partitions();
+    for (TopicPartition partition : moved) {
       long to = consumer.position(partition);
-      if (to > position.getValue()) {
+      long from = Objects.requireNonNull(positions.put(partition.partition(), to));
+      if (to > from) {
         int first = gathered.count();
         var events = records.records(partition);
         encode(events);
         var last = events.isEmpty() ? null : CheckProgress.Mark.of(events.getLast());
-        runs.add(
-            new Run(
-                position.getKey(),
-                position.getValue(),
-                to,
-                gathered,
-                first,
-                gathered.count(),
-                last));
-        position.setValue(to);
+        add(
+            new Run(partition.partition(), from, to, gathered, first, gathered.count(), last),
+            runs);
       }
     }
     return !records.isEmpty();
+  }
+
+  /** Polls are small, so a run takes in those that follow on from it. */
+  private static void add(Run run, List<Run> runs) {
+    if (runs.isEmpty() || runs.getLast().partition != run.partition) {
+      runs.add(run);
+      return;
+    }
+    Run before = runs.removeLast();
+    var last = run.last == null ? before.last : run.last;
+    runs.add(new Run(run.partition, before.from, run.to, run.events, before.first, run.end, last));
   }
 
   private void encode(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
@@ -116,7 +122,7 @@ final class SourceReader implements AutoCloseable {
       Header[] headers = record.headers().toArray();
       body.putVarint(headers.length);
       for (Header header : headers) {
-        put(body, ByteBuffer.wrap(header.key().getBytes(UTF_8)));
+        put(body, HeaderNames.bytesOf(header));
         put(body, header.value() == null ? null : ByteBuffer.wrap(header.value()));
       }
       gathered.endEvent(record.offset(), record.timestamp());

@@ -4,37 +4,46 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A topic of another Kafka cluster, which is only ever read. Calls block. Thread-safe. */
@@ -62,6 +71,11 @@ final class SourceTopic implements AutoCloseable {
           "\\s*org\\.apache\\.kafka\\.common\\.security\\.(plain\\.Plain|scram\\.Scram)LoginModule\\s.*",
           Pattern.DOTALL);
 
+  private static final String OFFSETS_TOPIC = "__consumer_offsets";
+
+  /** A fetch is bounded only while it is compressed, so this is what bounds a poll's memory. */
+  private static final int RECORDS_PER_POLL = 16;
+
   private final Import.Address address;
   private final Map<String, String> settings;
   private final Admin admin;
@@ -82,7 +96,7 @@ final class SourceTopic implements AutoCloseable {
     this.address = address;
     this.settings = settings;
     try {
-      this.admin = Admin.create(settings(Map.of("default.api.timeout.ms", 8000)));
+      this.admin = Admin.create(settings(Map.of()));
     } catch (KafkaException e) {
       // The client's own message can quote a password.
       String suspect =
@@ -116,7 +130,65 @@ final class SourceTopic implements AutoCloseable {
     }
   }
 
-  /** Each partition's offset. The latest is the high watermark, past any open transaction. */
+  /**
+   * Each partition's high watermark. A broker that is cut off from its controller goes on calling
+   * itself the leader, so every replica's broker is asked who leads, and the highest end counts.
+   */
+  List<Long> ends(int partitions) {
+    List<Long> ends = new ArrayList<>(offsets(partitions, OffsetSpec.latest()));
+    Map<Node, List<TopicPartition>> replicas = new HashMap<>();
+    for (TopicPartitionInfo info : describe().partitions()) {
+      if (info.partition() < partitions && info.replicas().size() > 1) {
+        info.replicas().stream()
+            .filter(broker -> !broker.isEmpty())
+            .forEach(
+                broker ->
+                    replicas
+                        .computeIfAbsent(broker, _ -> new ArrayList<>())
+                        .add(partition(info.partition())));
+      }
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var views =
+          replicas.entrySet().stream()
+              .map(held -> threads.submit(() -> endsAccordingTo(held.getKey(), held.getValue())))
+              .toList();
+      for (var view : views) {
+        await(view)
+            .forEach(
+                (of, end) -> ends.set(of.partition(), Math.max(end, ends.get(of.partition()))));
+      }
+    }
+    return ends;
+  }
+
+  private Map<TopicPartition, Long> endsAccordingTo(Node broker, List<TopicPartition> held) {
+    var consumer =
+        consumer(Map.of("bootstrap.servers", Utils.formatAddress(broker.host(), broker.port())));
+    try {
+      consumer.assign(held);
+      return consumer.endOffsets(held);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  /**
+   * Refuses, for now, if one broker's word that a partition lacks an offset is not the source's.
+   */
+  void requireLacking(int partition, long offset) {
+    if (offset <= ends(partition + 1).get(partition)
+        && offset >= offsets(partition + 1, OffsetSpec.earliest()).get(partition)) {
+      throw Refusal.unavailable(
+          "The brokers of %s disagree about partition %d. Check that each reaches its controller."
+              .formatted(address, partition));
+    }
+  }
+
+  /**
+   * Each partition's offset, on one broker's word. The latest is the high watermark, past any open
+   * transaction.
+   */
   List<Long> offsets(int partitions, OffsetSpec which) {
     Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
     IntStream.range(0, partitions).forEach(index -> asked.put(partition(index), which));
@@ -133,9 +205,33 @@ final class SourceTopic implements AutoCloseable {
     return isDenied(found) ? null : await(found);
   }
 
-  /** The consumer groups that the source lets us see. */
+  /** The groups that the source lets us see, but for share groups, which commit no offsets. */
   Collection<GroupListing> groups() {
-    return await(admin.listGroups(ListGroupsOptions.forConsumerGroups()).all());
+    return await(admin.listGroups().all()).stream()
+        .filter(group -> group.type().orElse(null) != GroupType.SHARE)
+        .toList();
+  }
+
+  /** Why {@link #groups} may leave some out, which Kafka does without a word. */
+  Optional<String> doubtAboutGroups() {
+    var options = new DescribeClusterOptions().includeAuthorizedOperations(true);
+    Set<AclOperation> allowed = await(admin.describeCluster(options).authorizedOperations());
+    if (allowed == null || !allowed.contains(AclOperation.DESCRIBE)) {
+      return Optional.of("The import's user lacks Describe on the cluster.");
+    }
+    var topic =
+        Objects.requireNonNull(
+            admin.describeTopics(List.of(OFFSETS_TOPIC)).topicNameValues().get(OFFSETS_TOPIC));
+    if (isDenied(topic)) {
+      return Optional.of("The import's user lacks Describe on the topic " + OFFSETS_TOPIC + ".");
+    }
+    boolean leaderless =
+        !failsWith(topic, UnknownTopicOrPartitionException.class)
+            && await(topic).partitions().stream()
+                .anyMatch(info -> info.leader() == null || info.leader().isEmpty());
+    return leaderless
+        ? Optional.of("A partition of " + OFFSETS_TOPIC + " has no leader.")
+        : Optional.empty();
   }
 
   /**
@@ -153,10 +249,14 @@ final class SourceTopic implements AutoCloseable {
 
   /** Waits for an answer, and says whether the source's ACLs withheld it. */
   boolean isDenied(KafkaFuture<?> answer) {
+    return failsWith(answer, AuthorizationException.class);
+  }
+
+  private boolean failsWith(KafkaFuture<?> answer, Class<? extends Exception> failure) {
     return await(
         answer
             .toCompletionStage()
-            .handle((_, e) -> e != null && Futures.cause(e) instanceof AuthorizationException)
+            .handle((_, e) -> e != null && failure.isInstance(Futures.cause(e)))
             .toCompletableFuture());
   }
 
@@ -168,10 +268,6 @@ final class SourceTopic implements AutoCloseable {
             "read_committed",
             "auto.offset.reset",
             "none",
-            "allow.auto.create.topics",
-            false,
-            "default.api.timeout.ms",
-            8000,
             "fetch.max.bytes",
             2 << 20,
             "fetch.max.wait.ms",
@@ -179,11 +275,15 @@ final class SourceTopic implements AutoCloseable {
             "max.partition.fetch.bytes",
             1 << 20,
             "max.poll.records",
-            2000,
+            RECORDS_PER_POLL,
             "receive.buffer.bytes",
             -1);
+    return consumer(reading);
+  }
+
+  private KafkaConsumer<ByteBuffer, ByteBuffer> consumer(Map<String, ?> more) {
     return new KafkaConsumer<>(
-        settings(reading), new ByteBufferDeserializer(), new ByteBufferDeserializer());
+        settings(more), new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 
   /** A failure of the Kafka client, in words that are safe to show. */
@@ -232,6 +332,8 @@ final class SourceTopic implements AutoCloseable {
     all.put("bootstrap.servers", address.servers());
     all.put("client.id", "shredlog-import");
     all.put("request.timeout.ms", 5000);
+    all.put("default.api.timeout.ms", 8000);
+    all.put("allow.auto.create.topics", false);
     all.put("enable.metrics.push", false);
     all.put("metric.reporters", "");
     all.putAll(more);

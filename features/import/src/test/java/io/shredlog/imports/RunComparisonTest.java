@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.env.Refusal;
 import io.shredlog.partitions.ServedEvents;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -12,6 +13,7 @@ import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RunComparisonTest {
@@ -100,11 +102,37 @@ class RunComparisonTest {
     }
   }
 
+  @Test
+  void anEventThatWasReadBeforeItCouldBeCopiedIsReadAgainAndStopsNothing() {
+    var early =
+        new RunComparison(
+            runOf(0, List.of(ORDER)), 3, new ServedEvents(List::of, _ -> 0), () -> {});
+
+    assertThatThrownBy(early::finish).isInstanceOf(Refusal.class).hasMessageContaining("again");
+  }
+
+  @Test
+  void anErasureThatThisNodeHasYetToHearOfIsNoDifference() {
+    var erasedAt = new AtomicLong();
+    var served = new ServedEvents(() -> List.of(RULES), _ -> erasedAt.get());
+    var behind = new RunComparison(runOf(0, List.of(ORDER)), 10, served, () -> erasedAt.set(1));
+
+    behind.add(EventBatch.of(List.of(MASKED)), _ -> "order");
+
+    assertThat(behind.finish()).isEqualTo(Map.of("order", 1L));
+  }
+
+  private static SourceReader.Run runOf(int partition, List<Event> theirs) {
+    return new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size(), null);
+  }
+
   private static RunComparison against(int partition, List<Event> theirs) {
     return new RunComparison(
-        new SourceReader.Run(partition, 0, 10, EventBatch.of(theirs), 0, theirs.size(), null),
+        runOf(partition, theirs),
+        10,
         new ServedEvents(
-            () -> List.of(RULES), id -> id.equals(HASHER.hash(PersonId.parse("k"))) ? 1 : 0));
+            () -> List.of(RULES), id -> id.equals(HASHER.hash(PersonId.parse("k"))) ? 1 : 0),
+        () -> {});
   }
 
   private void serve(Event event, String type) {

@@ -11,6 +11,7 @@ import io.shredlog.envos.SystemEntropy;
 import io.shredlog.node.Documents;
 import io.shredlog.node.LayoutRules;
 import io.shredlog.node.NodeConfig;
+import io.shredlog.node.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,7 @@ public record ClusterFolder(Path path) {
     if (exists()) {
       throw Refusal.conflict(path + " already holds a cluster. Choose another folder.");
     }
+    requireUnused(machines);
     LayoutRules.check(settings);
     var entropy = new SystemEntropy();
     Secrets secrets = Secrets.random(entropy);
@@ -150,6 +152,20 @@ public record ClusterFolder(Path path) {
     }
     // Written last: it is what shows that the folder is complete.
     clientFiles.writeProfile(authority);
+  }
+
+  /** The profile may have been moved, and the secrets have no other copy. */
+  private void requireUnused(List<Machine> machines) {
+    Stream<Path> data =
+        machines.stream()
+            .map(machine -> configFile(machine.node().name()).resolveSibling(machine.data()))
+            .map(folder -> folder.normalize().resolve(Server.STARTED))
+            .filter(file -> file.startsWith(path));
+    if (Stream.concat(Stream.of(path.resolve(SECRETS)), data).anyMatch(Files::exists)) {
+      throw Refusal.conflict(
+          "%s already holds a cluster's secrets or data, but no %s. Put that back, or choose another folder. If it was never set up completely, delete the folder."
+              .formatted(path, Profile.FILE_NAME));
+    }
   }
 
   void writeNode(Founding founding, Machine machine, List<NodeInfo> peers) throws IOException {

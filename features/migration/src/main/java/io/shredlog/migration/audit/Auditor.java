@@ -8,6 +8,7 @@ import io.shredlog.env.Pool;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Opened;
 import io.shredlog.migration.api.TypeTally;

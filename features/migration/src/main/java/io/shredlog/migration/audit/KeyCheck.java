@@ -10,6 +10,7 @@ import io.shredlog.env.Workers;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keyshards.KeyProof;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.History;

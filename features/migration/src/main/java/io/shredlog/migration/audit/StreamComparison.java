@@ -2,6 +2,7 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.env.Env;
 import io.shredlog.env.Repeat;
+import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.migration.api.Mismatch.Cause;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Policy;

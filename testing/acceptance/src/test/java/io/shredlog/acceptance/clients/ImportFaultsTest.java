@@ -1,8 +1,11 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Time;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -100,10 +104,11 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
-  void afterPromotionOnlyAGroupThatWasStillAtTheSourceWaitsForIt() throws Exception {
+  void afterPromotionOnlyAGroupThatHadNotFinishedAtTheSourceWaitsForIt() throws Exception {
     TopicPartition partition = create("left", 1);
     write(kafka.account("w"), "left", 0, 100);
-    commitAtSource("stopped", partition, 70);
+    commitAtSource("stopped", partition, 100);
+    commitAtSource("nightly", partition, 70);
     importTopic("left");
     try (var straggler = kafka.account("straggler").consumer("max.poll.records=10")) {
       straggler.subscribe(List.of("left"));
@@ -113,14 +118,18 @@ class ImportFaultsTest extends Importing {
     }
     source.deleteTopics(List.of("left")).all().get();
 
-    assertThat(committedHere("stopped", partition)).isEqualTo(70);
-    try (var consumer = Account.on(cluster, "straggler").consumer()) {
+    assertThat(committedHere("stopped", partition)).isEqualTo(100);
+    try (var consumer = Account.on(cluster, "straggler").consumer();
+        var nightly = Account.on(cluster, "nightly").consumer()) {
       consumer.subscribe(List.of("left"));
+      nightly.assign(List.of(partition));
       assertThat(consumer.poll(A_WHILE)).isEmpty();
+      assertThat(nightly.poll(A_WHILE)).isEmpty();
 
       shredlog.run("stream", "accept-positions", "left", "--all", "--yes");
 
       assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(10);
+      assertThat(Polls.records(nightly, 1).getFirst().offset()).isEqualTo(70);
     }
   }
 
@@ -337,6 +346,83 @@ class ImportFaultsTest extends Importing {
     try (var admin = Account.on(cluster, "admin").admin()) {
       return admin.describeConfigs(List.of(topic)).all().get().get(topic);
     }
+  }
+
+  @Test
+  void promotionIsRefusedWhileTheSourceMayBeHidingGroups() throws Exception {
+    TopicPartition partition = create("overlooked", 1);
+    write(kafka.account("w"), "overlooked", 0, 100);
+    commitAtSource("payouts", partition, 60);
+    deny(ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
+    deny(ResourceType.GROUP, "payouts", AclOperation.DESCRIBE);
+    importAsUser("overlooked");
+    awaitCaughtUp("overlooked");
+
+    assertThat(shredlog.attempt("stream", "promote", "overlooked", "--yes").text())
+        .contains("Describe on the cluster");
+
+    shredlog.run("stream", "accept-positions", "overlooked", "--all", "--yes");
+    shredlog.run("stream", "promote", "overlooked", "--yes");
+  }
+
+  @Test
+  void aPositionAmongEventsThatOnlyTheSourceHasSkipsNoneOfOurs() throws Exception {
+    TopicPartition partition = create("forked", 1);
+    write(kafka.account("w"), "forked", 0, 100);
+    importTopic("forked");
+    shredlog.run("stream", "promote", "forked", "--yes");
+    write(Account.on(cluster, "w"), "forked", 0, 50);
+
+    write(kafka.account("w"), "forked", 0, 30);
+    commitAtSource("billing", partition, 130);
+
+    assertThat(committedHere("billing", partition)).isEqualTo(100);
+  }
+
+  @Test
+  void eventsInATopicThatWasMadeAgainAfterPromotionRaiseTheAlarm() throws Exception {
+    create("revived", 1);
+    write(kafka.account("w"), "revived", 0, 100);
+    importTopic("revived");
+    shredlog.run("stream", "promote", "revived", "--yes");
+
+    source.deleteTopics(List.of("revived")).all().get();
+    create("revived", 1);
+    write(kafka.account("w"), "revived", 0, 30);
+
+    assertThat(awaitAlarm("revived", "source-written")).contains("grown");
+  }
+
+  @Test
+  void runningAnImportAgainWithAnotherPolicyIsRefused() throws Exception {
+    create("corrected", 1);
+    importTopic("corrected", "--policy", policy);
+    String text = Files.readString(policy) + "unattributed: quarantine\n";
+    Path other = Files.writeString(cluster.scratch().resolve("corrected.yaml"), text);
+
+    assertThatThrownBy(() -> importTopic("corrected", "--policy", other))
+        .hasMessageContaining("policy apply");
+    importTopic("corrected", "--policy", policy);
+  }
+
+  @Test
+  void anEmptiedPartitionIsNotPromotedBeforeItsLogStartsWhereTheSourcesDoes() throws Exception {
+    TopicPartition partition = create("emptied", 1);
+    write(kafka.account("w"), "emptied", 0, 100);
+    source.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(100))).all().get();
+    Server.killTogether(cluster.keepers());
+    try {
+      Time.sleep(Duration.ofSeconds(6));
+      importTopic("emptied");
+
+      assertThat(shredlog.attempt("stream", "promote", "emptied", "--yes").text())
+          .contains("behind");
+    } finally {
+      cluster.restart();
+    }
+    awaitCaughtUp("emptied");
+    shredlog.run("stream", "promote", "emptied", "--yes");
+    assertThat(write(Account.on(cluster, "w"), "emptied", 0, 1)).isEqualTo(100);
   }
 
   private static String importAsUser(String topic) {

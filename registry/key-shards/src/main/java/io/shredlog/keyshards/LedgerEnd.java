@@ -1,10 +1,9 @@
-package io.shredlog.migration.audit;
+package io.shredlog.keyshards;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keyshards.Keys;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,7 +25,7 @@ public final class LedgerEnd {
   }
 
   /** Completes once this node has every tombstone that anyone had before the call. */
-  CompletableFuture<Void> reach() {
+  public CompletableFuture<Void> reach() {
     return ledger
         .progress()
         .thenCompose(

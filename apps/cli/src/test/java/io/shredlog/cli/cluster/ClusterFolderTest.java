@@ -1,0 +1,45 @@
+package io.shredlog.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.node.Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFolderTest {
+  @TempDir Path path;
+
+  @Test
+  void aFolderWhoseProfileWasMovedKeepsItsSecrets() throws IOException {
+    ClusterFolder folder = found();
+    String secrets = Files.readString(path.resolve("cluster.yaml"));
+    Files.delete(folder.profileFile());
+
+    assertThatThrownBy(this::found).hasMessageContaining("already holds");
+    assertThat(path.resolve("cluster.yaml")).hasContent(secrets);
+  }
+
+  @Test
+  void anotherClustersDataIsNotGivenNewSettings() throws IOException {
+    Files.createFile(Files.createDirectory(path.resolve("node-2")).resolve(Server.STARTED));
+
+    assertThatThrownBy(this::found).hasMessageContaining("already holds");
+  }
+
+  private ClusterFolder found() throws IOException {
+    ClusterSettings settings = ClusterSettings.local("test", 3, 4, 9092, false);
+    var folder = new ClusterFolder(path);
+    folder.found(
+        settings,
+        settings.founders().stream()
+            .map(node -> new ClusterFolder.Machine(node, "../" + node.name(), 0, 1))
+            .toList(),
+        null);
+    return folder;
+  }
+}

@@ -1,0 +1,240 @@
+package io.shredlog.imports;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.env.Refusal;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListGroupsRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an import makes of a source of two brokers, each of which says that it leads. */
+class SourceTopicTest {
+  private static final Uuid TOPIC = new Uuid(7, 7);
+
+  private final List<MockBroker> brokers;
+  private final Import row;
+  private SourceTopic source;
+  private volatile int offsetsLeader = 0;
+  private volatile int clusterRights = 1 << AclOperation.DESCRIBE.code();
+
+  SourceTopicTest() throws IOException {
+    brokers = List.of(new MockBroker(), new MockBroker());
+    var address = new Import.Address("127.0.0.1:" + brokers.getFirst().port(), "orders", null);
+    row =
+        new Import(
+            "orders",
+            "ab",
+            0,
+            address,
+            TOPIC.toString(),
+            List.of(0L),
+            null,
+            false,
+            null,
+            Import.Groups.UNTOLD);
+  }
+
+  @BeforeEach
+  void start() {
+    lead(0, 1000);
+    lead(1, 1500);
+    source = new SourceTopic(row.source(), Map.of());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    source.close();
+    for (MockBroker broker : brokers) {
+      broker.close();
+    }
+  }
+
+  @Test
+  void theEndIsNotTakenFromADeposedLeader() {
+    for (int look = 0; look < 8; look++) {
+      try (var afresh = new SourceTopic(row.source(), Map.of())) {
+        assertThat(afresh.ends(1)).containsExactly(1500L);
+      }
+    }
+  }
+
+  @Test
+  void aDeposedLeaderDoesNotStopTheImportButALossDoes() {
+    try (var history = new HistoryCheck(source, row)) {
+      assertThatThrownBy(() -> history.require(comparedThrough(1500)))
+          .isInstanceOf(Refusal.class)
+          .hasMessageContaining("disagree");
+      assertThatThrownBy(() -> history.require(comparedThrough(1501)))
+          .isInstanceOf(ImportStopped.class);
+    }
+  }
+
+  @Test
+  void groupsOfKafkaStreamsAreListedAndShareGroupsAreNot() {
+    assertThat(source.groups())
+        .extracting(GroupListing::groupId)
+        .containsExactlyInAnyOrder("classic", "consumer", "streams");
+  }
+
+  @Test
+  void theListOfGroupsIsDoubtedWithoutEveryCoordinatorOrTheRightToSeeAll() {
+    assertThat(source.doubtAboutGroups()).isEmpty();
+    offsetsLeader = -1;
+    assertThat(source.doubtAboutGroups().orElseThrow()).contains("has no leader");
+    clusterRights = 0;
+    assertThat(source.doubtAboutGroups().orElseThrow()).contains("Describe on the cluster");
+  }
+
+  @Test
+  void largeEventsThatCompressWellAreReadAFewAtATime() {
+    var large = new SimpleRecord(new byte[500_000]);
+    var events = IntStream.range(0, 200).mapToObj(_ -> large).toArray(SimpleRecord[]::new);
+
+    assertThat(firstRun(MemoryRecords.withRecords(Compression.gzip().build(), events)).to())
+        .isLessThanOrEqualTo(32);
+  }
+
+  @Test
+  void smallEventsAreReadAsOneRun() {
+    var events =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> new SimpleRecord(new byte[5]))
+            .toArray(SimpleRecord[]::new);
+
+    SourceReader.Run run = firstRun(MemoryRecords.withRecords(Compression.NONE, events));
+
+    assertThat(List.of(run.from(), run.to(), (long) run.end(), run.last().offset()))
+        .containsExactly(0L, 200L, 200L, 199L);
+  }
+
+  @Test
+  void aHeaderNameThatIsNotUtf8KeepsItsBytes() {
+    ByteBuffer name = ByteBuffer.wrap("caf\u00e9".getBytes(ISO_8859_1));
+
+    assertThat(HeaderNames.bytesOf(new RecordHeader(name.duplicate(), null))).isEqualTo(name);
+  }
+
+  private SourceReader.Run firstRun(MemoryRecords records) {
+    var partition =
+        new PartitionData().setHighWatermark(200).setLastStableOffset(200).setRecords(records);
+    var topic = new FetchableTopicResponse().setTopic("orders").setPartitions(List.of(partition));
+    brokers.forEach(
+        broker ->
+            broker.answers.put(
+                ApiKeys.FETCH, _ -> new FetchResponseData().setResponses(List.of(topic))));
+    try (var reader = new SourceReader(source, row, Map.of(0, 0L))) {
+      List<SourceReader.Run> runs = List.of();
+      for (int poll = 0; poll < 300 && runs.isEmpty(); poll++) {
+        runs = reader.poll();
+      }
+      return runs.getFirst();
+    }
+  }
+
+  private static List<CheckProgress> comparedThrough(long end) {
+    return List.of(
+        new CheckProgress("ab", 0, end, Map.of(), 0, new CheckProgress.Mark(end - 1, 1, 0)));
+  }
+
+  private void lead(int id, long end) {
+    var answers = brokers.get(id).answers;
+    answers.put(ApiKeys.METADATA, request -> metadata(id, (MetadataRequest) request));
+    answers.put(
+        ApiKeys.LIST_OFFSETS,
+        request -> {
+          long time =
+              ((ListOffsetsRequest) request)
+                  .topics()
+                  .getFirst()
+                  .partitions()
+                  .getFirst()
+                  .timestamp();
+          long offset = time == ListOffsetsRequest.EARLIEST_TIMESTAMP ? 0 : end;
+          return new ListOffsetsResponseData()
+              .setTopics(
+                  List.of(
+                      ListOffsetsResponse.singletonListOffsetsTopicResponse(
+                          new TopicPartition("orders", 0), Errors.NONE, -1, offset, id)));
+        });
+    answers.put(
+        ApiKeys.LIST_GROUPS, request -> groups(((ListGroupsRequest) request).data().typesFilter()));
+  }
+
+  private static ListGroupsResponseData groups(List<String> types) {
+    var data = new ListGroupsResponseData();
+    for (String type : List.of("classic", "consumer", "streams", "share")) {
+      if (types.isEmpty() || types.stream().anyMatch(type::equalsIgnoreCase)) {
+        String protocol = type.equals("classic") ? "consumer" : type;
+        data.groups()
+            .add(
+                new ListedGroup()
+                    .setGroupId(type)
+                    .setGroupType(type)
+                    .setProtocolType(protocol)
+                    .setGroupState("Empty"));
+      }
+    }
+    return data;
+  }
+
+  private MetadataResponseData metadata(int leader, MetadataRequest request) {
+    var data =
+        new MetadataResponseData()
+            .setClusterId("mock")
+            .setClusterAuthorizedOperations(clusterRights);
+    for (int id = 0; id < brokers.size(); id++) {
+      data.brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(id)
+                  .setHost("127.0.0.1")
+                  .setPort(brokers.get(id).port()));
+    }
+    for (String name : request.isAllTopics() ? List.<String>of() : request.topics()) {
+      var partition =
+          new MetadataResponsePartition()
+              .setLeaderId(name.equals("orders") ? leader : offsetsLeader)
+              .setLeaderEpoch(leader)
+              .setReplicaNodes(List.of(0, 1))
+              .setIsrNodes(List.of(0, 1));
+      data.topics()
+          .add(
+              new MetadataResponseTopic()
+                  .setName(name)
+                  .setTopicId(TOPIC)
+                  .setPartitions(List.of(partition)));
+    }
+    return data;
+  }
+}
