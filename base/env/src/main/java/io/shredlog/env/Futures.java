@@ -32,6 +32,15 @@ public final class Futures {
         });
   }
 
+  /** A step after a commit. Whatever stops it, the caller must not hear that nothing was done. */
+  public static <T> CompletableFuture<T> afterCommit(CompletableFuture<T> step) {
+    return step.exceptionally(
+        error -> {
+          throw Refusal.timedOut(
+              "The change is made, but not confirmed. " + Refusal.of(error).getMessage());
+        });
+  }
+
   /** The exception inside a future's wrappers. */
   public static Throwable cause(Throwable error) {
     Throwable inner = error.getCause();

@@ -26,6 +26,11 @@ public record KeyId(long hi, long lo) implements Comparable<KeyId> {
     return (lo & CASE_BLIND) != 0;
   }
 
+  /** For a case-blind id, the exact id of the spelling that it was hashed from. */
+  public KeyId exact() {
+    return new KeyId(hi, lo & ~CASE_BLIND);
+  }
+
   public void write(ByteBuffer to) {
     to.putLong(hi).putLong(lo);
   }

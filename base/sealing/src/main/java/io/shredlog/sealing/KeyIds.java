@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.Arrays;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
@@ -41,6 +42,10 @@ public record KeyIds(@JsonValue long[] packed) {
 
   public List<KeyId> toList() {
     return IntStream.range(0, size()).mapToObj(this::get).toList();
+  }
+
+  public KeyIds slice(int from, int to) {
+    return new KeyIds(Arrays.copyOfRange(packed, 2 * from, 2 * to));
   }
 
   /** Those at some indexes, in that order. */

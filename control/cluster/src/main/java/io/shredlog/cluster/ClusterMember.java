@@ -229,6 +229,7 @@ public final class ClusterMember {
             leaders,
             health,
             fitness,
+            new AgreedTime(env, metadata, health),
             access,
             streams,
             new ConsumerRouter(loop, metadata, health, access, settings.secure()),

@@ -23,6 +23,7 @@ public record NodeContext(
     Leaders leaders,
     Alarms alarms,
     FitnessWatch fitness,
+    AgreedTime time,
     Access access,
     Streams streams,
     Consumers consumers,

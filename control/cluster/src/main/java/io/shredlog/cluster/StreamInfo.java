@@ -106,6 +106,15 @@ public record StreamInfo(
         .orElseGet(() -> new Origin(0, foundingPolicy == null ? 0 : 1, foundingPolicy));
   }
 
+  /** Whether it has a limit of retention. */
+  public boolean expires() {
+    return retentionMillis > 0 || retentionBytes > 0;
+  }
+
+  public boolean mayHoldPersonalData() {
+    return contents != Contents.NO_PERSONAL_DATA || policy != null;
+  }
+
   public boolean migrating() {
     return newestGeneration > oldestGeneration;
   }

@@ -42,7 +42,8 @@ public interface Streams {
    *
    * @param partitions how many it is to have in all
    * @param topicSettings settings of Kafka's to set; an empty value removes one
-   * @param overrideHolds the operator's word that events of unknown people are under no legal hold
+   * @param overrideHolds the operator's word that events of unknown people are under no legal hold.
+   *     Retention goes by it until the next hold is placed.
    */
   record Alteration(
       String name,
@@ -75,7 +76,8 @@ public interface Streams {
   /** Is asked before any of a stream's events may go unread, and refuses if they must stay. */
   @FunctionalInterface
   interface DeletionGuard {
-    CompletableFuture<Void> check(StreamInfo stream, boolean overrideHolds);
+    /** Gives whether it had to look at the events, so that further ones would matter too. */
+    CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds);
   }
 
   /** Sets the guard. A node does so before it serves anyone. */

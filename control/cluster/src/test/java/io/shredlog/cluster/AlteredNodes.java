@@ -40,6 +40,7 @@ public final class AlteredNodes {
         node.leaders(),
         node.alarms(),
         node.fitness(),
+        node.time(),
         node.access(),
         node.streams(),
         router,

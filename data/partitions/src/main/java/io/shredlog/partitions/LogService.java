@@ -53,8 +53,8 @@ public final class LogService implements Partitions {
       long segmentBytes,
       ProducerBudget producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
-    new HoldSearch(node, service).serve();
-    var deletionCheck = new DeletionCheck(node);
+    new HoldSearch(node, service, service.replicas.holds).serve();
+    var deletionCheck = new DeletionCheck(node, service.replicas.holds);
     node.streams().guardDeletion(deletionCheck);
     new EventDeletion(node, service, deletionCheck).serve();
     service.replicas.start(histories, service.fetches::changed);

@@ -22,6 +22,9 @@ public interface PartitionCommands {
    */
   CompletableFuture<Long> dropBefore(long offset);
 
+  /** Completes once every batch that has been given offsets is applied here. */
+  CompletableFuture<Void> settle();
+
   /** Gives the bytes to {@link PartitionHistory#apply} on every replica, in log order. */
   CompletableFuture<Void> note(byte[] note);
 

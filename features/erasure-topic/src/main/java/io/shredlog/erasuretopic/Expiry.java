@@ -1,5 +1,6 @@
 package io.shredlog.erasuretopic;
 
+import java.util.OptionalLong;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -43,11 +44,12 @@ final class Expiry {
   /** One call runs at a time. */
   CompletableFuture<Void> checkIfDue() {
     long nanos = node.env().clock().nanos();
-    if (nanos - checkAtNanos < 0) {
+    OptionalLong agreed = node.time().reached();
+    if (nanos - checkAtNanos < 0 || agreed.isEmpty()) {
       return Futures.done();
     }
     checkAtNanos = nanos + CHECK_EVERY.toNanos();
-    Instant now = Instant.ofEpochMilli(node.env().clock().epochMillis());
+    Instant now = Instant.ofEpochMilli(agreed.getAsLong());
     CompletableFuture<Void> scan = scan(now.plus(WARNING));
     return CompletableFuture.allOf(
         scan.thenCompose(_ -> warn()), scan.thenCompose(_ -> expire(now)));

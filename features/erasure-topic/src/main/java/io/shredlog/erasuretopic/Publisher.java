@@ -1,5 +1,7 @@
 package io.shredlog.erasuretopic;
 
+import io.shredlog.keeper.ledger.Command.Spelling;
+import java.util.ArrayList;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -59,7 +61,7 @@ final class Publisher {
   /** Publishes some of the tombstones after a position, if there are any. */
   CompletableFuture<Void> publishAfter(long position) {
     return ledger
-        .call(LedgerQueries.STORIES, new LedgerQueries.After(position, RUNS_AT_ONCE, true))
+        .call(LedgerQueries.STORIES, new LedgerQueries.After(position, RUNS_AT_ONCE, true, true))
         .thenCompose(
             reply ->
                 reply.stories().isEmpty()
@@ -70,13 +72,37 @@ final class Publisher {
   private CompletableFuture<Page> open(List<Story> stories) {
     var runs = new TreeMap<Long, Run>();
     stories.forEach(story -> runs.put(story.run().through(), story.run()));
-    return Futures.all(
-            runs.values().stream()
-                .flatMap(run -> Stream.ofNullable(run.context().notice()))
-                .map(notices::read)
-                .toList())
+    var lists = new ArrayList<CompletableFuture<List<String>>>();
+    List<Run> all = List.copyOf(runs.values());
+    for (int first = 0, end = 1; first < all.size(); first = end++) {
+      while (end < all.size() && all.get(end).sharesNoticeWith(all.get(first))) {
+        end++;
+      }
+      lists.add(idsOf(all.subList(first, end)));
+    }
+    return Futures.all(lists)
         .thenCombineAsync(
             people.hasher(), (ids, hasher) -> new Page(runs, index(ids, hasher)), workers);
+  }
+
+  /** The ids of runs that share a notice. */
+  private CompletableFuture<List<String>> idsOf(List<Run> runs) {
+    Notice notice = runs.getFirst().context().notice();
+    if (notice == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Spelling> spellings =
+        runs.stream()
+            .flatMap(run -> Stream.ofNullable(run.context().spellings()))
+            .flatMap(List::stream)
+            .toList();
+    return notices
+        .read(notice)
+        .thenCompose(
+            ids ->
+                notices
+                    .read(spellings, ids)
+                    .thenApply(kept -> Stream.concat(ids.stream(), kept.stream()).toList()));
   }
 
   private static Map<KeyId, String> index(List<List<String>> lists, PersonHasher hasher) {
@@ -120,9 +146,8 @@ final class Publisher {
       Run run = Objects.requireNonNull(page.runs.ceilingEntry(position)).getValue();
       Notice notice = run.context().notice();
       var key = new KeyId(tombstones.hi(i), tombstones.lo(i));
-      // Erasing someone again may add only case-blind ids, and a commit must be able to reach them.
-      boolean endsRun = position == run.through() && page.ids.containsKey(key);
-      if (notice != null && (!key.caseBlind() || endsRun)) {
+      // A run may have only case-blind ids, and a commit must be able to reach its end.
+      if (notice != null && (!key.caseBlind() || position == run.through())) {
         events.add(Topic.eventOf(position, page.ids.get(key), run, notice.secret()));
       }
     }

@@ -1,5 +1,16 @@
 package io.shredlog.migration;
 
+import io.shredlog.env.Futures;
+import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import io.shredlog.env.Refusal;
+import io.shredlog.sealing.KeyIds;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.partitions.holds.DeletionCheck;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.Alarm;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -217,7 +228,7 @@ class HoldsTest {
     var quayside = new Quayside(5, 1);
     quayside.append(0, Orders.history(0, 100, 50));
     retainForASecond(quayside);
-    assertEquals(List.of(STREAM), hold(quayside, 999, "OTHER").stillExpiring());
+    assertEquals(List.of(STREAM), hold(quayside, 999, "OTHER").retentionSuspended());
     quayside.readers(Orders.POLICY);
     quayside.append(0, Orders.history(0, 100, 50));
     hold(quayside, 7, "CASE-7");
@@ -248,6 +259,148 @@ class HoldsTest {
     assertTrue(exists(quayside));
     quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
     assertFalse(exists(quayside));
+  }
+
+  @Test
+  void retentionWithNoPolicyWaitsForEveryHoldButThoseThatAreOverridden() {
+    var quayside = new Quayside(8, 1);
+    retainForASecond(quayside);
+    hold(quayside, 999, "CASE-1");
+    List<Event> events = quayside.append(0, Orders.history(0, 100, 50));
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertEquals(events, quayside.read("app", 0, 0));
+    assertTrue(alarms(quayside).contains("retention-held"));
+
+    quayside.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, null, true));
+    quayside.eventually("they expire", PATIENCE, () -> state(quayside).startOffset() == 100);
+
+    hold(quayside, 998, "CASE-1");
+    quayside.append(0, Orders.history(100, 100, 50));
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertEquals(100, state(quayside).startOffset());
+  }
+
+  @Test
+  void eventsThatNameNobodyOutliveRetentionWhileAnyoneIsHeld() {
+    var quayside = quarantining(9);
+    hold(quayside, 999, "CASE-1");
+    quayside.append(0, Orders.history(0, 100, 50));
+    List<Event> nameless = quayside.append(0, List.of(Orders.event(100, "junk")));
+    quayside.append(0, Orders.history(101, 100, 50));
+    retainForASecond(quayside);
+
+    awaitOnly(quayside, nameless);
+    assertTrue(alarms(quayside).contains("retention-held"));
+
+    release(quayside, 999);
+    awaitOnly(quayside, List.of());
+  }
+
+  @Test
+  void aSearchIsNotTrustedAfterAnEventIsAssigned() {
+    var quayside = quarantining(10);
+    quayside.append(0, List.of(Orders.event(0, "junk")));
+    hold(quayside, 7, "CASE-7");
+    quayside.refusal(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
+
+    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 0, List.of("7")));
+
+    String refusal = quayside.refusal(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    assertTrue(refusal.contains("events of people under legal hold CASE-7"), refusal);
+  }
+
+  @Test
+  void aQuarantineKeyStaysWhileAnEventUnderItNamesSomeoneHeld() {
+    var quayside = quarantining(11);
+    quayside.append(0, List.of(Orders.order(0, 7, 8), Orders.event(1, "junk")));
+    hold(quayside, 7, "CASE-7");
+    var holds = new LegalHolds(quayside.anyNode());
+    var rows = quayside.anyNode().metadata().image();
+    var key = KeyIds.of(Quarantines.listed(rows).stream().map(Quarantines::keyOf).toList());
+    var check = new DeletionCheck(quayside.anyNode(), holds);
+    StreamInfo stream = StreamInfo.require(rows, STREAM);
+    quayside.world.await(check.checkUnder(stream, key));
+
+    quayside.append(0, List.of(Orders.event(2, "{\"type\":\"order\",\"buyer\":{\"id\":7,\"na")));
+    String refusal =
+        assertThrows(Refusal.class, () -> quayside.world.await(check.checkUnder(stream, key))).getMessage();
+    assertTrue(refusal.contains("offset 2 ") && refusal.contains("CASE-7"), refusal);
+
+    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("7")));
+    quayside.world.await(check.checkUnder(stream, key));
+    var late = holds.eraseAfter(() -> askToHold(quayside, 9), key, "quarantine", "tester");
+    assertTrue(assertThrows(Refusal.class, () -> quayside.world.await(late)).getMessage().contains("meanwhile"));
+  }
+
+  @Test
+  void aHoldThatIsAcknowledgedDuringTheSearchStopsTheDeletion() {
+    var quayside = sealed(12, 0, 0);
+    quayside.append(0, Orders.history(0, 100, 50));
+    var streams = quayside.anyNode().streams();
+    streams.guardDeletion((_, _) -> askToHold(quayside, 7).thenApply(_ -> false));
+
+    assertThrows(Refusal.class, () -> quayside.world.await(streams.delete(STREAM)));
+
+    assertTrue(exists(quayside));
+  }
+
+  @Test
+  void soDoesAHeldPersonsEventThatIsAppendedDuringIt() {
+    var quayside = sealed(13, 0, 0);
+    hold(quayside, 7, "CASE-7");
+    var real = new DeletionCheck(quayside.anyNode(), new LegalHolds(quayside.anyNode()));
+    var slow = new CompletableFuture<Void>();
+    var streams = quayside.anyNode().streams();
+    streams.guardDeletion((stream, _) -> real.check(stream, false).thenCombine(slow, (a, _) -> a));
+    CompletableFuture<Void> deletion = streams.delete(STREAM);
+    quayside.world.runFor(Duration.ofSeconds(3));
+
+    quayside.append(0, List.of(Orders.order(0, 7, 8)));
+    slow.complete(null);
+
+    assertThrows(Refusal.class, () -> quayside.world.await(deletion));
+    assertEquals(List.of(), quayside.anyNode().metadata().image().all(Closing.TABLE));
+  }
+
+  @Test
+  void aStreamThatADeadNodeWasDeletingTakesNoAppendsOnlyForAWhile() {
+    var quayside = sealed(14, 0, 0);
+    var metadata = quayside.anyNode().metadata();
+    String id = StreamInfo.require(metadata.image(), STREAM).id();
+    quayside.world.await(metadata.update(tx -> tx.put(Closing.TABLE, id, new Closing(id, "x"))));
+    quayside.world.await(metadata.awaitSpread());
+    long began = quayside.world.nanos();
+
+    quayside.append(0, List.of(Orders.order(0, 7, 8)));
+
+    long seconds = Duration.ofNanos(quayside.world.nanos() - began).toSeconds();
+    assertTrue(seconds >= 19 && seconds <= 41, seconds + " s");
+  }
+
+  @Test
+  void oneWrongClockExpiresNothingAndRaisesAnAlarm() {
+    var quayside = sealed(15, Duration.ofDays(36_500).toMillis(), 0);
+    List<Event> events = quayside.append(0, Orders.history(0, 100, 50));
+
+    quayside.machine(quayside.leader(0)).jumpWallClock(Duration.ofDays(73_000));
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertEquals(events, quayside.read("app", 0, 0));
+    assertTrue(alarms(quayside).contains("clock-skew"));
+  }
+
+  private static Quayside quarantining(long seed) {
+    String policy = Orders.POLICY + "unattributed: quarantine\n";
+    return new Quayside(seed, new Streams.NewStream(STREAM, 1, Contents.SEALED, policy, 0, 0));
+  }
+
+  private static CompletableFuture<?> askToHold(Quayside quayside, int person) {
+    var request = new ErasureRoutes.AddHold(List.of("" + person), "LATE");
+    return quayside.anyNode().admin().call("tester", ErasureRoutes.HOLD_ADD, request);
+  }
+
+  private static List<String> alarms(Quayside quayside) {
+    return quayside.alarms().stream().map(Alarm::kind).toList();
   }
 
   private static boolean exists(Quayside quayside) {

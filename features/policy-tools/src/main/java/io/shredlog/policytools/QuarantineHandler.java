@@ -1,5 +1,7 @@
 package io.shredlog.policytools;
 
+import org.jspecify.annotations.Nullable;
+import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -71,20 +73,24 @@ final class QuarantineHandler {
     KeyIds ids = KeyIds.of(copies.stream().map(Quarantines::keyOf).toList());
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
     return holds
-        .latest()
-        .thenAccept(held -> requireNoHold(held, request))
-        .thenCompose(_ -> ledger.erase(ids, "quarantine of " + name, principal))
+        .eraseAfter(() -> requireNoHold(stream, ids, request), ids, "quarantine of " + name, principal)
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
   }
 
-  /** Nobody can tell whose these events are, so any hold may cover them. */
-  private static void requireNoHold(LegalHolds.Held held, PolicyRoutes.Destroy request) {
-    if (!held.people().isEmpty() && !Boolean.TRUE.equals(request.overrideHolds())) {
-      throw Refusal.conflict(
-          "These events may be about people under %s. If you know that none is, add --override-holds, which is audited."
-              .formatted(held.refs()));
-    }
+  /** Some of these events name a person too. Of the rest nobody can tell, so any hold may count. */
+  private CompletableFuture<?> requireNoHold(
+      @Nullable StreamInfo stream, KeyIds ids, PolicyRoutes.Destroy request) {
+    return (stream == null ? Futures.done() : new DeletionCheck(node, holds).checkUnder(stream, ids))
+        .thenCompose(_ -> holds.latest())
+        .thenAccept(
+            held -> {
+              if (!held.people().isEmpty() && !Boolean.TRUE.equals(request.overrideHolds())) {
+                throw Refusal.conflict(
+                    "These events may be about people under %s. If you know that none is, add --override-holds, which is audited."
+                        .formatted(held.refs()));
+              }
+            });
   }
 
   /** A scrub leaves events that name nobody, so only this key's row holds erasures up for them. */

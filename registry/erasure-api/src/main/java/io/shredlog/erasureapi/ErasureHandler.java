@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.ledger.Standing;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -34,7 +35,7 @@ public final class ErasureHandler {
   private final NodeContext node;
   private final LedgerClient ledger;
   private final People people;
-  private final Notices notices;
+  private final PeopleCommands commands;
   private final KeyInspector keys;
   private final Workers workers;
 
@@ -43,7 +44,7 @@ public final class ErasureHandler {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
-    this.notices = notices;
+    this.commands = new PeopleCommands(ledger, people, notices);
     this.keys = keys;
     this.workers = node.env().threads().live();
   }
@@ -68,37 +69,28 @@ public final class ErasureHandler {
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
     return people
         .name(request.ids())
-        .thenCompose(people::extendHolds)
         .thenCompose(
             named ->
-                notices
-                    .contextFor(named)
-                    .thenCompose(
-                        context ->
-                            ledger.submit(
-                                new Command.Erase(named.ids(), request.ref(), principal, context)))
-                    .thenCompose(outcome -> accepted(named, outcome, until, deadline)));
+                commands
+                    .erase(named, request.ref(), principal)
+                    .thenCompose(done -> accepted(named, done, until, deadline)));
   }
 
   private CompletableFuture<Accepted> accepted(
-      Named named, Outcome outcome, ErasureState until, long deadline) {
-    CompletableFuture<Integer> heldPeople =
-        outcome.held() == 0
-            ? CompletableFuture.completedFuture(0)
-            : people.find(named).thenApply(found -> named.count(p -> named.held(p, found)));
+      Named named, PeopleCommands.Done done, ErasureState until, long deadline) {
+    int held = done.with(Standing.HELD).size();
     var unknown =
         new Reached(
             ErasureState.ACCEPTED,
             List.of("the keepers, which are out of reach"),
-            readableIn(outcome.position()));
-    return await(outcome.position(), until, deadline)
+            readableIn(done.position()));
+    return await(done.position(), until, deadline)
         .exceptionally(_ -> unknown)
-        .thenCombine(
-            heldPeople,
-            (reached, held) ->
+        .thenApply(
+            reached ->
                 new Accepted(
                     held > 0 ? ErasureState.HELD : reached.state(),
-                    outcome.position(),
+                    done.position(),
                     named.count() - held,
                     held,
                     withHolds(reached.waitingFor(), held > 0),
@@ -179,10 +171,13 @@ public final class ErasureHandler {
     long after = Objects.requireNonNullElse(page.after(), 0L);
     return ledger
         .call(LedgerQueries.STORIES, new LedgerQueries.After(after, PAGE_SIZE, false))
-        .thenApply(
-            reply ->
+        .thenCombine(
+            new References(ledger).onFirstPage(page.ref(), after),
+            (reply, reference) ->
                 new ErasureRoutes.Listed(
-                    reply.stories().stream()
+                    Stream.concat(
+                            Stream.ofNullable(reference.repeated()).map(Erasures.Repeated::story),
+                            reply.stories().stream())
                         .filter(story -> page.ref() == null || page.ref().equals(story.run().ref()))
                         .map(ErasureHandler::requestOf)
                         .toList(),

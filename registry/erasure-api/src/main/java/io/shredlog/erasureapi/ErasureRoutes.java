@@ -12,7 +12,7 @@ public final class ErasureRoutes {
   /** The most ids in one request. */
   public static final int MOST_IDS = 250_000;
 
-  /** The most ids in one release, since each request that it frees keeps a copy of them all. */
+  /** The most ids in one release. */
   public static final int MOST_RELEASED = 1000;
 
   /** The most never-seen ids that a preview names. */
@@ -165,9 +165,9 @@ public final class ErasureRoutes {
    * The people of a request, by where it left them.
    *
    * @param erasing those who have a tombstone: too late to hold, or released with a request kept
-   * @param stillExpiring the streams whose retention no hold reaches, because they have no policy
+   * @param retentionSuspended the streams in which nothing expires under a hold, for want of a policy
    */
-  public record HoldsChanged(int held, int erasing, int free, List<String> stillExpiring) {}
+  public record HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {}
 
   public record HoldFilter(@Nullable String ref) {}
 

@@ -1,5 +1,7 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.ledger.HoldSummary;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -114,18 +116,12 @@ public final class ErasureSearch {
   }
 
   private CompletableFuture<List<Held>> held(String text) {
-    return ledger
-        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
-        .thenApplyAsync(holds -> held(holds.people(), text), node.env().threads().bulk());
+    return LegalHolds.summary(ledger).thenApply(holds -> held(holds.kept(), text));
   }
 
-  private static List<Held> held(List<Erasures.HeldPerson> people, String text) {
-    return people.stream()
-        .filter(person -> person.kept() != null && !person.id().caseBlind())
-        .collect(Collectors.groupingBy(person -> Objects.requireNonNull(person.kept())))
-        .entrySet()
-        .stream()
-        .map(kept -> heldOf(kept.getKey(), kept.getValue()))
+  private static List<Held> held(List<HoldSummary.KeptRequest> kept, String text) {
+    return kept.stream()
+        .map(one -> new Held(one.asker().ref(), one.asker().principal(), one.people().people(), one.holds()))
         .filter(
             held ->
                 contains(held.ref(), text)
@@ -134,17 +130,6 @@ public final class ErasureSearch {
             Comparator.comparing((Held held) -> String.valueOf(held.ref()))
                 .thenComparing(Held::requestedBy))
         .toList();
-  }
-
-  private static Held heldOf(Erasures.Kept kept, List<Erasures.HeldPerson> people) {
-    List<String> holds =
-        people.stream()
-            .flatMap(person -> person.holds().stream())
-            .map(Erasures.Hold::ref)
-            .distinct()
-            .sorted()
-            .toList();
-    return new Held(kept.ref(), kept.principal(), people.size(), holds);
   }
 
   private static boolean contains(@Nullable String ref, String text) {

@@ -1,5 +1,10 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.sealing.Policy;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.keeper.ledger.Standing;
+import io.shredlog.keeper.ledger.HoldSummary.Matter;
+import java.util.Comparator;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
@@ -28,13 +33,13 @@ public final class HoldHandler {
   private final NodeContext node;
   private final LedgerClient ledger;
   private final People people;
-  private final Notices notices;
+  private final PeopleCommands commands;
 
   public HoldHandler(NodeContext node, LedgerClient ledger, People people, Notices notices) {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
-    this.notices = notices;
+    this.commands = new PeopleCommands(ledger, people, notices);
   }
 
   public void serve(AdminApi admin) {
@@ -48,16 +53,38 @@ public final class HoldHandler {
     OtherForms.requireTextForms(request.ids(), "");
     return people
         .name(request.ids())
-        .thenCompose(
-            named -> submit(named, new Command.Hold(named.ids(), request.ref(), principal)))
-        .thenCompose(changed -> awaitRetention().thenApply(_ -> changed));
+        .thenCompose(named -> commands.hold(named, request.ref(), principal))
+        .thenCompose(done -> Futures.afterCommit(bringIntoForce()).thenApply(_ -> placed(done)));
   }
 
-  /** A partition may be about to expire events by an answer from before the hold. */
-  private CompletableFuture<Void> awaitRetention() {
-    return expiring().anyMatch(stream -> stream.policy() != null)
-        ? node.env().threads().sharedLoop().sleep(LegalHolds.GOOD_FOR.plusMillis(500))
-        : Futures.done();
+  /** A deletion may be under way, or a partition about to expire events, by older holds. */
+  private CompletableFuture<Void> bringIntoForce() {
+    return node.metadata()
+        .update(new HoldStamp(node.env().entropy().hex(16))::put)
+        .thenCompose(
+            _ ->
+                streams().anyMatch(stream -> stream.expires() && stream.mayHoldPersonalData())
+                    ? node.env().threads().sharedLoop().sleep(LegalHolds.GOOD_FOR.plusMillis(500))
+                    : Futures.done());
+  }
+
+  /** Someone who was erased in another spelling is too late only where case is ignored. */
+  private HoldsChanged placed(PeopleCommands.Done done) {
+    boolean inAnyCase = !done.with(Standing.ERASING_IN_ANY_CASE).isEmpty() && anyIgnoresCase();
+    int tooLate = done.with(Standing.ERASING | (inAnyCase ? Standing.ERASING_IN_ANY_CASE : 0)).size();
+    List<String> suspended =
+        streams()
+            .filter(stream -> stream.expires() && stream.mayHoldPersonalData() && stream.policy() == null)
+            .map(StreamInfo::name)
+            .toList();
+    return new HoldsChanged(done.standings().length - tooLate, tooLate, 0, suspended);
+  }
+
+  private boolean anyIgnoresCase() {
+    return streams()
+        .flatMap(stream -> Stream.ofNullable(stream.policy()))
+        .distinct()
+        .anyMatch(policy -> Policy.parse(policy).ignoresCase());
   }
 
   private CompletableFuture<HoldsChanged> release(ErasureRoutes.ReleaseHold request) {
@@ -67,70 +94,38 @@ public final class HoldHandler {
     }
     return people
         .name(request.ids())
-        .thenCompose(
-            named ->
-                notices
-                    .contextFor(named)
-                    .thenCompose(
-                        context ->
-                            submit(
-                                named, new Command.Release(named.ids(), request.ref(), context))));
+        .thenCompose(named -> commands.release(named, request.ref()))
+        .thenApply(HoldHandler::released);
   }
 
-  private CompletableFuture<HoldsChanged> submit(Named named, Command.Request request) {
-    return ledger
-        .submit(request)
-        .thenCompose(_ -> people.find(named))
-        .thenApply(
-            found -> {
-              int held = named.count(person -> named.held(person, found));
-              int erasing =
-                  named.count(person -> named.state(person, found).reached(ErasureState.ACCEPTED));
-              return new HoldsChanged(
-                  held, erasing, named.count() - held - erasing, stillExpiring());
-            });
+  private static HoldsChanged released(PeopleCommands.Done done) {
+    int held = done.with(Standing.HELD).size();
+    int heldOrErasing = done.with(Standing.HELD | Standing.ERASING).size();
+    return new HoldsChanged(
+        held, heldOrErasing - held, done.standings().length - heldOrErasing, List.of());
   }
 
-  private List<String> stillExpiring() {
-    return expiring()
-        .filter(s -> s.policy() == null && s.contents() == StreamInfo.Contents.PLAINTEXT)
-        .map(StreamInfo::name)
-        .toList();
-  }
-
-  private Stream<StreamInfo> expiring() {
-    return node.metadata().image().all(StreamInfo.TABLE).stream()
-        .filter(s -> s.retentionMillis() > 0 || s.retentionBytes() > 0);
+  private Stream<StreamInfo> streams() {
+    return node.metadata().image().all(StreamInfo.TABLE).stream();
   }
 
   private CompletableFuture<HoldRow[]> list(@Nullable String ref) {
-    return ledger
-        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
+    return LegalHolds.summary(ledger)
         .thenApply(
-            holds -> {
-              var rows = new TreeMap<String, HoldRow>();
-              for (Erasures.HeldPerson person : holds.people()) {
-                person.holds().stream()
-                    .filter(_ -> !person.id().caseBlind())
-                    .filter(hold -> ref == null || ref.equals(hold.ref()))
-                    .forEach(hold -> rows.merge(hold.ref(), rowOf(person, hold), HoldHandler::sum));
-              }
-              return rows.values().toArray(HoldRow[]::new);
-            });
+            holds ->
+                holds.matters().stream()
+                    .filter(matter -> ref == null || ref.equals(matter.ref()))
+                    .sorted(Comparator.comparing(Matter::ref))
+                    .map(HoldHandler::rowOf)
+                    .toArray(HoldRow[]::new));
   }
 
-  private static HoldRow rowOf(Erasures.HeldPerson person, Erasures.Hold hold) {
-    int waiting = person.kept() == null ? 0 : 1;
-    return new HoldRow(hold.ref(), 1, waiting, hold.principal(), Words.time(hold.atMillis()));
-  }
-
-  private static HoldRow sum(HoldRow a, HoldRow b) {
-    HoldRow first = Instant.parse(a.since()).isAfter(Instant.parse(b.since())) ? b : a;
+  private static HoldRow rowOf(Matter matter) {
     return new HoldRow(
-        a.ref(),
-        a.people() + b.people(),
-        a.erasuresWaiting() + b.erasuresWaiting(),
-        first.placedBy(),
-        first.since());
+        matter.ref(),
+        matter.held().people(),
+        matter.waiting().people(),
+        matter.principal(),
+        Words.time(matter.sinceMillis()));
   }
 }

@@ -1,5 +1,8 @@
 package io.shredlog.erasureapi;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.Codec;
@@ -33,8 +36,6 @@ public final class Notices {
 
   private static final Duration CACHED_FOR = Duration.ofMinutes(10);
   private static final byte[] UNBOUND = new byte[0];
-  private static final StoredFormat<String[]> FORMAT =
-      new StoredFormat<>("SLNI", 1, Codec.cbor(String[].class));
 
   private record DaySecret(String name, byte[] key) {}
 
@@ -67,9 +68,34 @@ public final class Notices {
                 return List.of();
               }
               byte[] ids = Crypto.decrypt(key, notice.nonce(), UNBOUND, notice.ciphertext());
-              return List.of(FORMAT.decode("An erasure notice", ids));
+              return IdTexts.decode(ids);
             },
             node.env().threads().bulk());
+  }
+
+  /** The ids, as their requests had them, of kept people whom a release of these ids has freed. */
+  public CompletableFuture<List<String>> read(List<Spelling> spellings, List<String> released) {
+    return spellings.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : ledger
+            .secret(Spellings.SECRET)
+            .thenApplyAsync(
+                secret -> new Spellings(secret).open(spellings, released), node.env().threads().bulk());
+  }
+
+  CompletableFuture<Map<Integer, Spelling>> spell(People.Named named, List<Integer> people) {
+    return ledger
+        .secret(Spellings.SECRET)
+        .thenApplyAsync(
+            secret -> {
+              var spellings = new HashMap<Integer, Spelling>();
+              for (int person : people) {
+                byte[] nonce = node.env().entropy().bytes(Crypto.NONCE_BYTES);
+                spellings.put(person, new Spellings(secret).seal(named.textsOf(person), nonce));
+              }
+              return spellings;
+            },
+            node.env().threads().live());
   }
 
   /** Whether some history isn't sealed, so that its people may have no keys yet. */
@@ -78,16 +104,24 @@ public final class Notices {
   }
 
   CompletableFuture<Context> contextFor(People.Named people) {
-    Instant now = Instant.ofEpochMilli(node.env().clock().epochMillis());
-    String secret = SECRET_PREFIX + LocalDate.ofInstant(now, ZoneOffset.UTC);
+    Instant now = Instant.ofEpochMilli(node.time().bestGuess());
+    return contextFor(people, LocalDate.ofInstant(now, ZoneOffset.UTC));
+  }
+
+  // Clocks that were ahead may have expired today already. The ids then go with a later day's.
+  private CompletableFuture<Context> contextFor(People.Named people, LocalDate day) {
+    String secret = SECRET_PREFIX + day;
     return key(secret)
         .thenComposeAsync(
             key -> {
               if (key.length == 0) {
-                return ledger.identity().thenApply(Notices::refuseForWantOfSecret);
+                return ledger
+                    .identity()
+                    .thenAccept(Notices::requireOwner)
+                    .thenCompose(_ -> contextFor(people, day.plusDays(1)));
               }
               byte[] nonce = node.env().entropy().bytes(Crypto.NONCE_BYTES);
-              byte[] plaintext = FORMAT.encode(people.forms().toArray(String[]::new));
+              byte[] plaintext = IdTexts.encode(people.forms());
               var notice =
                   new Notice(secret, nonce, Crypto.encrypt(key, nonce, UNBOUND, plaintext));
               return CompletableFuture.completedFuture(new Context(notice, unsealedHistory()));
@@ -95,11 +129,10 @@ public final class Notices {
             node.env().threads().live());
   }
 
-  private static Context refuseForWantOfSecret(Identity identity) {
-    throw identity.owner()
-        ? Refusal.conflict(
-            "This node's clock shows a day whose erasure notices have expired. Set it.")
-        : LedgerCalls.notTheOwner();
+  private static void requireOwner(Identity identity) {
+    if (!identity.owner()) {
+      throw LedgerCalls.notTheOwner();
+    }
   }
 
   // No bytes if the secret has been destroyed.

@@ -1,5 +1,7 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.ledger.PersonIds;
+import java.util.Arrays;
 import static java.util.stream.Collectors.toMap;
 
 import io.shredlog.cluster.NodeContext;
@@ -9,8 +11,6 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
-import io.shredlog.keeper.ledger.Erasures.HeldPerson;
-import io.shredlog.keeper.ledger.Erasures.Hold;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.sealing.KeyId;
@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class People {
   private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
 
+  private static final int IDS_PER_CALL = 250_000;
+
   private final NodeContext node;
   private final LedgerClient ledger;
   private volatile @Nullable PersonHasher hasher;
@@ -47,11 +49,20 @@ public final class People {
    * or later, may ignore their case; and where it is like {@code 17.0}, which as a JSON number is
    * person 17.
    *
+   * @param typed each person's id as it was given
    * @param forms the texts to announce
    * @param starts where each person's key ids start, and then where the last one's end
    * @param further which of them a request made under release 0.1.0 did not cover
    */
-  record Named(List<String> forms, int[] starts, KeyIds ids, BitSet further) {
+  record Named(List<String> typed, List<String> forms, int[] starts, KeyIds ids, BitSet further) {
+    PersonIds grouped() {
+      return new PersonIds(ids, starts);
+    }
+
+    List<String> textsOf(int person) {
+      return People.formsOf(typed.get(person)).stream().map(PersonId::text).toList();
+    }
+
     int count() {
       return starts.length - 1;
     }
@@ -98,49 +109,29 @@ public final class People {
     return hasher().thenApplyAsync(h -> name(h, ids), node.env().threads().live());
   }
 
+  /** A long list is read in parts, and the progress is that of the last. */
   CompletableFuture<Found> find(Named people) {
-    return ledger.call(LedgerQueries.FIND, new LedgerQueries.Ids(people.ids));
+    long[] positions = new long[people.ids.size()];
+    return find(people.ids, 0, positions, 0);
   }
 
-  /**
-   * Before an erasure, extends each hold to all of its person's case-blind ids. One placed under
-   * release 0.1.0 is on only one of them, and their events may be sealed under another as well.
-   */
-  CompletableFuture<Named> extendHolds(Named named) {
-    if (named.further().isEmpty()) {
-      return CompletableFuture.completedFuture(named);
-    }
-    return find(named)
+  private CompletableFuture<Found> find(KeyIds ids, int from, long[] positions, long last) {
+    int to = Math.min(ids.size(), from + IDS_PER_CALL);
+    return ledger
+        .call(LedgerQueries.FIND, new LedgerQueries.Ids(ids.slice(from, to)))
         .thenCompose(
-            found ->
-                named.count(person -> named.held(person, found)) == 0
-                    ? Futures.done()
-                    : ledger
-                        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
-                        .thenCompose(holds -> extend(named, holds.people())))
-        .thenApply(_ -> named);
-  }
-
-  private CompletableFuture<Void> extend(Named named, List<HeldPerson> held) {
-    Map<KeyId, List<Hold>> holds = held.stream().collect(toMap(HeldPerson::id, HeldPerson::holds));
-    var extended = new LinkedHashMap<Hold, List<KeyId>>();
-    for (int person = 0; person < named.count(); person++) {
-      if (named.formsOf(person).anyMatch(named.further()::get)) {
-        List<KeyId> ids = named.formsOf(person).mapToObj(named::id).toList();
-        List<KeyId> blind = ids.stream().filter(KeyId::caseBlind).toList();
-        ids.stream()
-            .flatMap(id -> holds.getOrDefault(id, List.of()).stream())
-            .forEach(hold -> extended.computeIfAbsent(hold, _ -> new ArrayList<>()).addAll(blind));
-      }
-    }
-    var placed = new ArrayList<CompletableFuture<Void>>();
-    extended.forEach(
-        (hold, ids) ->
-            placed.add(
-                ledger
-                    .submit(new Command.Hold(KeyIds.of(ids), hold.ref(), hold.principal()))
-                    .thenAccept(_ -> {})));
-    return Futures.all(placed).thenAccept(_ -> {});
+            part -> {
+              System.arraycopy(part.positions(), 0, positions, from, to - from);
+              long own = Arrays.stream(part.positions()).reduce(0, Math::max);
+              if (to < ids.size()) {
+                return find(ids, to, positions, Math.max(last, own));
+              }
+              var furthest = new LedgerQueries.Awaited(last, ErasureState.ACCEPTED);
+              return (last > own
+                      ? ledger.call(LedgerQueries.PROGRESS, furthest)
+                      : CompletableFuture.completedFuture(part.progress()))
+                  .thenApply(progress -> new Found(positions, progress));
+            });
   }
 
   // A case-blind id comes first. It leaves a gap on the erasure topic, and a request that ended in
@@ -163,7 +154,7 @@ public final class People {
       }
       starts[person + 1] = keys.size();
     }
-    return new Named(forms, starts, KeyIds.of(keys), further);
+    return new Named(ids, forms, starts, KeyIds.of(keys), further);
   }
 
   private static List<PersonId> formsOf(@Nullable String text) {

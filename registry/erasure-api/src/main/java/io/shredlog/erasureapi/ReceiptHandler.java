@@ -60,10 +60,15 @@ public final class ReceiptHandler {
    * Ask again after {@code next}, if it is there.
    *
    * @param unfinished how many requests have no receipt because they haven't got that far
+   * @param repeat whether the first receipt is for the reference's people whom other requests had
+   *     erased already
    */
-  public record Issued(List<Receipt> receipts, int unfinished, @Nullable Long next) {}
+  public record Issued(List<Receipt> receipts, int unfinished, @Nullable Long next, boolean repeat) {}
 
   public record PublicKey(String publicKey) {}
+
+  /** Without ids, it is about every tombstone of the run. */
+  private record Subject(Story story, @Nullable KeyIds ids) {}
 
   private record Issuer(String registry, byte[] seed, Purges purges, Standing copies) {}
 
@@ -94,28 +99,38 @@ public final class ReceiptHandler {
   private CompletableFuture<Issued> issue(Wanted wanted) {
     long after = Objects.requireNonNullElse(wanted.after(), 0L);
     long through = Objects.requireNonNullElse(wanted.through(), Long.MAX_VALUE);
-    return ledger
-        .call(LedgerQueries.STORIES, new LedgerQueries.After(after, PAGE_SIZE, false))
+    // The kept requests are read first, so that one which is released meanwhile is not missed.
+    return new References(ledger)
+        .onFirstPage(through == Long.MAX_VALUE ? wanted.ref() : null, after)
         .thenCompose(
-            page -> {
-              List<Story> asked =
-                  page.stories().stream()
-                      .filter(story -> story.run().after() < through)
-                      .filter(
-                          story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
-                      .toList();
-              boolean interim = Boolean.TRUE.equals(wanted.interim());
-              List<Story> due =
-                  asked.stream()
-                      .filter(story -> (interim ? story.keyDestroyed() : story.erased()) != null)
-                      .toList();
-              Long next = page.next() != null && page.next() < through ? page.next() : null;
-              return receipts(due)
-                  .thenApply(receipts -> new Issued(receipts, asked.size() - due.size(), next));
-            });
+            reference ->
+                ledger
+                    .call(LedgerQueries.STORIES, new LedgerQueries.After(after, PAGE_SIZE, false))
+                    .thenCompose(page -> issue(wanted, through, reference, page)));
   }
 
-  private CompletableFuture<List<Receipt>> receipts(List<Story> due) {
+  private CompletableFuture<Issued> issue(
+      Wanted wanted, long through, LedgerQueries.Reference reference, LedgerQueries.Stories page) {
+    var asked = new ArrayList<Subject>();
+    if (reference.repeated() != null) {
+      asked.add(new Subject(reference.repeated().story(), reference.repeated().ids()));
+    }
+    page.stories().stream()
+        .filter(story -> story.run().after() < through)
+        .filter(story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
+        .forEach(story -> asked.add(new Subject(story, null)));
+    boolean interim = Boolean.TRUE.equals(wanted.interim());
+    List<Subject> due =
+        asked.stream()
+            .filter(one -> (interim ? one.story.keyDestroyed() : one.story.erased()) != null)
+            .toList();
+    int unfinished = asked.size() - due.size() + (reference.anyKept() ? 1 : 0);
+    Long next = page.next() != null && page.next() < through ? page.next() : null;
+    boolean repeat = !due.isEmpty() && due.getFirst().ids != null;
+    return receipts(due).thenApply(receipts -> new Issued(receipts, unfinished, next, repeat));
+  }
+
+  private CompletableFuture<List<Receipt>> receipts(List<Subject> due) {
     if (due.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -139,8 +154,11 @@ public final class ReceiptHandler {
                     copies, (p, c) -> new Issuer(identity.registryId(), seed, p, c)));
   }
 
-  private CompletableFuture<Receipt> receipt(Issuer issuer, Story story) {
-    return countDestroyedKeys(story.run().after(), story.run().through())
+  private CompletableFuture<Receipt> receipt(Issuer issuer, Subject subject) {
+    Story story = subject.story;
+    return (subject.ids == null
+            ? countDestroyedKeys(story.run().after(), story.run().through())
+            : keys.inspect(subject.ids).thenApply(ReceiptHandler::countPunctured))
         .thenApplyAsync(
             count -> Receipt.sign(statement(issuer, story, count), issuer.seed),
             node.env().threads().bulk());

@@ -67,6 +67,32 @@ class LedgerRoomTest {
     assertThat(page.next()).isEqualTo(2);
   }
 
+  @Test
+  void furtherHoldsOnTheSamePeopleTakeRoom() {
+    var people = new KeyIds(random.longs(1000).toArray());
+    for (int matter = 0; matter < 3; matter++) {
+      submit(new Command.Hold(people, matter + "x".repeat(199), "counsel"));
+    }
+
+    assertThat(alarms()).contains("ledger-large");
+    assertThatThrownBy(() -> submit(new Command.Hold(people, "another", "counsel")))
+        .hasMessageContaining("no room");
+  }
+
+  @Test
+  void aReleaseIsRefusedOnlyIfTheErasuresThatItFreesWouldNotFit() {
+    Command.Erase kept = erasure(1, 1);
+    KeyIds unasked = erasure(1, 1).ids();
+    submit(new Command.Hold(kept.ids(), "case", "counsel"));
+    submit(new Command.Hold(unasked, "case", "counsel"));
+    submit(kept);
+    Command.Context large = erasure(1, 1 << 20).context();
+
+    assertThatThrownBy(() -> submit(new Command.Release(kept.ids(), null, large)))
+        .hasMessageContaining("no room");
+    assertThat(submit(new Command.Release(unasked, null, large)).changed()).isOne();
+  }
+
   private static LedgerClient start(NodeContext node) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(AlteredNodes.withMemory(node, MEMORY_BYTES));

@@ -57,6 +57,7 @@ class OlderKeepersTest {
         node.leaders(),
         node.alarms(),
         node.fitness(),
+ node.time(),
         node.access(),
         node.streams(),
         node.consumers(),

@@ -1,5 +1,17 @@
 package io.shredlog.keeper;
 
+import io.shredlog.cluster.HoldStamp;
+import java.util.function.Supplier;
+import io.shredlog.sealing.KeyIds;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerQueries.HoldsAfter;
+import io.shredlog.keeper.ledger.LedgerQueries.HeldPage;
+import io.shredlog.keeper.ledger.LedgerQueries.HeldGroup;
+import io.shredlog.keeper.ledger.LedgerQueries.Edition;
+import io.shredlog.keeper.ledger.HoldSummary;
+import io.shredlog.env.Workers;
+import io.shredlog.env.Refusal;
+import java.util.ArrayList;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Nothing;
@@ -23,24 +35,35 @@ public final class LegalHolds {
 
   private static final long SHARED_FOR_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MOST_REFS_NAMED = 10;
+  private static final int MOST_READINGS = 4;
 
   /** Each held person's references, as of a time or later. */
   public record Held(Map<KeyId, List<String>> people, long askedAtNanos) {
+    /** Whether nobody is held but those of an earlier answer. It is quick if nothing has changed. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isWithin(Map<KeyId, List<String>> earlier) {
+      return earlier == people || earlier.keySet().containsAll(people.keySet());
+    }
+
     /** Every reference, for a message. */
     public String refs() {
-      return describe(people.values().stream().flatMap(List::stream).toList());
+      return describe(people.values().stream().flatMap(List::stream).distinct().toList());
     }
   }
 
+  private record Known(@Nullable Edition edition, Map<KeyId, List<String>> people) {}
+
   private final LedgerClient ledger;
+  private final Workers workers;
   private final Clock clock;
   private @Nullable CompletableFuture<Held> shared;
   private long sharedAtNanos;
-  private Map<KeyId, List<String>> lastPeople = Map.of();
+  private volatile Known known = new Known(null, Map.of());
 
   public LegalHolds(NodeContext node) {
     ledger = new LedgerClient(node);
     clock = node.env().clock();
+    workers = node.env().threads().live();
   }
 
   /** Names some holds in a sentence, such as "legal hold CASE-12". */
@@ -52,12 +75,98 @@ public final class LegalHolds {
         + (more > 0 ? " and " + more + " more" : "");
   }
 
-  /** Asks the keepers now. */
+  /** Counts the holds, and the requests that they keep. */
+  public static CompletableFuture<HoldSummary> summary(LedgerClient ledger) {
+    return ledger.knowsPeople()
+        ? summaryAfter(ledger, null, new ArrayList<>())
+        : ledger.call(LedgerQueries.HOLDS, Nothing.NOTHING).thenApply(all -> HoldSummary.of(all.people()));
+  }
+
+  private static CompletableFuture<HoldSummary> summaryAfter(
+      LedgerClient ledger, @Nullable KeyId id, List<HoldSummary> parts) {
+    return ledger
+        .call(LedgerQueries.HOLD_SUMMARY, new HoldsAfter(id, null))
+        .thenCompose(
+            page -> {
+              parts.add(page.summary());
+              return page.next() == null
+                  ? CompletableFuture.completedFuture(HoldSummary.sum(parts))
+                  : summaryAfter(ledger, page.next(), parts);
+            });
+  }
+
+  /** Asks the keepers now. They send the holds only if any has changed since the last answer. */
   public CompletableFuture<Held> latest() {
+    if (ledger.knowsPeople()) {
+      return latest(MOST_READINGS);
+    }
     long askedAtNanos = clock.nanos();
     return ledger
         .call(LedgerQueries.HOLDS, Nothing.NOTHING)
-        .thenApply(holds -> new Held(peopleOf(holds), askedAtNanos));
+        .thenApply(all -> add(HeldGroup.of(all.people()), new HashMap<>()))
+        .thenApply(people -> new Held(learn(null, people), askedAtNanos));
+  }
+
+  // Several pages take long, so they are of use only once the keepers have confirmed their edition.
+  private CompletableFuture<Held> latest(int readingsLeft) {
+    if (readingsLeft == 0) {
+      throw Refusal.unavailable("The legal holds are changing faster than they can be read. Try again.");
+    }
+    long askedAtNanos = clock.nanos();
+    Known before = known;
+    return ledger
+        .call(LedgerQueries.HELD, new HoldsAfter(null, before.edition))
+        .thenComposeAsync(
+            first -> {
+              if (first.edition().equals(before.edition)) {
+                return CompletableFuture.completedFuture(new Held(before.people, askedAtNanos));
+              }
+              return readOn(first, new HashMap<>())
+                  .thenCompose(
+                      people ->
+                          first.next() == null
+                              ? CompletableFuture.completedFuture(new Held(people, askedAtNanos))
+                              : latest(readingsLeft - 1));
+            },
+            workers);
+  }
+
+  /** Learns the holds from this page on, unless their edition changes meanwhile. */
+  private CompletableFuture<Map<KeyId, List<String>>> readOn(
+      HeldPage page, Map<KeyId, List<String>> people) {
+    add(page.groups(), people);
+    if (page.next() == null) {
+      return CompletableFuture.completedFuture(learn(page.edition(), people));
+    }
+    return ledger
+        .call(LedgerQueries.HELD, new HoldsAfter(page.next(), null))
+        .thenComposeAsync(
+            next ->
+                next.edition().equals(page.edition())
+                    ? readOn(next, people)
+                    : CompletableFuture.completedFuture(Map.of()),
+            workers);
+  }
+
+  /**
+   * Writes tombstones for ids that are no person's once a check has passed, unless a hold is placed
+   * after that check begins.
+   */
+  public CompletableFuture<Void> eraseAfter(
+      Supplier<CompletableFuture<?>> check, KeyIds ids, String ref, String principal) {
+    if (!ledger.knowsPeople()) {
+      return check.get().thenCompose(_ -> ledger.erase(ids, ref, principal)).thenAccept(_ -> {});
+    }
+    return ledger
+        .call(LedgerQueries.VERSION, Nothing.NOTHING)
+        .thenCompose(version -> check.get().thenApply(_ -> new Command.EraseUnlessHeld(ids, ref, principal, version)))
+        .thenCompose(ledger::submit)
+        .thenAccept(
+            outcome -> {
+              if (outcome.held() > 0) {
+                throw HoldStamp.placedMeanwhile();
+              }
+            });
   }
 
   /** An answer that a node's partitions share. Check it with {@link #isGood} before acting. */
@@ -80,14 +189,15 @@ public final class LegalHolds {
   }
 
   /** Gives the same map while nothing changes, which makes comparing two answers cheap. */
-  private synchronized Map<KeyId, List<String>> peopleOf(LedgerQueries.Holds holds) {
-    var people = new HashMap<KeyId, List<String>>();
-    for (Erasures.HeldPerson person : holds.people()) {
-      people.put(person.id(), person.holds().stream().map(Erasures.Hold::ref).toList());
-    }
-    if (!people.equals(lastPeople)) {
-      lastPeople = people;
-    }
-    return lastPeople;
+  private Map<KeyId, List<String>> learn(@Nullable Edition edition, Map<KeyId, List<String>> people) {
+    Map<KeyId, List<String>> before = known.people;
+    var now = new Known(edition, people.equals(before) ? before : people);
+    known = now;
+    return now.people;
+  }
+
+  private static Map<KeyId, List<String>> add(List<HeldGroup> groups, Map<KeyId, List<String>> people) {
+    groups.forEach(group -> group.ids().toList().forEach(id -> people.put(id, group.refs())));
+    return people;
   }
 }

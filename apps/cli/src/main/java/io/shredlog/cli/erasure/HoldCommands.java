@@ -45,9 +45,9 @@ final class HoldCommands {
                   client()
                       .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
       print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
-      for (String stream : changed.stillExpiring()) {
+      for (String stream : changed.retentionSuspended()) {
         say(
-            "Stream '%s' has no policy, so its retention can't tell whose an event is and deletes theirs too. Run `shredlog migrate run %<s`."
+            "Stream '%s' has no policy, so nobody can tell whose its events are, and its retention waits for the release of every hold. See `shredlog migrate run %<s`."
                 .formatted(stream));
       }
       if (changed.erasing() > 0) {
@@ -135,7 +135,7 @@ final class HoldCommands {
                     a.held() + b.held(),
                     a.erasing() + b.erasing(),
                     a.free() + b.free(),
-                    b.stillExpiring()))
+                    b.retentionSuspended()))
         .orElseThrow();
   }
 }

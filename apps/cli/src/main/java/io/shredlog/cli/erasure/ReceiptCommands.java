@@ -47,6 +47,7 @@ final class ReceiptCommands {
     private boolean interim;
 
     private final TreeMap<Long, Receipt> byLastPosition = new TreeMap<>();
+    private @Nullable Receipt repeat;
     private int unfinished;
 
     @Override
@@ -57,11 +58,13 @@ final class ReceiptCommands {
         fetch(0, Long.MAX_VALUE);
       }
       var receipts = new ArrayList<>(byLastPosition.values());
+      if (repeat != null) {
+        receipts.add(repeat);
+      }
       if (out != null) {
         Files.createDirectories(out);
         for (Receipt receipt : receipts) {
-          String name = receipt.statement().interim() == null ? "receipt-" : "interim-receipt-";
-          Path file = out.resolve(name + receipt.statement().firstPosition() + ".json");
+          Path file = out.resolve(fileNameOf(receipt));
           Files.writeString(
               file, Documents.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(receipt));
         }
@@ -69,7 +72,7 @@ final class ReceiptCommands {
       print(receipts, () -> table(receipts));
       if (unfinished > 0) {
         String message =
-            "Some are not %s, and have no receipt. See `shredlog erasure list --unfinished`%s."
+            "Some are not %s, and have no receipt. See `shredlog erasure list --unfinished` and `shredlog hold list`%s."
                 .formatted(needed().word(), interim ? "" : ", or add --interim");
         if (ref != null || people.given()) {
           throw Refusal.conflict(message);
@@ -80,6 +83,15 @@ final class ReceiptCommands {
       } else if (out == null && !json() && !receipts.isEmpty()) {
         say("Add --json or --out DIR for the signed documents.");
       }
+    }
+
+    /** A repeat shares its positions with the requests before it, so its name has its time too. */
+    private String fileNameOf(Receipt receipt) {
+      Receipt.Statement statement = receipt.statement();
+      return (statement.interim() == null ? "receipt-" : "interim-receipt-")
+          + statement.firstPosition()
+          + (receipt.equals(repeat) ? "-" + statement.acceptedAt().replaceAll("\\D", "") : "")
+          + ".json";
     }
 
     private ErasureState needed() {
@@ -108,8 +120,10 @@ final class ReceiptCommands {
                 .call(
                     ReceiptHandler.RECEIPTS,
                     new ReceiptHandler.Wanted(after, through, ref, interim));
-        page.receipts()
-            .forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
+        if (page.repeat()) {
+          repeat = page.receipts().getFirst();
+        }
+        page.receipts().stream().skip(page.repeat() ? 1 : 0).forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
         unfinished += page.unfinished();
         after = page.next();
         progress("%,d receipts so far".formatted(byLastPosition.size()));

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.KeptInPlace;
@@ -44,7 +45,7 @@ public final class StreamCatalog implements Streams {
   private final Metadata metadata;
   private final Leaders leaders;
   private final HealthReporter health;
-  private volatile DeletionGuard deletionGuard = (_, _) -> Futures.done();
+  private volatile DeletionGuard deletionGuard = (_, _) -> CompletableFuture.completedFuture(false);
 
   private volatile BiPredicate<Rows, String> mirrors = (_, _) -> false;
 
@@ -53,6 +54,7 @@ public final class StreamCatalog implements Streams {
     this.metadata = metadata;
     this.leaders = leaders;
     this.health = health;
+    StreamDeletion.reopenAbandoned(env, metadata);
   }
 
   @Override
@@ -124,8 +126,8 @@ public final class StreamCatalog implements Streams {
   }
 
   /**
-   * Changes a stream. Retention keeps held people's events only under a policy, so without one a
-   * tighter limit is judged as a deletion is.
+   * Changes a stream. Without a policy, any legal hold suspends retention, so a tighter limit is
+   * judged as a deletion is.
    */
   public CompletableFuture<StreamInfo> alter(Alteration change) {
     return metadata
@@ -134,6 +136,7 @@ public final class StreamCatalog implements Streams {
             image -> {
               StreamInfo before = StreamInfo.require(image, change.name());
               StreamInfo after = altered(image, change);
+              HoldStamp stamp = HoldStamp.of(image);
               boolean endangers = before.policy() == null && StreamLimits.keepsLess(before, after);
               return (endangers
                       ? deletionGuard.check(before, Boolean.TRUE.equals(change.overrideHolds()))
@@ -141,18 +144,21 @@ public final class StreamCatalog implements Streams {
                   .thenCompose(_ -> health.overview())
                   .thenCompose(
                       overview ->
-                          metadata.transact(tx -> alter(tx, before.id(), change, overview.nodes())))
+                          metadata.transact(tx -> alter(tx, before.id(), change, stamp, overview.nodes())))
                   .thenCompose(this::awaitUsable);
             });
   }
 
-  private StreamInfo alter(Transaction tx, String id, Alteration change, List<NodeHealth> nodes) {
+  private StreamInfo alter(Transaction tx, String id, Alteration change, HoldStamp stamp, List<NodeHealth> nodes) {
     StreamInfo before = StreamInfo.require(tx, change.name());
     if (!before.id().equals(id)) {
       throw Refusal.conflict("Stream '" + change.name() + "' was deleted meanwhile.");
     }
     StreamInfo after = altered(tx, change);
     tx.put(StreamInfo.TABLE, after.name(), after);
+    if (Boolean.TRUE.equals(change.overrideHolds())) {
+      stamp.override(tx, id);
+    }
     if (after.partitions() > before.partitions()) {
       place(tx, after, before.partitions(), nodes);
     }
@@ -259,29 +265,15 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<Void> delete(String name, boolean overrideHolds) {
-    // The id first seen: a second run must neither fail nor take a new stream of the same name.
     return metadata
         .latest()
         .thenCompose(
             image -> {
               StreamInfo.requireUsers(name);
               StreamInfo stream = StreamInfo.require(image, name);
-              return deletionGuard.check(stream, overrideHolds).thenApply(_ -> stream.id());
+              return new StreamDeletion(env, metadata, stream, HoldStamp.of(image))
+                  .run(deletionGuard, overrideHolds);
             })
-        .thenCompose(
-            doomed ->
-                metadata.update(
-                    tx -> {
-                      StreamInfo stream = tx.get(StreamInfo.TABLE, name);
-                      if (stream != null && stream.id().equals(doomed)) {
-                        tx.delete(StreamInfo.TABLE, name);
-                        StreamOnDisk.forget(tx, stream);
-                        KeptInPlace.set(tx, stream.id(), false);
-                        stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
-                        ConsumerInfo.of(tx, stream)
-                            .forEach(c -> tx.delete(ConsumerInfo.TABLE, c.key()));
-                      }
-                    }))
         .thenCompose(_ -> metadata.awaitSpread());
   }
 

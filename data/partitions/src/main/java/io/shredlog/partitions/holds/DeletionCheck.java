@@ -1,5 +1,10 @@
 package io.shredlog.partitions.holds;
 
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import io.shredlog.sealing.KeyIds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -16,34 +21,68 @@ import java.util.concurrent.CompletableFuture;
 public final class DeletionCheck implements Streams.DeletionGuard {
   private static final Duration PER_TRY = HoldSearch.ANSWER_WITHIN.plusSeconds(3);
   private static final Duration LIMIT = PER_TRY.plusSeconds(4);
-  private static final Found UNREADABLE = new Found(true, List.of(), true);
+  private static final Found UNREADABLE = new Found(true, List.of(), true, null);
 
   private final NodeContext node;
   private final LegalHolds holds;
 
-  public DeletionCheck(NodeContext node) {
+  public DeletionCheck(NodeContext node, LegalHolds holds) {
     this.node = node;
-    holds = new LegalHolds(node);
+    this.holds = holds;
   }
 
   @Override
-  public CompletableFuture<Void> check(StreamInfo stream, boolean overrideHolds) {
-    var whole = stream.groups().stream().map(group -> new Stretch(group, Long.MAX_VALUE)).toList();
-    return check(stream, whole, overrideHolds);
+  public CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds) {
+    return check(stream, whole(stream, null), overrideHolds);
   }
 
-  CompletableFuture<Void> check(StreamInfo stream, List<Stretch> doomed, boolean overrideHolds) {
-    if (stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA && stream.policy() == null) {
-      return Futures.done();
+  CompletableFuture<Boolean> check(StreamInfo stream, List<Stretch> doomed, boolean overrideHolds) {
+    return search(stream, doomed, (held, found) -> judge(stream, held, found, overrideHolds));
+  }
+
+  /**
+   * Refuses if an event under one of the stream's quarantine keys names someone who is held. It
+   * looks twice, the second time at what was appended during the first.
+   */
+  public CompletableFuture<Void> checkUnder(StreamInfo stream, KeyIds keys) {
+    List<Stretch> doomed = whole(stream, keys);
+    BiConsumer<LegalHolds.Held, List<Found>> judge =
+        (held, found) -> judgeQuarantine(stream, held, found);
+    return search(stream, doomed, judge)
+        .thenCompose(_ -> search(stream, doomed, judge))
+        .thenAccept(_ -> {});
+  }
+
+  private static List<Stretch> whole(StreamInfo stream, @Nullable KeyIds under) {
+    return stream.groups().stream().map(g -> new Stretch(g, Long.MAX_VALUE, under)).toList();
+  }
+
+  private CompletableFuture<Boolean> search(
+      StreamInfo stream, List<Stretch> doomed, BiConsumer<LegalHolds.Held, List<Found>> judge) {
+    if (!stream.mayHoldPersonalData()) {
+      return CompletableFuture.completedFuture(false);
     }
     return holds
         .latest()
         .thenCompose(
             held ->
                 held.people().isEmpty()
-                    ? Futures.done()
+                    ? CompletableFuture.completedFuture(false)
                     : Futures.all(doomed.stream().map(this::search).toList())
-                        .thenAccept(found -> judge(stream, held, found, overrideHolds)));
+                        .thenAccept(found -> judge.accept(held, found))
+                        .thenApply(_ -> true));
+  }
+
+  private static void judgeQuarantine(StreamInfo stream, LegalHolds.Held held, List<Found> found) {
+    for (int partition = 0; partition < found.size(); partition++) {
+      Found one = found.get(partition);
+      if (!one.refs().isEmpty()) {
+        throw Refusal.conflict(
+            "The quarantined event at offset %s of partition %d names someone under %s. Keep it with `shredlog quarantine assign %s`, or see `shredlog hold release`."
+                .formatted(Objects.toString(one.offset(), "unknown"), partition, LegalHolds.describe(one.refs()), stream.name()));
+      }
+    }
+    judge(stream, held, found, true);
   }
 
   private CompletableFuture<Found> search(Stretch stretch) {

@@ -85,7 +85,7 @@ public final class EventDeletion {
     GroupId group = stream.group(asked.partition());
     return node.leaders()
         .call(group, FIND_END, group)
-        .thenApply(end -> new Stretch(group, resolve(asked.offset(), end)))
+        .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
         .thenCompose(
             doomed ->
                 holds

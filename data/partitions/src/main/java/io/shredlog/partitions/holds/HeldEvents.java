@@ -1,5 +1,8 @@
 package io.shredlog.partitions.holds;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.Set;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.Partition;
@@ -47,6 +50,10 @@ public final class HeldEvents {
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
 
+  private Set<KeyId> under = Set.of();
+  private long namelessFrom = Long.MAX_VALUE;
+  private @Nullable Long firstPicked;
+  private boolean pickedNameless;
   private long next;
   private long readBytes;
   private long pickedBytes;
@@ -65,6 +72,18 @@ public final class HeldEvents {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
+  }
+
+  /** Looks only at events that are sealed under one of these keys, if any is given. */
+  HeldEvents onlyUnder(Set<KeyId> keys) {
+    under = keys;
+    return this;
+  }
+
+  /** From an offset on, also picks the events under the quarantine key, which may be anyone's. */
+  public HeldEvents withNamelessFrom(long offset) {
+    namelessFrom = offset;
+    return this;
   }
 
   /**
@@ -106,14 +125,21 @@ public final class HeldEvents {
 
   private void sift(Form form) {
     var wanted = new BitSet();
+    var passedOver = new BitSet();
     boolean sealed = form == Form.SEALED;
     if (sealed) {
       opening.collect(events, people.clear());
       KeyId quarantineKey = partition.rules(policies.getFirst()).quarantineKey();
       for (int event = 0; event < events.count(); event++) {
         List<KeyId> owners = opening.owners(event);
-        anyUnattributed |= owners.contains(quarantineKey);
-        wanted.set(event, anyHeld(owners));
+        boolean nameless = owners.contains(quarantineKey);
+        anyUnattributed |= nameless;
+        passedOver.set(event, !under.isEmpty() && Collections.disjoint(under, owners));
+        wanted.set(event, !passedOver.get(event) && anyHeld(owners));
+        if (nameless && !wanted.get(event) && events.offset(event) >= namelessFrom) {
+          wanted.set(event);
+          pickedNameless = true;
+        }
       }
     }
     for (AttachedPolicy policy : policies) {
@@ -124,7 +150,7 @@ public final class HeldEvents {
       }
       anyUnattributed |= !sealed && (plan.usesQuarantineKey() || !plan.sealable());
       for (int event = 0; event < events.count(); event++) {
-        if (anyHeld(plan.named(event))) {
+        if (!passedOver.get(event) && anyHeld(plan.named(event))) {
           wanted.set(event);
         }
       }
@@ -146,6 +172,9 @@ public final class HeldEvents {
   }
 
   private void pick(int event) {
+    if (firstPicked == null) {
+ firstPicked = events.offset(event);
+}
     picked.add(events, event);
     pickedBytes += events.bodyLength(event);
     if (picked.openBytes() >= BATCH_BYTES) {
@@ -166,6 +195,15 @@ public final class HeldEvents {
   /** Whether any event was nobody's who is held. */
   public boolean leftAny() {
     return leftAny;
+  }
+
+  /** Whether any event was picked because nobody can tell whose it is. */
+  public boolean pickedNameless() {
+    return pickedNameless;
+  }
+
+  @Nullable Long firstPicked() {
+    return firstPicked;
   }
 
   /** The references of the holds that the picked events are under. */

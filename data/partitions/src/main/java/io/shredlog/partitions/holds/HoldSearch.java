@@ -1,5 +1,10 @@
 package io.shredlog.partitions.holds;
 
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.cluster.Closing;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import io.shredlog.sealing.KeyIds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -28,17 +33,28 @@ public final class HoldSearch {
    *
    * @param refs some holds that an event is under, or none
    * @param unattributed whether there are events of which nobody can tell whose they are
+   * @param offset that event's
    */
-  record Found(boolean finished, List<String> refs, boolean unattributed) {}
+  record Found(boolean finished, List<String> refs, boolean unattributed, @Nullable Long offset) {}
 
-  /** A partition's events below an offset. */
-  record Stretch(GroupId group, long before) {}
+  /** A partition's events below an offset: all, or those that are sealed under one of some keys. */
+  record Stretch(GroupId group, long before, @Nullable KeyIds under) {}
+
+  /** All that decides what a search finds in the events that it has already read. */
+  private record Question(
+      Partition partition,
+      Map<KeyId, List<String>> held,
+      long before,
+      Set<KeyId> under,
+      int generation,
+      List<AttachedPolicy> policies,
+      long assignments) {}
 
   static final Method<Stretch, Found> SEARCH =
       Method.of("log.find-held", Method.Lane.BULK, Stretch.class, Found.class);
   static final Duration ANSWER_WITHIN = Duration.ofSeconds(8);
 
-  private static final Found UNFINISHED = new Found(false, List.of(), false);
+  private static final Found UNFINISHED = new Found(false, List.of(), false, null);
 
   private final NodeContext node;
   private final Partitions partitions;
@@ -46,35 +62,52 @@ public final class HoldSearch {
   private final Workers bulk;
   private final Map<GroupId, Search> searches = new HashMap<>();
 
-  public HoldSearch(NodeContext node, Partitions partitions) {
+  public HoldSearch(NodeContext node, Partitions partitions, LegalHolds holds) {
     this.node = node;
     this.partitions = partitions;
-    holds = new LegalHolds(node);
+    this.holds = holds;
     bulk = node.env().threads().bulk();
   }
 
   public void serve() {
     node.env()
         .rpc()
-        .serve(SEARCH, (_, stretch) -> holds.latest().thenCompose(held -> answer(stretch, held)));
+        .serve(
+            SEARCH,
+            (_, stretch) ->
+                settle(led(stretch.group()))
+                    .thenCompose(_ -> holds.latest())
+                    .thenCompose(held -> answer(stretch, held)));
+  }
+
+  private Partition led(GroupId group) {
+    return partitions
+        .find(group)
+        .filter(found -> found.replica().hasLeaderLease())
+        .orElseThrow(() -> Refusal.notLeader(null));
+  }
+
+  /** After this, a stream that is {@link Closing} has all the events that it will have. */
+  private CompletableFuture<Void> settle(Partition partition) {
+    return node.metadata().latest().thenCompose(_ -> partition.commands().settle());
   }
 
   private synchronized CompletableFuture<Found> answer(Stretch stretch, LegalHolds.Held held) {
-    GroupId group = stretch.group();
-    Partition partition =
-        partitions
-            .find(group)
-            .filter(found -> found.replica().hasLeaderLease())
-            .orElseThrow(() -> Refusal.notLeader(null));
+    Partition partition = led(stretch.group());
     searches.keySet().removeIf(other -> partitions.find(other).isEmpty());
-    Search search = searches.get(group);
-    if (search == null
-        || !search.partition.equals(partition)
-        || !search.held.equals(held.people())
-        || search.before != stretch.before()) {
-      search = new Search(partition, held.people(), stretch.before());
-      searches.put(group, search);
-    }
+    var question =
+        new Question(
+            partition,
+            held.people(),
+            stretch.before(),
+            stretch.under() == null ? Set.of() : Set.copyOf(stretch.under().toList()),
+            partition.state().oldestGeneration(),
+            partition.state().policies(),
+            partition.assignmentChanges());
+    Search search =
+        searches.compute(
+            stretch.group(),
+            (_, old) -> old != null && old.question.equals(question) ? old : new Search(question));
     var answer = new CompletableFuture<Found>();
     Futures.forward(search.resume(), answer);
     partition.replica().loop().after(ANSWER_WITHIN, () -> answer.complete(UNFINISHED));
@@ -82,49 +115,55 @@ public final class HoldSearch {
   }
 
   private final class Search {
-    final Partition partition;
-    final Map<KeyId, List<String>> held;
-    final long before;
+    final Question question;
+    private final Partition partition;
     private CompletableFuture<?> running = Futures.done();
     private List<String> refs = List.of();
+    private @Nullable Long offset;
     private boolean unattributed;
     private long next;
 
-    Search(Partition partition, Map<KeyId, List<String>> held, long before) {
-      this.before = before;
-      this.partition = partition;
-      this.held = held;
+    Search(Question question) {
+      this.question = question;
+      partition = question.partition;
     }
 
     /** Reads on to the present end, once any earlier call's reading has ended. */
     CompletableFuture<Found> resume() {
       PartitionState state = partition.state();
-      long end = Math.min(before, state.endOffset());
+      long end = Math.min(question.before, state.endOffset());
       if (state.policy() == null) {
         return CompletableFuture.completedFuture(
-            new Found(true, List.of(), state.startOffset() < end));
+            new Found(true, List.of(), state.startOffset() < end, null));
       }
       CompletableFuture<Found> found =
           running
               .handle((_, _) -> end)
               .thenCompose(_ -> Repeat.on(bulk, () -> step(end)))
-              .thenApply(_ -> new Found(true, refs, unattributed));
+              .thenApply(_ -> new Found(true, refs, unattributed, offset));
       running = found;
       return found;
     }
 
     private CompletableFuture<Boolean> step(long end) {
       PartitionState state = partition.state();
+      if (offset != null && offset < state.startOffset()) {
+        refs = List.of();
+        offset = null;
+        next = 0;
+      }
       next = Math.max(next, state.startOffset());
       if (next >= end || !refs.isEmpty()) {
         return Repeat.STOP;
       }
-      return new HeldEvents(partition, held, next)
+      return new HeldEvents(partition, question.held, next)
+.onlyUnder(question.under)
           .readTo(end, bulk)
           .thenApply(
               read -> {
                 next = read.endOffset();
                 refs = List.copyOf(read.refs());
+ offset = read.firstPicked();
                 unattributed |= read.anyUnattributed();
                 return true;
               });

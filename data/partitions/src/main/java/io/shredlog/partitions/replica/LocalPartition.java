@@ -1,6 +1,8 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * whether it leads.
  */
 public final class LocalPartition implements Partition {
+  private static final Appender.Result CLOSING =
+      Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted.");
+
   private final Replicas host;
   private final Env env;
   private final PartitionId id;
@@ -219,7 +224,11 @@ public final class LocalPartition implements Partition {
     Sequencer leader = sequencer;
     return leader == null
         ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
-        : leader.offer(offer, sender);
+        : leader.offer(isClosing() ? offer.declined(CLOSING) : offer, sender);
+  }
+
+  private boolean isClosing() {
+    return host.node.metadata().image().get(Closing.TABLE, streamId) != null;
   }
 
   /**
@@ -413,13 +422,7 @@ public final class LocalPartition implements Partition {
               () -> LostOffsets.marked(host.node.metadata().image(), streamId));
       trimmer =
           new Trimmer(
-              host.node.metadata(),
-              env,
-              LocalPartition.this,
-              machine,
-              leader,
-              host.holds,
-              host.layout.segmentBytes());
+              host.node, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
       sequencer = leader;
       host.onEvents.run();
     }

@@ -52,6 +52,11 @@ final class Proposals implements PartitionCommands {
   }
 
   @Override
+  public CompletableFuture<Void> settle() {
+    return partition.replica().loop().compose(() -> partition.sequencer().settle());
+  }
+
+  @Override
   public CompletableFuture<Void> note(byte[] note) {
     return propose(new Control.Note(note)).thenAccept(_ -> {});
   }

@@ -46,7 +46,7 @@ public final class Replicas {
   public final ProducerBudget producerRoom;
 
   final NodeContext node;
-  final LegalHolds holds;
+  public final LegalHolds holds;
   final OutboundScrub outbound;
   final PartitionLayout layout;
   final Keys keys;

@@ -26,7 +26,7 @@ final class Retention {
 
   /** The trim that is due, if any. */
   Optional<Control.Trim> due(
-      StreamInfo stream, Applied applied, List<Span> files, PartitionHistory history, Clock clock) {
+      StreamInfo stream, Applied applied, List<Span> files, PartitionHistory history, long epochMillis, long nanos) {
     PartitionState state = applied.state();
     undated.noteRefused(stream.retentionMillis() > 0);
     if (stream.retentionMillis() <= 0) {
@@ -34,10 +34,10 @@ final class Retention {
           ? Optional.empty()
           : due(stream, applied, files, history, Expiry.NEVER);
     }
-    long cutoff = clock.epochMillis() - stream.retentionMillis();
-    long future = clock.epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
+    long cutoff = epochMillis - stream.retentionMillis();
+    long future = epochMillis + Appender.FURTHEST_AHEAD.toMillis();
     Duration period = Duration.ofMillis(stream.retentionMillis());
-    long aged = age.olderThan(period, clock.nanos(), state.endOffset());
+    long aged = age.olderThan(period, nanos, state.endOffset());
     return due(stream, applied, files, history, new Expiry(cutoff, future, aged, Long.MAX_VALUE))
         .map(wanted -> undated.datedThrough(Math.max(aged, state.expiredOffset()), wanted.offset()))
         .flatMap(

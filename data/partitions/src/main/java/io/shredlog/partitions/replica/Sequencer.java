@@ -281,6 +281,11 @@ final class Sequencer {
     return lastProposal;
   }
 
+  /** See {@link Proposals#settle}. */
+  CompletableFuture<Void> settle() {
+    return lastProposal.thenAccept(_ -> {});
+  }
+
   /** Proposes a command, and gives the state just after it. */
   CompletableFuture<PartitionState> propose(Control control) {
     draft = control.applyTo(draft);

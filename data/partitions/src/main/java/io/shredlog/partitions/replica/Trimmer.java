@@ -1,6 +1,9 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Metadata;
+import java.util.OptionalLong;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -31,7 +34,13 @@ final class Trimmer {
   private static final int REST_PER_WORK = 2;
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private final Metadata metadata;
+  private static final long OVERDUE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Whose events stay: these people's, and from an offset on those that may be anyone's. */
+  private record Keeping(Map<KeyId, List<String>> people, long namelessFrom) {}
+
+  private final NodeContext node;
   private final Env env;
   private final LocalPartition partition;
   private final PartitionMachine machine;
@@ -44,8 +53,11 @@ final class Trimmer {
 
   private final Retention retention;
 
-  /** Every kept event is one of these people's, if that is known. */
-  private @Nullable Map<KeyId, List<String>> keptFor;
+  /** What every kept event is kept for, if that is known. */
+  private @Nullable Keeping keptFor;
+
+  private volatile boolean keepsNameless;
+  private @Nullable Long failingSinceNanos;
 
   /** Passes go one after another. */
   private CompletableFuture<?> lastPass = Futures.done();
@@ -54,16 +66,15 @@ final class Trimmer {
   private long restNanos;
 
   Trimmer(
-      Metadata metadata,
-      Env env,
+ NodeContext node,
       LocalPartition partition,
       PartitionMachine machine,
       Sequencer sequencer,
       LegalHolds holds,
       long segmentBytes) {
     smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, segmentBytes / 8);
-    this.metadata = metadata;
-    this.env = env;
+    this.node = node;
+    env = node.env();
     retention = new Retention(new UndatedEvents(partition, env.threads().bulk()));
     this.partition = partition;
     this.machine = machine;
@@ -87,32 +98,57 @@ final class Trimmer {
         || applied.state().migrating()) {
       return;
     }
+    OptionalLong agreed = node.time().reached();
+    if (agreed.isEmpty()) {
+      return;
+    }
     Optional<Control.Trim> due =
-        retention.due(stream, applied, partition.log().spans(), partition.history(), env.clock());
-    if (applied.state().policy() == null) {
+        retention.due(
+            stream, applied, partition.log().spans(), partition.history(), agreed.getAsLong(), began);
+    PartitionState state = applied.state();
+    boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();
+    if (state.policy() == null && !(expires && stream.mayHoldPersonalData())) {
       due.ifPresent(
           trim ->
               lastPass =
-                  confirm(stream)
+                  confirm(stream, false)
                       .thenComposeAsync(_ -> sequencer.propose(trim), loop)
-                      .whenCompleteAsync((_, error) -> end(began, error), loop));
+                      .whenCompleteAsync((_, error) -> end(stream, began, error), loop));
     } else if (due.isPresent()
         || (!applied.kept().isEmpty() && began - endedAtNanos >= LOOK_FOR_RELEASES_NANOS)) {
       lastPass =
           holds
               .recent()
               .thenComposeAsync(
-                  held ->
-                      canKeep || held.people().isEmpty()
-                          ? new Pass(
-                                  held.people(),
-                                  applied.state(),
-                                  due.isEmpty() ? Futures::done : () -> confirm(stream))
-                              .run(due)
-                              .thenAccept(_ -> {})
-                          : Futures.done(),
+                  held -> canKeep || held.people().isEmpty() ? pass(stream, state, held, due) : Futures.done(),
                   loop)
-              .whenCompleteAsync((_, error) -> end(began, error), loop);
+              .whenCompleteAsync((_, error) -> end(stream, began, error), loop);
+    }
+  }
+
+  private CompletableFuture<Void> pass(
+      StreamInfo stream, PartitionState state, LegalHolds.Held held, Optional<Control.Trim> due) {
+    boolean anyHeld = !held.people().isEmpty();
+    boolean overridden = anyHeld && HoldStamp.isOverridden(node.metadata().image(), stream.id());
+    boolean keepsUnknown = anyHeld && !overridden;
+    var pass =
+        new Pass(
+            new Keeping(held.people(), keepsUnknown ? 0 : NEVER),
+            state,
+            due.isEmpty() && !overridden ? Futures::done : () -> confirm(stream, overridden));
+    if (state.policy() != null) {
+      return pass.run(due).thenRun(() -> warnIf(keepsNameless, stream));
+    }
+    warnIf(keepsUnknown, stream);
+    return keepsUnknown ? Futures.done() : pass.propose(due.orElseThrow());
+  }
+
+  private void warnIf(boolean keepsUnknown, StreamInfo stream) {
+    if (keepsUnknown) {
+      String message =
+          "Retention keeps expired events, since nobody can tell whose they are and a legal hold stands. Give them owners with `shredlog migrate run` or `shredlog quarantine assign`. If you know that none is a held person's, run `shredlog stream alter %s --override-holds`."
+              .formatted(stream.name());
+      node.alarms().raise(Alarm.of("retention-held", message).onStream(stream.name()));
     }
   }
 
@@ -140,18 +176,22 @@ final class Trimmer {
           ? Futures.done()
           : sequencer.propose(trim.get()).thenAccept(after -> requireSame(after, 0));
     }
-    return new Pass(held.people(), state, Futures::done).run(trim);
+    // Whoever asked has had the events below the offset checked, or has overridden the holds.
+    var keeping = new Keeping(held.people(), held.people().isEmpty() ? NEVER : offset);
+    return new Pass(keeping, state, Futures::done).run(trim);
   }
 
   /** Fails unless the retention is still the same: this node's metadata may be of any age. */
-  private CompletableFuture<Void> confirm(StreamInfo believed) {
-    return metadata
+  private CompletableFuture<Void> confirm(StreamInfo believed, boolean overridden) {
+    return node.metadata()
         .latest()
         .thenAccept(
             image -> {
               StreamInfo stream = StreamInfo.withId(image, believed.id());
               if (stream == null
                   || stream.migrating()
+                  || stream.contents() != believed.contents()
+                  || (overridden && !HoldStamp.isOverridden(image, stream.id()))
                   || stream.retentionMillis() != believed.retentionMillis()
                   || stream.retentionBytes() != believed.retentionBytes()) {
                 throw Refusal.unavailable("The stream's retention has changed.");
@@ -165,27 +205,34 @@ final class Trimmer {
     }
   }
 
-  private void end(long beganNanos, @Nullable Throwable error) {
+  private void end(StreamInfo stream, long beganNanos, @Nullable Throwable error) {
     endedAtNanos = env.clock().nanos();
     restNanos = Math.min(LONGEST_REST_NANOS, REST_PER_WORK * (endedAtNanos - beganNanos));
     if (error != null && !(Futures.cause(error) instanceof Refusal)) {
       LOG.error("Retention can't read {}, and keeps its events.", partition.id(), error);
       restNanos = LONGEST_REST_NANOS;
     }
+    if (error == null) {
+      failingSinceNanos = null;
+    } else if (failingSinceNanos == null) {
+      failingSinceNanos = beganNanos;
+    } else if (endedAtNanos - failingSinceNanos > OVERDUE_NANOS) {
+      String message = "Expired events are not being deleted. " + Refusal.of(error).getMessage();
+      node.alarms().raise(Alarm.of("retention-overdue", message).onStream(stream.name()));
+    }
   }
 
   /** Each command leaves the partition right, so a pass may stop anywhere. */
   private final class Pass {
+    private final Keeping keeping;
     private final Map<KeyId, List<String>> held;
     private final int generation;
     private final Supplier<CompletableFuture<Void>> stillDue;
 
-    Pass(
-        Map<KeyId, List<String>> held,
-        PartitionState state,
-        Supplier<CompletableFuture<Void>> stillDue) {
+    Pass(Keeping keeping, PartitionState state, Supplier<CompletableFuture<Void>> stillDue) {
       this.stillDue = stillDue;
-      this.held = held;
+      this.keeping = keeping;
+      held = keeping.people;
       generation = state.oldestGeneration();
     }
 
@@ -206,25 +253,38 @@ final class Trimmer {
 
     /** Drops the kept events of people who were released, and moves the copies before an index. */
     private CompletableFuture<Void> review(long beforeIndex) {
-      boolean same = held.equals(keptFor);
+      boolean same = keeping.equals(keptFor);
+      keepsNameless &= same;
       List<KeptEvents> doubtful =
           machine.applied().kept().stream().filter(k -> !same || k.index() < beforeIndex).toList();
-      keptFor = same ? held : null;
+      keptFor = same ? keeping : null;
       return Repeat.forEach(
               env.threads().bulk(),
               doubtful,
               kept -> sift(kept.from(), kept.to(), kept.index() < beforeIndex))
-          .thenRunAsync(() -> keptFor = held, loop);
+          .thenRunAsync(() -> keptFor = keeping, loop);
     }
 
     private CompletableFuture<?> sift(long from, long to, boolean moves) {
-      return new HeldEvents(partition, held, from)
-          .readTo(to, env.threads().bulk())
+      return read(from, to)
           .thenCompose(
               read ->
                   moves || read.leftAny()
                       ? propose(new Control.Keep(generation, from, to, read.batches()))
                       : Futures.done());
+    }
+
+    private CompletableFuture<HeldEvents> read(long from, long to) {
+      return new HeldEvents(partition, held, from)
+          .withNamelessFrom(keeping.namelessFrom)
+          .readTo(to, env.threads().bulk())
+          .thenApply(
+              read -> {
+                if (read.pickedNameless()) {
+                  keepsNameless = true;
+                }
+                return read;
+              });
     }
 
     private CompletableFuture<Void> keepThrough(long offset) {
@@ -239,8 +299,7 @@ final class Trimmer {
             List<KeptEvents> kept = applied.kept();
             boolean joins = !kept.isEmpty() && kept.getLast().bytes() < smallCopyBytes;
             long from = joins ? kept.getLast().from() : expired;
-            return new HeldEvents(partition, held, from)
-                .readTo(offset, env.threads().bulk())
+            return read(from, offset)
                 .thenCompose(
                     read ->
                         propose(
@@ -256,7 +315,7 @@ final class Trimmer {
           .thenCompose(_ -> holds.recent())
           .thenComposeAsync(
               now -> {
-                if (!holds.isGood(now) || !held.keySet().containsAll(now.people().keySet())) {
+                if (!holds.isGood(now) || !now.isWithin(held)) {
                   throw Refusal.unavailable("The legal holds may have changed.");
                 }
                 return sequencer.propose(command);

@@ -1,5 +1,7 @@
 package io.shredlog.keeper.client;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -41,6 +43,9 @@ public final class LedgerClient implements Ledger {
   private static final Duration RENEWAL_LIMIT = Duration.ofMillis(1500);
   private static final int PAGES_PER_CALL = 1024;
 
+  /** A large command is given time for a keeper that is this slow. */
+  private static final int IDS_PER_SECOND = 100_000;
+
   private final Env env;
   private final Leaders leaders;
   private final String cluster;
@@ -66,6 +71,11 @@ public final class LedgerClient implements Ledger {
     return cluster;
   }
 
+  /** Whether every keeper knows the commands that name people, and the queries that came with them. */
+  public boolean knowsPeople() {
+    return metadata != null && Releases.allows(metadata.image(), Release.V0_3);
+  }
+
   public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
     return call(method, request, PER_TRY, LIMIT);
   }
@@ -78,9 +88,11 @@ public final class LedgerClient implements Ledger {
   /** Commits a command, and waits for whatever it destroys. */
   public CompletableFuture<LedgerCalls.Outcome> submit(Command.Request command) {
     var submission = new LedgerCalls.Submission(cluster, command);
+    int ids = command instanceof Command.OfPeople named ? named.people().ids().size() : 0;
+    Duration more = Duration.ofSeconds(ids / IDS_PER_SECOND);
     return command.slow()
         ? call(LedgerCalls.SUBMIT, submission, PER_SLOW_TRY, SLOW_LIMIT)
-        : call(LedgerCalls.SUBMIT, submission);
+        : call(LedgerCalls.SUBMIT, submission, PER_TRY.plus(more), LIMIT.plus(more));
   }
 
   @Override

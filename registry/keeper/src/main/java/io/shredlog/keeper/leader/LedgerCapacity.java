@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import io.shredlog.keeper.ledger.Requests;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.Command;
@@ -35,37 +36,23 @@ record LedgerCapacity(long memoryBytes) {
 
   /**
    * Refuses a request that would not fit. The cluster's own tombstones, which have no notice,
-   * always pass, since it is by one of them that a day's notices expire. So does a repeated
-   * request.
+   * always pass, since it is by one of them that a day's notices expire. So does a request that
+   * adds nothing, such as a repeated one.
    */
   void require(Erasures erasures, Command.Request request) {
-    boolean fits =
-        switch (request) {
-          case Command.Erase erase -> {
-            Command.Notice notice = erase.context().notice();
-            yield notice == null
-                || fits(erasures, erase.ids().size(), notice.ciphertext().length)
-                || allErased(erasures, erase.ids());
-          }
-          case Command.Hold hold ->
-              erasures.heapBytes() + Erasures.heapBytesOfHolds(hold.ids().size())
-                  <= mostHeapBytes();
-          default -> true;
-        };
-    if (!fits) {
+    if (request instanceof Command.Erase erase && erase.context().notice() == null) {
+      return;
+    }
+    Requests.Growth growth = new Requests(erasures).growthOf(request);
+    if (overflows(erasures.tombstones().end(), growth.tombstones(), mostTombstones())
+        || overflows(erasures.heapBytes(), growth.heapBytes(), mostHeapBytes())) {
       throw Refusal.conflict(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
   }
 
-  private boolean fits(Erasures erasures, int tombstones, int heapBytes) {
-    return erasures.tombstones().end() + tombstones <= mostTombstones()
-        && erasures.heapBytes() + heapBytes <= mostHeapBytes();
-  }
-
-  private static boolean allErased(Erasures erasures, KeyIds ids) {
-    return IntStream.range(0, ids.size())
-        .allMatch(i -> erasures.tombstones().positionOf(ids.hi(i), ids.lo(i)) != 0);
+  private static boolean overflows(long used, long more, long room) {
+    return more > 0 && used + more > room;
   }
 
   /**

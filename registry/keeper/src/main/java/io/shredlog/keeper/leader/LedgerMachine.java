@@ -49,6 +49,10 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerQueries.FIND, LedgerRpcHandler::find);
     serve(LedgerQueries.STORIES, LedgerRpcHandler::stories);
     serve(LedgerQueries.HOLDS, LedgerRpcHandler::holds);
+    serve(LedgerQueries.HELD, LedgerRpcHandler::held);
+    serve(LedgerQueries.HOLD_SUMMARY, LedgerRpcHandler::holdSummary);
+    serve(LedgerQueries.VERSION, LedgerRpcHandler::version);
+    serve(LedgerQueries.REFERENCE, LedgerRpcHandler::reference);
     serve(LedgerQueries.SECRETS, LedgerRpcHandler::secrets);
     serve(LedgerQueries.STATUS, LedgerRpcHandler::status);
     setup

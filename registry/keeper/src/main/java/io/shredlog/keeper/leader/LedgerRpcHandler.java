@@ -1,5 +1,7 @@
 package io.shredlog.keeper.leader;
 
+import io.shredlog.keeper.ledger.PersonIds;
+import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -50,6 +52,7 @@ final class LedgerRpcHandler {
   private final Term term;
   private final LedgerState state;
   private final TombstoneTable tombstones;
+  private final Holds holds;
   private final Confirmations confirmations;
 
   LedgerRpcHandler(KeyDestruction leadership) {
@@ -58,6 +61,7 @@ final class LedgerRpcHandler {
     this.state = term.state();
     this.confirmations = new Confirmations(term.env().clock(), term.replica());
     this.tombstones = state.erasures().tombstones();
+    this.holds = state.erasures().holds();
   }
 
   CompletableFuture<Identity> identity(LedgerCalls.Caller caller) {
@@ -208,10 +212,16 @@ final class LedgerRpcHandler {
           int limit = Math.clamp(after.limit(), 1, MOST_STORIES);
           var stories = new ArrayList<Erasures.Story>();
           long bytes = 0;
+          Erasures.Run previous = null;
           for (Erasures.Story story : state.erasures().stories(after.position(), limit)) {
-            stories.add(after.withNotices() ? story : story.withoutNotice());
-            Command.Notice notice = stories.getLast().run().context().notice();
-            bytes += notice == null ? 0 : notice.ciphertext().length;
+            Erasures.Run run = story.run().listedAfter(after.eachOnce() ? previous : null);
+            previous = story.run();
+            stories.add(
+                after.withNotices()
+                    ? new Erasures.Story(run, story.keyDestroyed(), story.erased())
+                    : story.withoutNotice());
+            Command.Context context = stories.getLast().run().context();
+            bytes += context.noticeBytes() + context.spellingBytes();
             if (bytes >= MOST_NOTICE_BYTES) {
               break;
             }
@@ -221,8 +231,25 @@ final class LedgerRpcHandler {
         });
   }
 
-  CompletableFuture<LedgerQueries.Holds> holds(Nothing unused) {
-    return confirmed(() -> new LedgerQueries.Holds(state.erasures().held()));
+  CompletableFuture<LedgerQueries.AllHolds> holds(Nothing unused) {
+    return confirmed(() -> new LedgerQueries.AllHolds(holds.all()));
+  }
+
+  CompletableFuture<LedgerQueries.HeldPage> held(LedgerQueries.HoldsAfter after) {
+    return confirmed(() -> new HoldPages(holds, term.number()).held(after));
+  }
+
+  CompletableFuture<LedgerQueries.SummaryPage> holdSummary(LedgerQueries.HoldsAfter after) {
+    return confirmed(() -> new HoldPages(holds, term.number()).summary(after));
+  }
+
+  CompletableFuture<Long> version(Nothing unused) {
+    return confirmed(state.erasures()::version);
+  }
+
+  CompletableFuture<LedgerQueries.Reference> reference(LedgerCalls.Named ref) {
+    return confirmed(
+        () -> new LedgerQueries.Reference(holds.keepsAnyOf(ref.name()), state.erasures().repeated(ref.name())));
   }
 
   CompletableFuture<LedgerCalls.Notes> notes(LedgerCalls.Named prefix) {
@@ -274,6 +301,8 @@ final class LedgerRpcHandler {
       requireAnotherEpoch(recover.epoch());
     } else if (request instanceof Command.TakeOver) {
       requireAnotherEpoch(registry.epoch());
+    } else if (request instanceof Command.OfPeople named && !named.people().wellFormed()) {
+      throw Refusal.invalid("The request's ids are not grouped into people.");
     }
   }
 
@@ -285,11 +314,12 @@ final class LedgerRpcHandler {
   }
 
   private long positionOf(long hi, long lo) {
-    Erasures.HeldPerson held = state.erasures().held(new KeyId(hi, lo));
-    if (held == null) {
-      return tombstones.positionOf(hi, lo);
+    long position = tombstones.positionOf(hi, lo);
+    var id = new KeyId(hi, lo);
+    if (position == 0 && holds.isAskedFor(id)) {
+      return Found.HELD_AND_ASKED;
     }
-    return held.kept() == null ? Found.HELD : Found.HELD_AND_ASKED;
+    return position == 0 && holds.get(id) != null ? Found.HELD : position;
   }
 
   private Progress progressOf(long position) {

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   StoredFormat<Command> FORMAT = new StoredFormat<>("SLLC", 1, Codec.cbor(Command.class));
 
-  /** What a cluster may ask for. It may arrive twice, to the same effect. */
+  /** What a cluster may ask for. It may arrive twice, and late. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Request {
     /** Whether the reply waits for roots to be destroyed or leases to run out. */
@@ -23,6 +24,11 @@ public sealed interface Command {
           || this instanceof RecoverShards
           || this instanceof TakeOver;
     }
+  }
+
+  /** A request that says which ids are one person's. Keepers know these from release 0.3.0 on. */
+  interface OfPeople {
+    PersonIds people();
   }
 
   /** A request, with who made it and when. */
@@ -50,7 +56,36 @@ public sealed interface Command {
   /** Gives a secret its slot. */
   record NameSecret(String name) implements Command {}
 
-  /** Writes a tombstone for each person who has none, or keeps the request while they are held. */
+  /**
+   * Writes the tombstones of each person, or keeps the request while any of their ids is held.
+   *
+   * @param spellings by person. One who is kept and has several ids needs it.
+   */
+  record ErasePeople(
+      PersonIds people,
+      @Nullable String ref,
+      String principal,
+      Context context,
+      Map<Integer, Spelling> spellings) implements OfPeople, Request {}
+
+  /** Places legal holds, or renews their version. */
+  record HoldPeople(PersonIds people, String ref, String principal) implements OfPeople, Request {}
+
+  /**
+   * Lifts the holds that were placed for these people, with the reference or with any. Kept
+   * requests then run.
+   *
+   * @param version the ledger's when this was asked for. Later holds stay, however late it comes.
+   */
+  record ReleasePeople(PersonIds people, @Nullable String ref, long version, Context context) implements OfPeople, Request {}
+
+  /**
+   * Writes tombstones for ids that are no person's, unless a hold has been asked for since a
+   * version. Its outcome then counts as held.
+   */
+  record EraseUnlessHeld(KeyIds ids, String ref, String principal, long version) implements Request {}
+
+  /** Writes a tombstone for each id that has none, or keeps the request while that id is held. */
   record Erase(KeyIds ids, @Nullable String ref, String principal, Context context)
       implements Request {}
 
@@ -58,18 +93,47 @@ public sealed interface Command {
    * What is kept beside a run of tombstones.
    *
    * @param unsealedHistory some history was not sealed, so a person with no key may have had events
+   * @param spellings of people whose request was kept, where the notice is their release's
    */
-  record Context(@Nullable Notice notice, boolean unsealedHistory) {
+  record Context(
+      @Nullable Notice notice, boolean unsealedHistory, @Nullable List<Spelling> spellings) {
     public static final Context NONE = new Context(null, false);
+
+    public Context(@Nullable Notice notice, boolean unsealedHistory) {
+      this(notice, unsealedHistory, null);
+    }
+
+    Context with(List<Spelling> some) {
+      return new Context(notice, unsealedHistory, some.isEmpty() ? null : some);
+    }
+
+    public int noticeBytes() {
+      return notice == null ? 0 : notice.ciphertext.length;
+    }
+
+    public long spellingBytes() {
+      return spellings == null ? 0 : spellings.stream().mapToLong(Spelling::heapBytes).sum();
+    }
   }
 
-  /** The ids of an {@link Erase} as text, encrypted under a secret that will be destroyed. */
+  /** A kept person's id as text, which can be found and opened with any spelling of that id. */
+  record Spelling(long tag, byte[] nonce, byte[] ciphertext) {
+    long heapBytes() {
+      return 80L + ciphertext.length;
+    }
+  }
+
+  /**
+   * The ids of a request as text, encrypted under a secret that will be destroyed.
+   *
+   * @param ciphertext empty where a list of runs has just given the notice with this nonce
+   */
   record Notice(String secret, byte[] nonce, byte[] ciphertext) {}
 
-  /** Places legal holds. */
+  /** Places legal holds on bare ids. */
   record Hold(KeyIds ids, String ref, String principal) implements Request {}
 
-  /** Lifts the holds on people: those with the reference, or all. Kept requests then run. */
+  /** Lifts the holds of {@link Hold}: those with the reference, or all. Kept requests then run. */
   record Release(KeyIds ids, @Nullable String ref, Context context) implements Request {}
 
   /** No plaintext is left of anyone through a position, but in the copies written off. */

@@ -1,5 +1,10 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.shredlog.keeper.ledger.Repeats.Repeat;
+import io.shredlog.keeper.ledger.Holds.HeldId;
+import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
@@ -14,12 +19,12 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the ledger that says who asked for what, who is held, and how far it has all got. */
+/** The part of the ledger that says who asked for what, and how far it has all got. */
 public final class Erasures {
   // What each takes on the heap, but for the text of its reference and its notice.
   private static final int RUN_BYTES = 360;
   private static final int MARK_BYTES = 48;
-  private static final int HOLD_BYTES = 400;
+  
 
   private static final int PART_BYTES = 1 << 20;
 
@@ -36,58 +41,78 @@ public final class Erasures {
       String principal,
       long atMillis,
       Context context) {
-    long heapBytes() {
-      Notice notice = context.notice();
+    /** Its notice counts only if the run before it has another. */
+    long heapBytesAfter(@Nullable Run previous) {
       return RUN_BYTES
           + (ref == null ? 0L : ref.length())
-          + (notice == null ? 0 : notice.ciphertext().length);
+          + context.spellingBytes()
+          + (sharesNoticeWith(previous) ? 0 : context.noticeBytes());
     }
 
-    Run withoutNotice() {
-      return new Run(
-          after,
-          through,
-          people,
-          ref,
-          principal,
-          atMillis,
-          new Context(null, context.unsealedHistory()));
+    /** The runs of one release follow each other, and have one notice between them. */
+    public boolean sharesNoticeWith(@Nullable Run previous) {
+      Notice own = context.notice();
+      Notice other = previous == null ? null : previous.context.notice();
+      return own != null
+          && other != null
+          && own.secret().equals(other.secret())
+          && Arrays.equals(own.nonce(), other.nonce())
+          && (own.ciphertext().length == 0 || Arrays.equals(own.ciphertext(), other.ciphertext()));
+    }
+
+    /** The same for a list of runs, in which a notice that is shared is given once. */
+    public Run listedAfter(@Nullable Run previous) {
+      Notice own = context.notice();
+      return own != null && sharesNoticeWith(previous)
+          ? withNotice(new Notice(own.secret(), own.nonce(), new byte[0]))
+          : this;
+    }
+
+    Run withNotice(@Nullable Notice notice) {
+      var other =
+          new Context(notice, context.unsealedHistory(), notice == null ? null : context.spellings());
+      return new Run(after, through, people, ref, principal, atMillis, other);
     }
   }
 
   /** A watermark's step: everyone through the position had reached its state by then. */
   public record Mark(long through, long atMillis, List<String> writtenOff) {}
 
-  /** A legal hold on one person. */
-  public record Hold(String ref, String principal, long atMillis) {}
-
-  /** A held person, and the request to erase them that is being kept, if any. */
-  public record HeldPerson(KeyId id, List<Hold> holds, @Nullable Kept kept) {}
-
-  /** A request that waits for a release. */
-  public record Kept(@Nullable String ref, String principal) {}
-
   /** A run with the steps that finished it, where they have. */
   public record Story(Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased) {
     public Story withoutNotice() {
-      return new Story(run.withoutNotice(), keyDestroyed, erased);
+      return new Story(run.withNotice(null), keyDestroyed, erased);
     }
   }
 
-  record Stored(List<Run> runs, List<Mark> keyDestroyed, List<Mark> erased, List<HeldPerson> held) {
-    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of());
+  /**
+   * The people who were asked for under a reference when they had their tombstones already.
+   *
+   * @param story as of a run from the first of those tombstones to the last
+   */
+  public record Repeated(Story story, KeyIds ids) {}
+
+  record Stored(
+      List<Run> runs,
+      List<Mark> keyDestroyed,
+      List<Mark> erased,
+      List<HeldId> held,
+      @Nullable List<Repeat> repeats) {
+    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of(), null);
 
     /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
     List<Stored> parts() {
       var parts = new ArrayList<Stored>();
-      split(runs, Run::heapBytes)
-          .forEach(some -> parts.add(new Stored(some, List.of(), List.of(), List.of())));
+      split(runs, run -> run.heapBytesAfter(null))
+          .forEach(some -> parts.add(new Stored(some, List.of(), List.of(), List.of(), null)));
       split(keyDestroyed, _ -> MARK_BYTES)
-          .forEach(some -> parts.add(new Stored(List.of(), some, List.of(), List.of())));
+          .forEach(some -> parts.add(new Stored(List.of(), some, List.of(), List.of(), null)));
       split(erased, _ -> MARK_BYTES)
-          .forEach(some -> parts.add(new Stored(List.of(), List.of(), some, List.of())));
-      split(held, _ -> HOLD_BYTES)
-          .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some)));
+          .forEach(some -> parts.add(new Stored(List.of(), List.of(), some, List.of(), null)));
+      split(held, HeldId::heapBytes)
+          .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some, null)));
+      split(repeats == null ? List.of() : repeats, Repeat::heapBytes)
+          .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), List.of(), some)));
       return parts;
     }
 
@@ -107,12 +132,15 @@ public final class Erasures {
   private final List<Run> runs = new ArrayList<>();
   private final List<Mark> keyDestroyed = new ArrayList<>();
   private final List<Mark> erased = new ArrayList<>();
-  private final SortedMap<KeyId, HeldPerson> held = new TreeMap<>();
+  private final Holds holds = new Holds();
+  private final Repeats repeats = new Repeats();
 
   private long runBytes;
+  private long version;
 
-  Erasures(TombstoneTable tombstones) {
+  Erasures(TombstoneTable tombstones, long version) {
     this.tombstones = tombstones;
+    this.version = version;
   }
 
   /**
@@ -125,32 +153,49 @@ public final class Erasures {
     }
     keyDestroyed.addAll(part.keyDestroyed);
     erased.addAll(part.erased);
-    part.held.forEach(person -> held.put(person.id, person));
+    part.held.forEach(holds::put);
+    if (part.repeats != null) {
+      part.repeats.forEach(repeats::add);
+    }
   }
 
   // A notice's nonce is drawn for it alone.
   private static boolean isSame(Run a, Run b) {
     Notice first = a.context.notice();
     Notice second = b.context.notice();
-    return a.withoutNotice().equals(b.withoutNotice())
+    return a.withNotice(null).equals(b.withNotice(null))
         && Arrays.equals(
             first == null ? null : first.nonce(), second == null ? null : second.nonce());
   }
 
   private void add(Run run) {
-    runs.add(run);
-    runBytes += run.heapBytes();
+    Run previous = runBefore(runs.size());
+    runs.add(
+        previous != null && run.sharesNoticeWith(previous)
+            ? run.withNotice(previous.context.notice())
+            : run);
+    runBytes += run.heapBytesAfter(previous);
+  }
+
+  private @Nullable Run runBefore(int index) {
+    return index == 0 ? null : runs.get(index - 1);
   }
 
   /** About how much of the heap the requests, their notices and the holds take. */
   public long heapBytes() {
     return runBytes
         + (long) MARK_BYTES * (keyDestroyed.size() + erased.size())
-        + heapBytesOfHolds(held.size());
+        + holds.heapBytes()
+        + repeats.heapBytes();
   }
 
-  public static long heapBytesOfHolds(int people) {
-    return (long) HOLD_BYTES * people;
+  /** How many commands that name people it has applied. None was, before release 0.3.0. */
+  public long version() {
+    return version;
+  }
+
+  long nextVersion() {
+    return ++version;
   }
 
   public TombstoneTable tombstones() {
@@ -165,106 +210,67 @@ public final class Erasures {
     return erased.isEmpty() ? 0 : erased.getLast().through;
   }
 
-  public @Nullable HeldPerson held(KeyId id) {
-    return held.get(id);
+  public Holds holds() {
+    return holds;
   }
 
-  public List<HeldPerson> held() {
-    return List.copyOf(held.values());
+  Repeats repeats() {
+    return repeats;
+  }
+
+  Run runAt(long position) {
+    return runs.get(firstReaching(runs, Run::through, position));
   }
 
   /** The runs that hold the positions after the one given, up to a number of them. */
   public List<Story> stories(long after, int limit) {
     int first = firstReaching(runs, Run::through, after + 1);
     return runs.subList(first, Math.min(runs.size(), first + limit)).stream()
-        .map(run -> new Story(run, markOf(keyDestroyed, run), markOf(erased, run)))
+        .map(this::storyOf)
         .toList();
   }
 
-  Outcome erase(Command.Erase request, long atMillis) {
+  public @Nullable Repeated repeated(String ref) {
+    Repeat repeat = repeats.get(ref);
+    if (repeat == null) {
+      return null;
+    }
+    long[] positions = repeat.positions();
+    List<KeyId> ids = Arrays.stream(positions).mapToObj(tombstones::at).toList();
+    boolean unsealed = Arrays.stream(positions).anyMatch(p -> runAt(p).context.unsealedHistory());
+    var run =
+        new Run(
+            positions[0] - 1,
+            positions[positions.length - 1],
+            (int) ids.stream().filter(id -> !id.caseBlind()).count(),
+            ref,
+            repeat.principal(),
+            repeat.atMillis(),
+            new Context(null, unsealed));
+    return new Repeated(storyOf(run), KeyIds.of(ids));
+  }
+
+  private Story storyOf(Run run) {
+    return new Story(run, markOf(keyDestroyed, run), markOf(erased, run));
+  }
+
+  /** Gives a tombstone to each id that has none, and returns the last position of any of them. */
+  long addRun(List<KeyId> ids, Asker asker, Context context, long atMillis) {
     long before = tombstones.end();
     long last = 0;
     int people = 0;
-    int heldCount = 0;
-    for (KeyId id : request.ids().toList()) {
-      HeldPerson person = held.get(id);
-      if (person == null) {
-        long position = tombstones.positionOf(id.hi(), id.lo());
-        if (position == 0) {
-          position = tombstones.add(id.hi(), id.lo());
-          people += id.caseBlind() ? 0 : 1;
-        }
-        last = Math.max(last, position);
-      } else {
-        heldCount++;
-        Kept kept =
-            person.kept != null ? person.kept : new Kept(request.ref(), request.principal());
-        held.put(id, new HeldPerson(id, person.holds, kept));
+    for (KeyId id : ids) {
+      long position = tombstones.positionOf(id.hi(), id.lo());
+      if (position == 0) {
+        position = tombstones.add(id.hi(), id.lo());
+        people += id.caseBlind() ? 0 : 1;
       }
+      last = Math.max(last, position);
     }
     if (tombstones.end() > before) {
-      add(
-          new Run(
-              before,
-              tombstones.end(),
-              people,
-              request.ref(),
-              request.principal(),
-              atMillis,
-              request.context()));
+      add(new Run(before, tombstones.end(), people, asker.ref(), asker.principal(), atMillis, context));
     }
-    return new Outcome((int) (tombstones.end() - before), heldCount, last);
-  }
-
-  // A tombstone always finishes, so a hold that comes after one is not placed.
-  Outcome hold(Command.Hold request, long atMillis) {
-    int placed = 0;
-    int heldCount = 0;
-    for (KeyId id : request.ids().toList()) {
-      if (tombstones.positionOf(id.hi(), id.lo()) == 0) {
-        HeldPerson person = held.getOrDefault(id, new HeldPerson(id, List.of(), null));
-        heldCount++;
-        if (person.holds.stream().noneMatch(hold -> hold.ref.equals(request.ref()))) {
-          var holds = new ArrayList<>(person.holds);
-          holds.add(new Hold(request.ref(), request.principal(), atMillis));
-          held.put(id, new HeldPerson(id, holds, person.kept));
-          placed++;
-        }
-      }
-    }
-    return new Outcome(placed, heldCount, 0);
-  }
-
-  Outcome release(Command.Release request, long atMillis) {
-    var due = new LinkedHashMap<Kept, List<KeyId>>();
-    int lifted = 0;
-    int heldCount = 0;
-    long last = 0;
-    for (KeyId id : request.ids().toList()) {
-      HeldPerson person = held.remove(id);
-      if (person == null) {
-        continue;
-      }
-      List<Hold> left =
-          person.holds.stream()
-              .filter(hold -> request.ref() != null && !hold.ref.equals(request.ref()))
-              .toList();
-      lifted += person.holds.size() - left.size();
-      if (!left.isEmpty()) {
-        held.put(id, new HeldPerson(id, left, person.kept));
-        heldCount++;
-      } else if (person.kept != null) {
-        due.computeIfAbsent(person.kept, _ -> new ArrayList<>()).add(id);
-      }
-    }
-    for (var entry : due.entrySet()) {
-      Kept kept = entry.getKey();
-      KeyIds ids = KeyIds.of(entry.getValue());
-      last =
-          erase(new Command.Erase(ids, kept.ref, kept.principal, request.context()), atMillis)
-              .position();
-    }
-    return new Outcome(lifted, heldCount, last);
+    return last;
   }
 
   void markKeyDestroyed(long through, long atMillis) {
@@ -285,13 +291,18 @@ public final class Erasures {
     runs.replaceAll(
         run -> {
           Notice notice = run.context.notice();
-          return notice != null && notice.secret().equals(secret) ? run.withoutNotice() : run;
+          return notice != null && notice.secret().equals(secret) ? run.withNotice(null) : run;
         });
-    runBytes = runs.stream().mapToLong(Run::heapBytes).sum();
+    runBytes = IntStream.range(0, runs.size()).mapToLong(i -> runs.get(i).heapBytesAfter(runBefore(i))).sum();
   }
 
   Stored freeze() {
-    return new Stored(List.copyOf(runs), List.copyOf(keyDestroyed), List.copyOf(erased), held());
+    // Keepers from before release 0.3.0 need each run's notice in full.
+    List<Run> listed =
+        version == 0
+            ? List.copyOf(runs)
+            : IntStream.range(0, runs.size()).mapToObj(i -> runs.get(i).listedAfter(runBefore(i))).toList();
+    return new Stored(listed, List.copyOf(keyDestroyed), List.copyOf(erased), holds.all(), version == 0 ? null : repeats.all());
   }
 
   // A run may take several steps to finish. What any of them wrote off counts against it.

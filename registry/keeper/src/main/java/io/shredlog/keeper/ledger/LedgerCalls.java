@@ -85,10 +85,12 @@ public final class LedgerCalls {
    * @param held how many of its people are under a hold
    * @param position the last tombstone of any of its people; for a destruction, its cut's number
    * @param extent for a witness, the furthest that the shard has been
+   * @param people each one's {@link Standing}, for a request that names people
    */
-  public record Outcome(int changed, int held, long position, @Nullable ShardExtent extent) {
+  public record Outcome(
+      int changed, int held, long position, @Nullable ShardExtent extent, byte @Nullable [] people) {
     public Outcome(int changed, int held, long position) {
-      this(changed, held, position, null);
+      this(changed, held, position, null, null);
     }
 
     public static final Outcome DONE = new Outcome(0, 0, 0);

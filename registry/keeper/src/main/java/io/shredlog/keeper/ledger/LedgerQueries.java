@@ -1,5 +1,8 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import io.shredlog.sealing.KeyId;
 import static io.shredlog.env.Method.Lane.CONTROL;
 import static io.shredlog.env.Method.Lane.LIVE;
 
@@ -21,8 +24,19 @@ public final class LedgerQueries {
       Method.of("ledger.find", LIVE, Ids.class, Found.class);
   public static final Method<After, Stories> STORIES =
       Method.of("ledger.stories", LIVE, After.class, Stories.class);
-  public static final Method<Nothing, Holds> HOLDS =
-      Method.of("ledger.holds", LIVE, Nothing.class, Holds.class);
+  
+  /** All in one reply, which is all that keepers from before release 0.3.0 can give. */
+  public static final Method<Nothing, AllHolds> HOLDS =
+      Method.of("ledger.holds", LIVE, Nothing.class, AllHolds.class);
+
+  public static final Method<HoldsAfter, HeldPage> HELD =
+      Method.of("ledger.held", LIVE, HoldsAfter.class, HeldPage.class);
+  public static final Method<HoldsAfter, SummaryPage> HOLD_SUMMARY =
+      Method.of("ledger.hold-summary", LIVE, HoldsAfter.class, SummaryPage.class);
+  public static final Method<Nothing, Long> VERSION =
+      Method.of("ledger.version", CONTROL, Nothing.class, Long.class);
+  public static final Method<LedgerCalls.Named, Reference> REFERENCE =
+      Method.of("ledger.reference", LIVE, LedgerCalls.Named.class, Reference.class);
   public static final Method<LedgerCalls.Named, Names> SECRETS =
       Method.of("ledger.secrets", LIVE, LedgerCalls.Named.class, Names.class);
   public static final Method<Nothing, Status> STATUS =
@@ -66,12 +80,47 @@ public final class LedgerQueries {
     public static final long HELD_AND_ASKED = -2;
   }
 
-  public record After(long position, int limit, boolean withNotices) {}
+  /** With {@code eachOnce}, a notice that runs share has its ciphertext only in the first. */
+  public record After(long position, int limit, boolean withNotices, boolean eachOnce) {
+    public After(long position, int limit, boolean withNotices) {
+      this(position, limit, withNotices, false);
+    }
+  }
 
   /** If there are more, they come after {@code next}. */
   public record Stories(List<Erasures.Story> stories, @Nullable Long next) {}
 
-  public record Holds(List<Erasures.HeldPerson> people) {}
+  public record AllHolds(List<Holds.HeldId> people) {}
+
+  /** Two answers of one edition have the same holds. */
+  public record Edition(long term, long changes) {}
+
+  /** The page after an id, or the first. Nothing is given of an edition that is known. */
+  public record HoldsAfter(@Nullable KeyId id, @Nullable Edition known) {}
+
+  /** If there are more, they come after {@code next}. */
+  public record HeldPage(Edition edition, List<HeldGroup> groups, @Nullable KeyId next) {}
+
+  /** Ids whose holds have the same references. */
+  public record HeldGroup(List<String> refs, KeyIds ids) {
+    public static List<HeldGroup> of(List<Holds.HeldId> held) {
+      return held.stream()
+          .collect(
+              Collectors.groupingBy(
+                  entry -> entry.holds().stream().map(Holds.Hold::ref).toList(),
+                  LinkedHashMap::new,
+                  Collectors.mapping(Holds.HeldId::id, Collectors.toList())))
+          .entrySet()
+          .stream()
+          .map(group -> new HeldGroup(group.getKey(), KeyIds.of(group.getValue())))
+          .toList();
+    }
+  }
+
+  public record SummaryPage(HoldSummary summary, @Nullable KeyId next) {}
+
+  /** What was asked for under a reference, besides its runs. */
+  public record Reference(boolean anyKept, Erasures.@Nullable Repeated repeated) {}
 
   public record Names(List<String> names) {}
 

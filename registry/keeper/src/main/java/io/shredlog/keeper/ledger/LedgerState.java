@@ -25,7 +25,7 @@ public final class LedgerState {
   public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
 
   private static final StoredFormat<Stored> FORMAT =
-      new StoredFormat<>("SLLS", 2, Codec.cbor(Stored.class));
+      new StoredFormat<>("SLLS", 3, Codec.cbor(Stored.class));
   private static final StoredFormat<Erasures.Stored> PART =
       new StoredFormat<>("SLLP", 1, Codec.cbor(Erasures.Stored.class));
   private static final String SNAPSHOT = "The ledger's snapshot";
@@ -55,6 +55,7 @@ public final class LedgerState {
    *
    * @param erasures empty from version 2 on
    * @param parts how many parts of the erasures follow the tombstones
+   * @param version that of the erasures, which is 0 before format version 3
    */
   record Stored(
       @Nullable Registry registry,
@@ -66,7 +67,8 @@ public final class LedgerState {
       List<String> sharesWrittenOff,
       @Nullable SortedMap<Integer, ShardExtent> extents,
       Erasures.Stored erasures,
-      int parts) {}
+      int parts,
+ long version) {}
 
   private final Erasures erasures;
   private final List<Cut> cuts;
@@ -89,9 +91,7 @@ public final class LedgerState {
             new TreeMap<>(),
             List.of(),
             null,
-            Erasures.Stored.EMPTY,
-            0),
-        new Erasures(new TombstoneTable()));
+            Erasures.Stored.EMPTY, 0, 0), new Erasures(new TombstoneTable(), 0));
   }
 
   private LedgerState(Stored stored, Erasures erasures) {
@@ -110,7 +110,7 @@ public final class LedgerState {
   public static LedgerState read(InputStream in, LedgerState old) throws IOException {
     var data = new DataInputStream(in);
     Stored stored = FORMAT.decode(SNAPSHOT, readFrame(data));
-    var erasures = new Erasures(TombstoneTable.read(data, old.erasures.tombstones()));
+    var erasures = new Erasures(TombstoneTable.read(data, old.erasures.tombstones()), stored.version);
     erasures.load(stored.erasures, old.erasures);
     for (int part = 0; part < stored.parts; part++) {
       erasures.load(PART.decode(SNAPSHOT, readFrame(data)), old.erasures);
@@ -138,11 +138,16 @@ public final class LedgerState {
     return freeze(true);
   }
 
-  /** A snapshot that is not in parts is at version 1, so it can be sent to a keeper of 0.1.0. */
-  public Frozen freeze(boolean inParts) {
+  /**
+   * A snapshot is in the oldest format that holds it, so that every keeper can read it. One that is
+   * not in parts is at version 1, which is for keepers of 0.1.0.
+   */
+  public Frozen freeze(boolean mayBeInParts) {
+    boolean inParts = mayBeInParts || erasures.version() > 0;
     Erasures.Stored all = erasures.freeze();
     List<Erasures.Stored> parts = inParts ? all.parts() : List.of();
-    var format = inParts ? FORMAT : new StoredFormat<>(FORMAT.magic(), 1, FORMAT.codec());
+    int version = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
+    var format = new StoredFormat<>(FORMAT.magic(), version, FORMAT.codec());
     var stored =
         new Stored(
             registry,
@@ -154,7 +159,7 @@ public final class LedgerState {
             List.copyOf(sharesWrittenOff),
             new TreeMap<>(extents),
             inParts ? Erasures.Stored.EMPTY : all,
-            parts.size());
+            parts.size(), erasures.version());
     TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
       var data = new DataOutputStream(out);
@@ -252,14 +257,26 @@ public final class LedgerState {
       return Outcome.NOT_THE_OWNER;
     }
     switch (request) {
+      case Command.ErasePeople erase -> {
+        return new Requests(erasures).erase(erase, atMillis);
+      }
+      case Command.HoldPeople hold -> {
+        return new Requests(erasures).hold(hold, atMillis);
+      }
+      case Command.ReleasePeople release -> {
+        return new Requests(erasures).release(release, atMillis);
+      }
+      case Command.EraseUnlessHeld erase -> {
+        return new Requests(erasures).erase(erase, atMillis);
+      }
       case Command.Erase erase -> {
-        return erasures.erase(erase, atMillis);
+        return new Requests(erasures).erase(erase, atMillis);
       }
       case Command.Hold hold -> {
-        return erasures.hold(hold, atMillis);
+        return new Requests(erasures).hold(hold, atMillis);
       }
       case Command.Release release -> {
-        return erasures.release(release, atMillis);
+        return new Requests(erasures).release(release, atMillis);
       }
       case Command.DestroySecret(String name) -> {
         return new Outcome(0, 0, destroy(name));
@@ -277,7 +294,8 @@ public final class LedgerState {
           notes.compute(name, (_, _) -> content.length == 0 ? null : content);
       case Command.TakeOver() -> takeOver(registry, cluster);
       case Command.Witness(int shard, ShardExtent extent) -> {
-        return new Outcome(0, 0, 0, extents.merge(shard, extent, (a, b) -> a.shortOf(b) ? b : a));
+        ShardExtent furthest = extents.merge(shard, extent, (a, b) -> a.shortOf(b) ? b : a);
+        return new Outcome(0, 0, 0, furthest, null);
       }
       case Command.RecoverShards recover -> recover(registry, recover);
       case Command.WriteOffShares(String reason) -> {

@@ -79,6 +79,11 @@ public final class TombstoneTable {
     return ofShard(after, Math.min(through, after + limit), 0, 1);
   }
 
+  KeyId at(long position) {
+    Tombstones one = range(position - 1, position, 1);
+    return new KeyId(one.hi(0), one.lo(0));
+  }
+
   /** How far the ledger runs on from a position with no tombstone of a shard. */
   public long emptyThrough(long after, int shard, int shards) {
     long through = after;

@@ -1,5 +1,7 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.stream.LongStream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.DiskId;
@@ -77,7 +79,7 @@ class LedgerStateTest {
     assertThat(bytesOf(restored.freeze())).isEqualTo(before);
     assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999]))
         .isEqualTo(9_999);
-    assertThat(restored.erasures().held()).hasSize(1);
+    assertThat(restored.erasures().holds().all()).hasSize(1);
     byte[] inOnePiece = bytesOf(restored.freeze(false));
     assertThat(ByteBuffer.wrap(inOnePiece).getInt(8)).as("the version").isOne();
     assertThat(bytesOf(LedgerState.read(new ByteArrayInputStream(inOnePiece), state).freeze()))
@@ -116,6 +118,54 @@ class LedgerStateTest {
       assertThat(restored.erasures().tombstones().positionOf(ids[i], ids[i + 1]))
           .isEqualTo(100_001 + i / 2);
     }
+  }
+
+  @Test
+  void theRequestsThatOneReleaseFreesShareItsNotice() throws IOException {
+    var ids = new KeyIds(LongStream.range(0, 400).map(n -> 2 * n).toArray());
+    ask(new Command.Hold(ids, "case", "counsel"));
+    for (int n = 0; n < ids.size(); n++) {
+      ask(new Command.Erase(ids.slice(n, n + 1), "T-" + n, "officer", Command.Context.NONE));
+    }
+    var notice = new Command.Notice("day", new byte[12], new byte[100_000]);
+    ask(new Command.Release(ids, null, new Command.Context(notice, false)));
+    assertThat(state.erasures().heapBytes()).isLessThan(200_000);
+
+    for (int pass = 0; pass < 2; pass++) {
+      byte[] snapshot = bytesOf(state.freeze());
+      assertThat(snapshot.length < 200_000).as("in the newest format").isEqualTo(pass == 1);
+      Erasures read =
+          LedgerState.read(new ByteArrayInputStream(snapshot), new LedgerState()).erasures();
+      assertThat(read.stories(0, 200).stream().map(s -> s.run().context().notice()).distinct())
+          .singleElement()
+          .satisfies(one -> assertThat(one.ciphertext()).hasSize(100_000));
+      ask(new Command.HoldPeople(person(1000, 0), "case", "counsel"));
+    }
+  }
+
+  @Test
+  void aSnapshotKeepsWhoPlacedEachHoldAndWhatWaitsForIt() throws IOException {
+    var spelling = new Command.Spelling(7, new byte[12], new byte[20]);
+    ask(new Command.HoldPeople(person(1, 1, 2, 0), "case", "counsel"));
+    for (String ref : List.of("T-1", "T-2")) {
+      ask(new Command.ErasePeople(person(1, 1, 3, 0), ref, "officer", Command.Context.NONE, Map.of(0, spelling)));
+      ask(new Command.ErasePeople(person(4, 0), ref, "officer", Command.Context.NONE, Map.of()));
+    }
+    byte[] snapshot = bytesOf(state.freeze(false));
+    LedgerState read = LedgerState.read(new ByteArrayInputStream(snapshot), new LedgerState());
+    assertThat(ByteBuffer.wrap(snapshot).getInt(8)).as("the version").isEqualTo(3);
+    assertThat(read.erasures().heapBytes()).isEqualTo(state.erasures().heapBytes());
+
+    var release = new Command.ReleasePeople(person(1, 1, 2, 0), null, 1, Command.Context.NONE);
+    ask(release);
+    read.apply(new Command.Asked("owner", 0, release));
+
+    assertThat(read.end()).isEqualTo(3);
+    assertThat(bytesOf(read.freeze())).isEqualTo(bytesOf(state.freeze()));
+  }
+
+  private static PersonIds person(long... halves) {
+    return new PersonIds(new KeyIds(halves), new int[] {0, halves.length / 2});
   }
 
   private boolean destroyedIfConfirmedBy(Root root, Integer... nodes) {

@@ -1,0 +1,23 @@
+package io.shredlog.cluster;
+
+/**
+ * Marks a stream that takes no appends, while the last of it is searched for held people's events
+ * before its deletion. The deletion commits only if its own mark still stands, so anyone may lift
+ * one.
+ *
+ * @param token drawn for one deletion
+ */
+public record Closing(String streamId, String token) {
+  /** By stream id. */
+  public static final Table<Closing> TABLE = new Table<>("closing", Closing.class);
+
+  public boolean stands(Rows rows) {
+    return equals(rows.get(TABLE, streamId));
+  }
+
+  public void lift(Transaction tx) {
+    if (stands(tx)) {
+      tx.delete(TABLE, streamId);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.shredlog.cluster.streams;
+
+import io.shredlog.cluster.placement.StreamOnDisk;
+import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.KeptInPlace;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams.DeletionGuard;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes one stream, by the id first seen: a second run must neither fail nor take a new stream of
+ * the same name.
+ *
+ * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold.
+ */
+record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp) {
+  private static final Duration LONGEST_CLOSING = Duration.ofSeconds(20);
+
+  /** Has the controller lift the marks that a node left when it stopped. */
+  static void reopenAbandoned(Env env, Metadata metadata) {
+    Loop loop = env.threads().controlLoop();
+    metadata.whileLeading(
+        loop,
+        () -> {
+          var seen = new ArrayList<Closing>();
+          return loop.every(
+              LONGEST_CLOSING,
+              () -> {
+                List<Closing> old = seen.stream().filter(c -> c.stands(metadata.image())).toList();
+                seen.clear();
+                seen.addAll(metadata.image().all(Closing.TABLE));
+                if (!old.isEmpty()) {
+                  metadata.update(tx -> old.forEach(closing -> closing.lift(tx)));
+                }
+              });
+        });
+  }
+
+  /** Appends go on through the first search, which may be long, and stop only for what they add. */
+  CompletableFuture<Void> run(DeletionGuard guard, boolean overrideHolds) {
+    return guard
+        .check(stream, overrideHolds)
+        .thenCompose(
+            searched ->
+                searched
+                    ? closeAndDelete(guard, overrideHolds)
+                    : metadata.update(tx -> delete(tx, null)));
+  }
+
+  private CompletableFuture<Void> closeAndDelete(DeletionGuard guard, boolean overrideHolds) {
+    var closing = new Closing(stream.id(), env.entropy().hex(16));
+    return metadata
+        .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
+        .thenCompose(_ -> metadata.awaitSpread())
+        .thenCompose(_ -> guard.check(stream, overrideHolds))
+        .thenCompose(_ -> metadata.update(tx -> delete(tx, closing)))
+        .exceptionallyCompose(
+            error ->
+                metadata
+                    .update(closing::lift)
+                    .handle((_, _) -> Futures.cause(error))
+                    .thenCompose(CompletableFuture::failedFuture));
+  }
+
+  private void delete(Transaction tx, @Nullable Closing closing) {
+    StreamInfo now = tx.get(StreamInfo.TABLE, stream.name());
+    if (now != null && now.id().equals(stream.id())) {
+      stamp.requireCurrent(tx);
+      if (closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions())) {
+        throw Refusal.unavailable("The stream has changed since it was searched. Try again.");
+      }
+      tx.delete(StreamInfo.TABLE, now.name());
+      StreamOnDisk.forget(tx, now);
+      KeptInPlace.set(tx, now.id(), false);
+      HoldStamp.forgetOverride(tx, now.id());
+      now.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+      ConsumerInfo.of(tx, now).forEach(c -> tx.delete(ConsumerInfo.TABLE, c.key()));
+    }
+    if (closing != null) {
+      closing.lift(tx);
+    }
+  }
+}

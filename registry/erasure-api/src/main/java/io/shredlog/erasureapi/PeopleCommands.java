@@ -1,0 +1,104 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.env.Nothing;
+import io.shredlog.erasureapi.People.Named;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.Command.Context;
+import io.shredlog.keeper.ledger.Command.Spelling;
+import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Standing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Has the ledger erase, hold and release people. Each answer is of one moment. */
+record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
+  /**
+   * Where a request left its people.
+   *
+   * @param position for an erasure, the last tombstone of those who are not held
+   * @param standings each person's {@link Standing}
+   */
+  record Done(long position, byte[] standings) {
+    static Done of(Outcome outcome) {
+      return new Done(outcome.position(), Objects.requireNonNull(outcome.people()));
+    }
+
+    /** The people whose standing has any of these bits. */
+    List<Integer> with(int bits) {
+      return IntStream.range(0, standings.length)
+          .filter(person -> Standing.has(standings[person], bits))
+          .boxed()
+          .toList();
+    }
+  }
+
+  CompletableFuture<Done> erase(Named named, @Nullable String ref, String principal) {
+    return notices
+        .contextFor(named)
+        .thenCompose(
+            context ->
+                ledger.knowsPeople()
+                    ? erase(named, ref, principal, context, Map.of())
+                    : byIds().erase(named, new Command.Erase(named.ids(), ref, principal, context)));
+  }
+
+  // Only the ledger knows who is held at the commit, so it says whose spellings it must keep.
+  private CompletableFuture<Done> erase(
+      Named named,
+      @Nullable String ref,
+      String principal,
+      Context context,
+      Map<Integer, Spelling> spellings) {
+    return submit(new Command.ErasePeople(named.grouped(), ref, principal, context, spellings))
+        .thenCompose(
+            done -> {
+              List<Integer> unspelled = done.with(Standing.UNSPELLED);
+              return unspelled.isEmpty()
+                  ? CompletableFuture.completedFuture(done)
+                  : notices
+                      .spell(named, unspelled)
+                      .thenCompose(
+                          more -> {
+                            var all = new HashMap<>(spellings);
+                            all.putAll(more);
+                            return erase(named, ref, principal, context, all);
+                          });
+            });
+  }
+
+  CompletableFuture<Done> hold(Named named, String ref, String principal) {
+    return ledger.knowsPeople()
+        ? submit(new Command.HoldPeople(named.grouped(), ref, principal))
+        : byIds().submit(named, new Command.Hold(named.ids(), ref, principal));
+  }
+
+  CompletableFuture<Done> release(Named named, @Nullable String ref) {
+    if (!ledger.knowsPeople()) {
+      return notices
+          .contextFor(named)
+          .thenCompose(context -> byIds().submit(named, new Command.Release(named.ids(), ref, context)));
+    }
+    return ledger
+        .call(LedgerQueries.VERSION, Nothing.NOTHING)
+        .thenCombine(
+            notices.contextFor(named),
+            (version, context) -> new Command.ReleasePeople(named.grouped(), ref, version, context))
+        .thenCompose(this::submit);
+  }
+
+  private CompletableFuture<Done> submit(Command.Request request) {
+    return ledger.submit(request).thenApply(Done::of);
+  }
+
+  private IdCommands byIds() {
+    return new IdCommands(ledger, people);
+  }
+}

@@ -1,0 +1,233 @@
+package io.shredlog.erasureapi;
+
+import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
+import static io.shredlog.keeper.ErasureState.ERASED;
+import static io.shredlog.keeper.ErasureState.HELD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
+import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.PersonIds;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds, releases and erasures that meet, on people who have several ids. */
+class HeldPeopleTest {
+  private final SimRegistry registry = new SimRegistry(1);
+  private final LedgerClient ledger = new LedgerClient(registry.cluster.context(1));
+
+  @Test
+  void releasingOneSpellingLeavesTheHoldOfAnother() {
+    registry.enrol(ANY_CASE + "ada");
+    hold("case-1", "ada", "Ada");
+    registry.erase(ERASED, "ada");
+
+    release(null, "Ada");
+    release(null, "ADA");
+    registry.erase(ERASED, "someone later");
+    assertThat(registry.living()).hasSize(1);
+
+    release(null, "ada");
+    registry.until("she is erased", () -> registry.stateOf("ada") == ERASED);
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  void aPersonWhoIsAskedForInAnotherSpellingWaitsWholeAndIsListed() {
+    registry.enrol(ANY_CASE + "bea", "Bea");
+    hold("case-1", "bea");
+
+    assertThat(erase("T-1", "Bea").position()).isZero();
+
+    assertThat(registry.stateOf("Bea")).isEqualTo(HELD);
+    assertThat(receipts("T-1").receipts()).isEmpty();
+    assertThat(holds()).singleElement().extracting(HoldRow::erasuresWaiting).isEqualTo(1);
+    assertThat(registry.call(ErasureSearch.SEARCH, new ErasureSearch.Query("case-1", null)).held())
+        .containsExactly(new ErasureSearch.Held("T-1", "officer", 1, List.of("case-1")));
+
+    release(null, "bea");
+    registry.until("she is erased", () -> registry.stateOf("Bea") == ERASED);
+    assertThat(statements("T-1")).containsExactly("T-1 1 2");
+  }
+
+  @Test
+  void aReleaseThatComesLateLiftsNoLaterHoldEvenOfItsReference() {
+    registry.enrol("17");
+    hold("case-1", "17");
+    long version = registry.world.await(ledger.call(LedgerQueries.VERSION, Nothing.NOTHING));
+    var person = new PersonIds(idsOf("17"), new int[] {0, 1});
+    hold("case-1", "17");
+    hold("case-2", "17");
+    erase("T-1", "17");
+
+    submit(new Command.ReleasePeople(person, null, version, Command.Context.NONE));
+    submit(new Command.Release(person.ids(), null, Command.Context.NONE));
+
+    assertThat(holds()).extracting(HoldRow::ref).containsExactly("case-1", "case-2");
+    assertThat(registry.stateOf("17")).isEqualTo(HELD);
+  }
+
+  @Test
+  void anErasureThatMeetsAReleaseRunsAndIsNotCalledErasedEarly() {
+    List<String> people = IntStream.range(0, 40).mapToObj(n -> "jessica" + n).toList();
+    hold("case-1", people.toArray(String[]::new));
+    registry.erase(ERASED, "1");
+    create(StreamInfo.Contents.PLAINTEXT, null);
+
+    for (int n = 0; n < people.size(); n++) {
+      var request = new ErasureRoutes.Erase(List.of("1", people.get(n)), "T-1", null);
+      var erasure = registry.ask(ErasureRoutes.ERASE, request);
+      registry.world.runFor(Duration.ofNanos(n * 250_000L));
+      release("case-1", people.get(n));
+      assertThat(registry.world.await(erasure).state()).isNotEqualTo(ERASED);
+    }
+
+    assertThat(registry.show(people.toArray(String[]::new)).people()).noneMatch(p -> p.held());
+  }
+
+  @Test
+  void aRequestThatIsCommittedIsNeverAnsweredAsIfNothingWasDone() {
+    hold("case-1", "1");
+    List<Integer> doomed = registry.followers().subList(0, 2);
+    int leader = registry.leader();
+    CompletableFuture<ErasureRoutes.Accepted> erasure =
+        registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("1", "2"), null, null));
+    registry.world.runUntil("it is committed", () -> !registry.holder(2).tombstones.isEmpty());
+    doomed.forEach(keeper -> registry.cluster.machine(keeper).cutPower());
+    registry.cluster.machine(leader).cutPower();
+
+    Throwable failure = registry.world.await(erasure.handle((_, error) -> error));
+assertThat(failure)
+        .satisfiesAnyOf(
+            error -> assertThat(error).isNull(),
+            error -> assertThat(Refusal.of(error).kind()).isEqualTo(Refusal.Kind.TIMED_OUT));
+  }
+
+  @Test
+  void aHoldIsTooLateIfTheKeyOfAnyStreamIsGone() {
+    registry.erase(ERASED, "Cy", "17");
+    assertThat(hold("case-1", "cy")).isEqualTo(new HoldsChanged(1, 0, 0, List.of()));
+    assertThat(hold("case-1", "17.0")).isEqualTo(new HoldsChanged(0, 1, 0, List.of()));
+
+    create(StreamInfo.Contents.SEALED, "ids: ignore-case\ntype: $.t\nentities: {a: {clear: [$]}}");
+
+    assertThat(hold("case-2", "cy")).isEqualTo(new HoldsChanged(0, 1, 0, List.of()));
+  }
+
+  @Test
+  void everyReferenceGetsAReceiptOnceAllItsPeopleAreErased() {
+    registry.enrol("1", "2");
+    hold("case-1", "2");
+    erase("T-1", "1", "2");
+    erase("T-2", "2");
+    erase("T-3", "1");
+    erase("T-1", "1");
+    assertThat(receipts("T-1").unfinished()).isOne();
+    assertThat(receipts("T-2").unfinished()).isOne();
+
+    release(null, "2");
+    registry.until("she is erased", () -> registry.stateOf("2") == ERASED);
+
+    assertThat(receipts("T-1").unfinished()).isZero();
+    assertThat(statements("T-1")).containsExactly("T-1 1 1", "T-1 1 1");
+    assertThat(statements("T-2")).containsExactly("T-2 1 1");
+    assertThat(statements("T-3")).containsExactly("T-3 1 1");
+  }
+
+  @Test
+  void aHoldThatAnEarlierReleaseLeftOnCaseBlindIdsAloneIsListedAndCanBeLifted() {
+    registry.enrol(ANY_CASE + "jo");
+    submit(new Command.Hold(idsOf(ANY_CASE + "jo"), "case-1", "counsel"));
+    submit(new Command.Erase(idsOf(ANY_CASE + "jo", "jo"), "T-1", "clerk", Command.Context.NONE));
+    assertThat(holds()).map(row -> row.people() + " " + row.erasuresWaiting()).containsExactly("1 1");
+
+    release("case-1", "jo");
+
+    registry.until("she is erased", () -> registry.stateOf("jo") == ERASED);
+  }
+
+  @Test
+  void aHoldFromAnEarlierReleaseOutlivesTheReleaseOfAnotherSpelling() {
+    submit(new Command.Hold(idsOf(ANY_CASE + "jo", "Jo"), "case-1", "counsel"));
+    submit(new Command.Hold(idsOf(ANY_CASE + "jo", "JO"), "case-2", "counsel"));
+
+    release(null, "JO");
+    release("case-1", "jO");
+    assertThat(erase("T-1", "jo").state()).isEqualTo(HELD);
+
+    release(null, "Jo");
+    registry.until("she is erased", () -> registry.stateOf("jo") == ERASED);
+  }
+
+  @Test
+  void holdsOfManyPagesAreReadWholeAndOnlyWhenTheyHaveChanged() {
+    hold("case-1", IntStream.range(0, 45_000).mapToObj(String::valueOf).toArray(String[]::new));
+    var reader = new LegalHolds(registry.cluster.context(2));
+    var first = registry.world.await(reader.latest()).people();
+    assertThat(first).hasSize(45_000);
+    assertThat(holds()).singleElement().extracting(HoldRow::people).isEqualTo(45_000);
+    var page = registry.world.await(ledger.call(LedgerQueries.HELD, new LedgerQueries.HoldsAfter(null, null)));
+    assertThat(page.next()).isNotNull();
+    var known = new LedgerQueries.HoldsAfter(null, page.edition());
+    assertThat(registry.world.await(ledger.call(LedgerQueries.HELD, known)).groups()).isEmpty();
+
+    release(null, "7");
+
+    assertThat(registry.world.await(reader.latest()).people()).hasSize(44_999);
+  }
+
+  private void create(StreamInfo.Contents contents, String policy) {
+    var stream = new Streams.NewStream("orders", 1, contents, policy, 0, 0);
+    registry.world.await(registry.cluster.context(1).streams().create(stream));
+  }
+
+  private KeyIds idsOf(String... names) {
+    List<KeyId> ids = Stream.of(names).map(registry::idOf).toList();
+    return KeyIds.of(ids);
+  }
+
+  private void submit(Command.Request request) {
+    registry.world.await(ledger.submit(request));
+  }
+
+  private ErasureRoutes.Accepted erase(String ref, String... ids) {
+    return registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of(ids), ref, ERASED));
+  }
+
+  private ReceiptHandler.Issued receipts(String ref) {
+    return registry.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, ref));
+  }
+
+  private List<String> statements(String ref) {
+    return receipts(ref).receipts().stream()
+        .map(Receipt::statement)
+        .map(s -> s.ref() + " " + s.people() + " " + s.keysDestroyed())
+        .toList();
+  }
+
+  private List<HoldRow> holds() {
+    return List.of(registry.call(ErasureRoutes.HOLD_LIST, new ErasureRoutes.HoldFilter(null)));
+  }
+
+  private HoldsChanged hold(String ref, String... ids) {
+    return registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(ids), ref));
+  }
+
+  private void release(String ref, String... ids) {
+    registry.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(ids), ref));
+  }
+}

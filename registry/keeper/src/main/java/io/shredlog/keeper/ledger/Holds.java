@@ -1,0 +1,265 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.ledger.Command.Spelling;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the ledger that says who is under a legal hold, and which requests wait for it. */
+public final class Holds {
+  // What each takes on the heap, but for the text of its reference. A request that waits has room
+  // for the run that it will become.
+  private static final int HOLD_BYTES = 400;
+  private static final int WAITING_BYTES = 500;
+  private static final int WAITING_ID_BYTES = 100;
+
+  /**
+   * A legal hold on one key id.
+   *
+   * @param by the exact id for which it was placed, unless a {@link Command.Hold} placed it
+   * @param version the ledger's when it was last asked for; 0 if only by a {@link Command.Hold}
+   */
+  public record Hold(
+      String ref, String principal, long atMillis, @Nullable KeyId by, long version) {}
+
+  /** Who asked for an erasure, and under which reference. */
+  public record Asker(@Nullable String ref, String principal) {}
+
+  /** A request to erase one person, with all their ids. It hangs on one of those that is held. */
+  public record Waiting(KeyIds ids, Asker asker, @Nullable Spelling spelling) {}
+
+  /**
+   * A held key id.
+   *
+   * @param kept the first {@link Command.Erase} of this id alone
+   */
+  public record HeldId(
+      KeyId id, List<Hold> holds, @Nullable Asker kept, @Nullable List<Waiting> waiting) {
+    public List<Waiting> requests() {
+      return waiting == null ? List.of() : waiting;
+    }
+
+    HeldId with(List<Hold> others) {
+      return new HeldId(id, others, kept, waiting);
+    }
+
+    long heapBytes() {
+      return holds.stream().mapToLong(hold -> heapBytesOfHold(hold.ref)).sum()
+          + (kept == null ? 0 : Objects.toString(kept.ref, "").length())
+          + requests().stream().mapToLong(Holds::heapBytesOf).sum();
+    }
+  }
+
+  private final NavigableMap<KeyId, HeldId> held = new TreeMap<>();
+
+  /** How many waiting requests have each id. */
+  private final Map<KeyId, Integer> asked = new HashMap<>();
+
+  /** By reference, how many holds on exact ids have no {@code by}. */
+  private final Map<String, Integer> unlinked = new HashMap<>();
+
+  /** By reference, how many requests for a person or an id are kept. */
+  private final Map<String, Integer> keptUnder = new HashMap<>();
+
+  private long heapBytes;
+  private long changes;
+
+  public static long heapBytesOfHold(String ref) {
+    return HOLD_BYTES + (long) ref.length();
+  }
+
+  static long heapBytesOf(Waiting request) {
+    return WAITING_BYTES
+        + (long) WAITING_ID_BYTES * request.ids.size()
+        + Objects.toString(request.asker.ref, "").length()
+        + (request.spelling == null ? 0 : request.spelling.heapBytes());
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Rises whenever a hold is placed or lifted. It is not replicated, so compare it in one term. */
+  public long changes() {
+    return changes;
+  }
+
+  public @Nullable HeldId get(KeyId id) {
+    return held.get(id);
+  }
+
+  /** In order, after an id or from the first. */
+  public Iterable<HeldId> after(@Nullable KeyId id) {
+    return id == null ? held.values() : held.tailMap(id, false).values();
+  }
+
+  public List<HeldId> all() {
+    return List.copyOf(held.values());
+  }
+
+  /** Whether a request to erase this id is kept, for its own hold or that of another of theirs. */
+  public boolean isAskedFor(KeyId id) {
+    HeldId entry = held.get(id);
+    return (entry != null && entry.kept != null) || asked.containsKey(id);
+  }
+
+  /** Whether any request with that reference is kept. */
+  public boolean keepsAnyOf(String ref) {
+    return keptUnder.containsKey(ref);
+  }
+
+  boolean anyAfter(long version) {
+    return held.values().stream().flatMap(e -> e.holds.stream()).anyMatch(hold -> hold.version > version);
+  }
+
+  boolean covers(List<KeyId> person) {
+    return !held.isEmpty() && person.stream().anyMatch(held::containsKey);
+  }
+
+  /** Whether that very request is kept already. */
+  boolean keeps(List<KeyId> person, Asker asker) {
+    return entriesOf(person)
+        .flatMap(entry -> entry.requests().stream())
+        .anyMatch(other -> other.asker.equals(asker) && other.ids.toList().equals(person));
+  }
+
+  /** Keeps the request for a person whom a hold {@link #covers}. */
+  void keep(Waiting request) {
+    List<KeyId> person = request.ids.toList();
+    if (!keeps(person, request.asker)) {
+      HeldId first = entriesOf(person).findFirst().orElseThrow();
+      put(new HeldId(first.id, first.holds, first.kept, plus(first.requests(), request)));
+    }
+  }
+
+  /** Keeps the first request for one id, if it is held. */
+  boolean keep(KeyId id, Asker asker) {
+    HeldId entry = held.get(id);
+    if (entry != null && entry.kept == null) {
+      put(new HeldId(id, entry.holds, asker, entry.waiting));
+    }
+    return entry != null;
+  }
+
+  /**
+   * Places a hold, and says whether it is new. One that is there takes the later version, so that
+   * no earlier release lifts it.
+   */
+  boolean place(KeyId id, Hold hold) {
+    HeldId entry = held.getOrDefault(id, new HeldId(id, List.of(), null, null));
+    var holds = new ArrayList<>(entry.holds);
+    for (int i = 0; i < holds.size(); i++) {
+      Hold old = holds.get(i);
+      if (old.ref.equals(hold.ref) && (!id.caseBlind() || Objects.equals(old.by, hold.by))) {
+        long version = Math.max(old.version, hold.version);
+        holds.set(i, new Hold(old.ref, old.principal, old.atMillis, old.by, version));
+        put(entry.with(List.copyOf(holds)));
+        return false;
+      }
+    }
+    put(entry.with(plus(holds, hold)));
+    changes++;
+    return true;
+  }
+
+  /**
+   * Lifts those of a person's own holds that are wanted, and none that another spelling placed.
+   *
+   * @param freed gets each id that has no hold left
+   */
+  int lift(List<KeyId> person, Predicate<Hold> wanted, List<HeldId> freed) {
+    List<String> unlinkedRefs =
+        entriesOf(person)
+            .filter(entry -> !entry.id.caseBlind())
+            .flatMap(entry -> entry.holds.stream())
+            .filter(hold -> hold.by == null && wanted.test(hold))
+            .map(Hold::ref)
+            .toList();
+    int lifted = 0;
+    for (KeyId id : person.reversed()) {
+      Predicate<Hold> own =
+          hold ->
+              !id.caseBlind()
+                  || (hold.by == null
+                      ? mayLiftUnlinked(id, hold.ref, unlinkedRefs)
+                      : person.contains(hold.by));
+      lifted += lift(id, wanted.and(own), freed);
+    }
+    return lifted;
+  }
+
+  // Such a hold goes with an exact one of its reference, or when no exact one is left that it could
+  // belong to. The one other spelling that can be told from the hashes is the lower case.
+  private boolean mayLiftUnlinked(KeyId blind, String ref, List<String> liftedRefs) {
+    HeldId lowerCase = held.get(blind.exact());
+    return !unlinked.containsKey(ref)
+        || (liftedRefs.contains(ref)
+            && (lowerCase == null
+                || lowerCase.holds.stream().noneMatch(h -> h.by == null && h.ref.equals(ref))));
+  }
+
+  /** Lifts the wanted holds on one id, and gives their number. */
+  int lift(KeyId id, Predicate<Hold> wanted, List<HeldId> freed) {
+    HeldId entry = held.get(id);
+    if (entry == null) {
+      return 0;
+    }
+    List<Hold> left = entry.holds.stream().filter(wanted.negate()).toList();
+    if (left.isEmpty()) {
+      count(held.remove(id), -1);
+      freed.add(entry);
+    } else {
+      put(entry.with(left));
+    }
+    int lifted = entry.holds.size() - left.size();
+    changes += lifted;
+    return lifted;
+  }
+
+  void put(HeldId entry) {
+    count(held.put(entry.id, entry), -1);
+    count(entry, 1);
+  }
+
+  private void count(@Nullable HeldId entry, int sign) {
+    if (entry == null) {
+      return;
+    }
+    heapBytes += sign * entry.heapBytes();
+    for (Hold hold : entry.holds) {
+      if (hold.by == null && !entry.id.caseBlind()) {
+        add(unlinked, hold.ref, sign);
+      }
+    }
+    if (entry.kept != null) {
+      add(keptUnder, entry.kept.ref, sign);
+    }
+    for (Waiting request : entry.requests()) {
+      add(keptUnder, request.asker.ref, sign);
+      request.ids.toList().forEach(id -> add(asked, id, sign));
+    }
+  }
+
+  private Stream<HeldId> entriesOf(List<KeyId> person) {
+    return person.stream().flatMap(id -> Stream.ofNullable(held.get(id)));
+  }
+
+  private static <K> void add(Map<K, Integer> counts, @Nullable K key, int amount) {
+    if (key != null) {
+      counts.merge(key, amount, (a, b) -> a + b == 0 ? null : a + b);
+    }
+  }
+
+  private static <T> List<T> plus(List<T> some, T more) {
+    return Stream.concat(some.stream(), Stream.of(more)).toList();
+  }
+}

@@ -1,0 +1,31 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Key ids, grouped by person. Within a person, case-blind ids come just before the exact id whose
+ * spellings they stand for.
+ *
+ * @param starts where each person's ids start, and then where the last one's end
+ */
+public record PersonIds(KeyIds ids, int[] starts) {
+  public int count() {
+    return starts.length - 1;
+  }
+
+  public List<KeyId> of(int person) {
+    return IntStream.range(starts[person], starts[person + 1]).mapToObj(ids::get).toList();
+  }
+
+  /** Whether every id is someone's, and everyone's last id is exact. */
+  public boolean wellFormed() {
+    return starts.length > 0
+        && starts[0] == 0
+        && starts[count()] == ids.size()
+        && IntStream.range(0, count()).allMatch(p -> starts[p] < starts[p + 1])
+        && IntStream.range(0, count()).noneMatch(p -> ids.get(starts[p + 1] - 1).caseBlind());
+  }
+}

@@ -1,0 +1,273 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.ledger.Command.Context;
+import io.shredlog.keeper.ledger.Command.Spelling;
+import io.shredlog.keeper.ledger.Holds.Asker;
+import io.shredlog.keeper.ledger.Holds.HeldId;
+import io.shredlog.keeper.ledger.Holds.Hold;
+import io.shredlog.keeper.ledger.Holds.Waiting;
+import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies requests to erase, hold and release.
+ *
+ * <p>Invariant: a command that names people erases or keeps each of them whole. The commands that
+ * name bare ids are in logs from before release 0.3.0, and are sent until every node has it. On a
+ * ledger that has seen no other kind, they must go on doing exactly what they did then.
+ */
+public final class Requests {
+  /** What a request would add to the ledger. It may free more of the heap than it takes. */
+  public record Growth(long tombstones, long heapBytes) {}
+
+  private final Erasures erasures;
+  private final TombstoneTable tombstones;
+  private final Holds holds;
+
+  public Requests(Erasures erasures) {
+    this.erasures = erasures;
+    tombstones = erasures.tombstones();
+    holds = erasures.holds();
+  }
+
+  Outcome erase(Command.ErasePeople request, long atMillis) {
+    PersonIds people = request.people();
+    byte[] unspelled = new byte[people.count()];
+    var free = new ArrayList<List<KeyId>>();
+    var kept = new ArrayList<Waiting>();
+    var asker = new Asker(request.ref(), request.principal());
+    boolean complete = true;
+    for (int p = 0; p < people.count(); p++) {
+      List<KeyId> person = people.of(p);
+      if (!holds.covers(person)) {
+        free.add(person);
+      } else if (person.size() == 1 || request.spellings().containsKey(p)) {
+        kept.add(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
+      } else {
+        unspelled[p] = Standing.UNSPELLED;
+        complete = false;
+      }
+    }
+    if (!complete) {
+      return new Outcome(0, 0, 0, null, unspelled);
+    }
+    erasures.nextVersion();
+    long before = tombstones.end();
+    kept.forEach(holds::keep);
+    long last = enter(free, asker, request.context(), atMillis);
+    return outcome(people, (int) (tombstones.end() - before), last);
+  }
+
+  Outcome erase(Command.EraseUnlessHeld request, long atMillis) {
+    if (living(request.ids()) > 0 && holds.anyAfter(request.version())) {
+      return new Outcome(0, 1, 0);
+    }
+    return erase(new Command.Erase(request.ids(), request.ref(), request.principal(), Context.NONE), atMillis);
+  }
+
+  Outcome erase(Command.Erase request, long atMillis) {
+    var asker = new Asker(request.ref(), request.principal());
+    var free = new ArrayList<KeyId>();
+    for (KeyId id : request.ids().toList()) {
+      if (!holds.keep(id, asker)) {
+        free.add(id);
+      }
+    }
+    long before = tombstones.end();
+    long last = erasures.addRun(free, asker, request.context(), atMillis);
+    return new Outcome((int) (tombstones.end() - before), request.ids().size() - free.size(), last);
+  }
+
+  // A tombstone always finishes, so a hold that comes after one is not placed.
+  Outcome hold(Command.HoldPeople request, long atMillis) {
+    long version = erasures.nextVersion();
+    int placed = 0;
+    for (int p = 0; p < request.people().count(); p++) {
+      Hold hold = null;
+      for (KeyId id : request.people().of(p).reversed()) {
+        boolean living = positionOf(id) == 0;
+        if (!id.caseBlind()) {
+          hold = living ? new Hold(request.ref(), request.principal(), atMillis, id, version) : null;
+        }
+        if (living && hold != null && holds.place(id, hold)) {
+          placed++;
+        }
+      }
+    }
+    return outcome(request.people(), placed, 0);
+  }
+
+  Outcome hold(Command.Hold request, long atMillis) {
+    var hold = new Hold(request.ref(), request.principal(), atMillis, null, 0);
+    int placed = 0;
+    int heldCount = 0;
+    for (KeyId id : request.ids().toList()) {
+      if (positionOf(id) == 0) {
+        heldCount++;
+        placed += holds.place(id, hold) ? 1 : 0;
+      }
+    }
+    return new Outcome(placed, heldCount, 0);
+  }
+
+  Outcome release(Command.ReleasePeople request, long atMillis) {
+    erasures.nextVersion();
+    Predicate<Hold> wanted = wanted(request.ref(), request.version());
+    var freed = new ArrayList<HeldId>();
+    int lifted = 0;
+    for (int p = 0; p < request.people().count(); p++) {
+      lifted += holds.lift(request.people().of(p), wanted, freed);
+    }
+    return outcome(request.people(), lifted, runKept(freed, request.context(), atMillis));
+  }
+
+  Outcome release(Command.Release request, long atMillis) {
+    Predicate<Hold> wanted = wanted(request.ref(), 0);
+    var freed = new ArrayList<HeldId>();
+    int lifted = 0;
+    int heldCount = 0;
+    for (KeyId id : request.ids().toList()) {
+      lifted += holds.lift(id, wanted, freed);
+      heldCount += holds.get(id) == null ? 0 : 1;
+    }
+    return new Outcome(lifted, heldCount, runKept(freed, request.context(), atMillis));
+  }
+
+  private static Predicate<Hold> wanted(@Nullable String ref, long version) {
+    return hold -> hold.version() <= version && (ref == null || ref.equals(hold.ref()));
+  }
+
+  /** Runs the requests that waited for these ids, and gives the last position among them. */
+  private long runKept(List<HeldId> freed, Context context, long atMillis) {
+    var ids = new LinkedHashMap<Asker, List<KeyId>>();
+    var people = new LinkedHashMap<Asker, List<Waiting>>();
+    for (HeldId entry : freed) {
+      if (entry.kept() != null) {
+        ids.computeIfAbsent(entry.kept(), _ -> new ArrayList<>()).add(entry.id());
+      }
+      for (Waiting request : entry.requests()) {
+        if (holds.covers(request.ids().toList())) {
+          holds.keep(request);
+        } else {
+          people.computeIfAbsent(request.asker(), _ -> new ArrayList<>()).add(request);
+        }
+      }
+    }
+    long last = 0;
+    for (var due : ids.entrySet()) {
+      last = Math.max(last, erasures.addRun(due.getValue(), due.getKey(), context, atMillis));
+    }
+    for (var due : people.entrySet()) {
+      List<List<KeyId>> whole = due.getValue().stream().map(w -> w.ids().toList()).toList();
+      List<Spelling> spellings =
+          due.getValue().stream().flatMap(w -> Stream.ofNullable(w.spelling())).toList();
+      last = Math.max(last, enter(whole, due.getKey(), context.with(spellings), atMillis));
+    }
+    return last;
+  }
+
+  /** Gives people their tombstones. Whoever has them all already is noted under the reference. */
+  private long enter(List<List<KeyId>> people, Asker asker, Context context, long atMillis) {
+    String ref = asker.ref();
+    if (ref != null) {
+      long[] repeated = people.stream().flatMapToLong(person -> repeated(person, ref)).toArray();
+      if (repeated.length > 0) {
+        erasures.repeats().add(new Repeats.Repeat(ref, asker.principal(), atMillis, repeated));
+      }
+    }
+    List<KeyId> ids = people.stream().flatMap(List::stream).toList();
+    return erasures.addRun(ids, asker, context, atMillis);
+  }
+
+  /** The person's positions, if they are erased and nothing says so under this reference yet. */
+  private LongStream repeated(List<KeyId> person, String ref) {
+    long last = positionOf(person.getLast());
+    if (last == 0 || ref.equals(erasures.runAt(last).ref()) || erasures.repeats().has(ref, last)) {
+      return LongStream.empty();
+    }
+    return person.stream().mapToLong(this::positionOf).filter(position -> position > 0);
+  }
+
+  private Outcome outcome(PersonIds people, int changed, long position) {
+    byte[] standings = new byte[people.count()];
+    int held = 0;
+    for (int p = 0; p < standings.length; p++) {
+      List<KeyId> person = people.of(p);
+      standings[p] =
+          Standing.of(person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+      held += Standing.has(standings[p], Standing.HELD) ? 1 : 0;
+    }
+    return new Outcome(changed, held, position, null, standings);
+  }
+
+  private long positionOf(KeyId id) {
+    return tombstones.positionOf(id.hi(), id.lo());
+  }
+
+  /** About how much a request would add now. */
+  public Growth growthOf(Command.Request request) {
+    return switch (request) {
+      case Command.ErasePeople erase -> growthOf(erase);
+      case Command.Erase erase -> growthOfRun(living(erase.ids()), erase.context(), 0);
+      case Command.HoldPeople hold -> growthOfHolds(hold.people().ids(), hold.ref());
+      case Command.Hold hold -> growthOfHolds(hold.ids(), hold.ref());
+      case Command.ReleasePeople release -> growthOfRelease(release.people().ids(), release.context());
+      case Command.Release release -> growthOfRelease(release.ids(), release.context());
+      default -> new Growth(0, 0);
+    };
+  }
+
+  private Growth growthOf(Command.ErasePeople request) {
+    var asker = new Asker(request.ref(), request.principal());
+    long living = 0;
+    long bytes = 0;
+    for (int p = 0; p < request.people().count(); p++) {
+      List<KeyId> person = request.people().of(p);
+      if (!holds.covers(person)) {
+        living += person.stream().filter(id -> positionOf(id) == 0).count();
+        if (request.ref() != null && repeated(person, request.ref()).findAny().isPresent()) {
+          bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
+        }
+      } else if (!holds.keeps(person, asker)) {
+        bytes += Holds.heapBytesOf(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
+      }
+    }
+    return growthOfRun(living, request.context(), bytes);
+  }
+
+  private Growth growthOfHolds(KeyIds ids, String ref) {
+    long added =
+        ids.toList().stream()
+            .map(holds::get)
+            .filter(e -> e == null || e.holds().stream().noneMatch(hold -> hold.ref().equals(ref)))
+            .count();
+    return new Growth(0, added * Holds.heapBytesOfHold(ref));
+  }
+
+  // Each request that runs frees a hold, or its own room, which is more than its run takes.
+  private Growth growthOfRelease(KeyIds ids, Context context) {
+    List<HeldId> held = ids.toList().stream().map(holds::get).filter(Objects::nonNull).toList();
+    long kept = held.stream().filter(entry -> entry.kept() != null).count();
+    long waiting =
+        held.stream().flatMap(e -> e.requests().stream()).mapToLong(w -> w.ids().size()).sum();
+    return growthOfRun(kept + waiting, context, -waiting * Holds.heapBytesOfHold(""));
+  }
+
+  private static Growth growthOfRun(long tombstones, Context context, long otherBytes) {
+    return new Growth(tombstones, otherBytes + (tombstones == 0 ? 0 : context.noticeBytes()));
+  }
+
+  private long living(KeyIds ids) {
+    return IntStream.range(0, ids.size()).filter(i -> positionOf(ids.get(i)) == 0).count();
+  }
+}
