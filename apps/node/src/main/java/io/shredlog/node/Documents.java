@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.env.Refusal;
 import java.io.IOException;
@@ -120,29 +121,29 @@ public final class Documents {
     if (value == null) {
       throw Refusal.invalid(source + " is empty.");
     }
-    requireMembers(source, "", value);
+    requireMembers(source, "", value, false);
     return value;
   }
 
   /** Null is allowed only where a record says {@code @Nullable}. */
-  private static void requireMembers(String source, String path, @Nullable Object value) {
+  private static void requireMembers(String source, String path, @Nullable Object value, boolean namesPeople) {
     if (value == null) {
       throw Refusal.invalid(source + " lacks `" + path + "`. Add it.");
     } else if (value instanceof String text) {
-      if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      if (!namesPeople && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
         throw Refusal.invalid(source + " has half a character in `" + path + "`. Send valid text.");
       }
     } else if (value instanceof Collection<?> items) {
       int index = 0;
       for (Object item : items) {
-        requireMembers(source, path + "[" + index + "]", item);
+        requireMembers(source, path + "[" + index + "]", item, namesPeople);
         index++;
       }
     } else if (value instanceof Record) {
       for (RecordComponent part : value.getClass().getRecordComponents()) {
         Object member = memberOf(value, part);
         if (member != null || !optional(part)) {
-          requireMembers(source, (path.isEmpty() ? "" : path + ".") + nameOf(part), member);
+          requireMembers(source, (path.isEmpty() ? "" : path + ".") + nameOf(part), member, part.isAnnotationPresent(PeoplesIds.class));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.sealing.json.JsonText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -12,20 +13,39 @@ import java.util.regex.Pattern;
 public final class PersonHasher {
   private static final int KEY_SIZE = 16;
 
-  // No UTF-8 text starts with either byte, so no person can share an id that is made with one.
+  // No UTF-8 text starts with any of these bytes, so no person can share an id that is made with one.
   private static final byte QUARANTINE_MARK = (byte) 0xff;
   private static final byte QUESTION_MARKS_MARK = (byte) 0xfe;
+
+  private static final byte NAMESAKE_MARK = (byte) 0xfd;
+
+  /** On the erasure topic, this kind and a date name a day, whose key seals that day's notices. */
+  public static final String DAY_KIND = "shredlog-notices";
+
+  private static final byte[] DAY_PREFIX = (DAY_KIND + ":").getBytes(StandardCharsets.UTF_8);
+  private static final int DAY_BYTES = DAY_PREFIX.length + "2027-01-05".length();
 
   private static final Pattern MAY_HAVE_FURTHER_IDS = Pattern.compile("[sS][sS]|\\?");
 
   private final byte[] key;
+  private final @Nullable PersonHasher ofDays;
 
   /** Uses the first 16 bytes of a random key. */
   public PersonHasher(byte[] hashKey) {
+    this(hashKey, new PersonHasher(hashKey, null));
+  }
+
+  private PersonHasher(byte[] hashKey, @Nullable PersonHasher ofDays) {
+    this.ofDays = ofDays;
     if (hashKey.length < KEY_SIZE) {
       throw new IllegalArgumentException("The hash key needs at least " + KEY_SIZE + " bytes");
     }
     this.key = Arrays.copyOf(hashKey, KEY_SIZE);
+  }
+
+  /** The hasher of the erasure topic. Under any other, a day's name is just someone's id. */
+  public PersonHasher ofDays() {
+    return ofDays == null ? this : ofDays;
   }
 
   /** The person as a stream with that policy names them. */
@@ -109,7 +129,15 @@ public final class PersonHasher {
   }
 
   void hash(byte[] bytes, int start, int length, SipHash result) {
-    result.hash(key, bytes, start, length);
+    if (length == DAY_BYTES
+        && ofDays != null
+        && Arrays.equals(bytes, start, start + DAY_PREFIX.length, DAY_PREFIX, 0, DAY_PREFIX.length)) {
+      byte[] namesake = Arrays.copyOfRange(bytes, start, start + length);
+      namesake[0] = NAMESAKE_MARK;
+      result.hash(key, namesake, 0, length);
+    } else {
+      result.hash(key, bytes, start, length);
+    }
     result.lo &= ~KeyId.CASE_BLIND;
   }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import java.util.regex.Matcher;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
@@ -17,6 +19,8 @@ public record PersonId(String text) {
   private static final Pattern UUID_AT_END =
       Pattern.compile("(?<=^|:)\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\z");
 
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
+
   public PersonId {
     if (text.length() >= 36) {
       text = UUID_AT_END.matcher(text).replaceFirst(uuid -> uuid.group().toLowerCase(Locale.ROOT));
@@ -29,6 +33,17 @@ public record PersonId(String text) {
       throw Refusal.invalid("An id is empty. Give an id such as 17 or courier:17.");
     }
     return new PersonId(text);
+  }
+
+  /**
+   * Whom an operator means by this id. {@code 17.0} is that text and also, as a JSON number, person
+   * 17. The last form is the one that every way of naming them reaches.
+   */
+  public List<PersonId> forms() {
+    Matcher whole = WHOLE_NUMBER.matcher(text);
+    return text.endsWith("0") && whole.matches()
+        ? List.of(this, new PersonId(whole.group(1)))
+        : List.of(this);
   }
 
   /** The id with a question mark for each half of a surrogate pair, as release 0.1.0 read it. */

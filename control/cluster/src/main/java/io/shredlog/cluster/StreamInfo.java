@@ -106,6 +106,11 @@ public record StreamInfo(
         .orElseGet(() -> new Origin(0, foundingPolicy == null ? 0 : 1, foundingPolicy));
   }
 
+  /** Whether it is one of the cluster's own. */
+  public boolean isOwn() {
+    return name.startsWith(OWN_PREFIX);
+  }
+
   /** Whether it has a limit of retention. */
   public boolean expires() {
     return retentionMillis > 0 || retentionBytes > 0;

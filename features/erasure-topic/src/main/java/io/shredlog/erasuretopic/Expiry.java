@@ -1,5 +1,8 @@
 package io.shredlog.erasuretopic;
 
+import io.shredlog.keeper.ledger.Erasures.Run;
+import io.shredlog.keeper.Ledger;
+import java.util.Objects;
 import java.util.OptionalLong;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
@@ -70,10 +73,17 @@ final class Expiry {
                   return Futures.done();
                 }
                 scanned = story.run().through();
-                pressing = notice == null ? pressing : scanned;
+                pressing = isOwn(story.run()) ? pressing : scanned;
               }
               return page.next() == null ? Futures.done() : scan(soon);
             });
+  }
+
+  /** A run of people has no notice either, once that has expired. */
+  private static boolean isOwn(Run run) {
+    String ref = Objects.requireNonNullElse(run.ref(), "");
+    return run.context().notice() == null
+        && (ref.startsWith(Notices.SECRET_PREFIX) || ref.startsWith(Ledger.QUARANTINE_REF));
   }
 
   private CompletableFuture<Void> warn() {
@@ -109,7 +119,7 @@ final class Expiry {
   private CompletableFuture<Void> expire(String secret) {
     return people
         .hasher()
-        .thenApply(hasher -> hasher.hash(Topic.ownerOf(secret)))
+        .thenApply(hasher -> hasher.ofDays().hash(Topic.ownerOf(secret)))
         .thenCompose(day -> ledger.erase(KeyIds.of(List.of(day)), secret + " expired", "shredlog"))
         .thenCompose(_ -> ledger.destroySecret(secret));
   }

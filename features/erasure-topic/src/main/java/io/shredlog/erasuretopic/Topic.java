@@ -1,5 +1,6 @@
 package io.shredlog.erasuretopic;
 
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Words;
@@ -22,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Topic {
   static final PartitionId PARTITION = new PartitionId(Purges.TOPIC, 0);
 
-  private static final String DAY_KIND = "shredlog-notices";
+  
   private static final String POLICY =
       """
       type: $.type
@@ -34,7 +35,7 @@ final class Topic {
               kind: %s
               owns: [$.id]
       """
-          .formatted(DAY_KIND);
+          .formatted(PersonHasher.DAY_KIND);
 
   static final Streams.NewStream STREAM =
       new Streams.NewStream(
@@ -44,7 +45,7 @@ final class Topic {
 
   /** The owner of the ids that the ledger keeps under a day's secret. */
   static PersonId ownerOf(String secret) {
-    return new PersonId(DAY_KIND + ":" + Notices.dayOf(secret));
+    return new PersonId(PersonHasher.DAY_KIND + ":" + Notices.dayOf(secret));
   }
 
   static Event eventOf(long position, @Nullable String id, Erasures.Run run, String secret) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.keeper.ErasureState;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -303,5 +304,16 @@ class ErasureTest {
       found.next().forEach(left::push);
     }
     return values;
+  }
+
+  @Test
+  void anAlarmNamesTheStepThatAnErasureWaitsFor() {
+    var quayside = new Quayside(23, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    quayside.readers(Orders.POLICY);
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(5));
+
+    assertTrue(quayside.alarms().stream().anyMatch(a -> a.kind().equals("erasure-blocked") && a.message().contains("migrate writers")));
   }
 }

@@ -321,7 +321,7 @@ class HoldsTest {
     StreamInfo stream = StreamInfo.require(rows, STREAM);
     quayside.world.await(check.checkUnder(stream, key));
 
-    quayside.append(0, List.of(Orders.event(2, "{\"type\":\"order\",\"buyer\":{\"id\":7,\"na")));
+    quayside.append(0, List.of(Orders.event(2, "{\"type\":\"order\",\"buyer\":{\"id\":7},\"note\":1,\"sel")));
     String refusal =
         assertThrows(Refusal.class, () -> quayside.world.await(check.checkUnder(stream, key))).getMessage();
     assertTrue(refusal.contains("offset 2 ") && refusal.contains("CASE-7"), refusal);

@@ -108,6 +108,20 @@ class QuarantineTest {
     assertThat(valueAt(301)).isEqualTo("other junk");
   }
 
+  @Test
+  void anIdLikeAWholeNumberIsThatPersonInAnAssignmentAndAnExport() {
+    quayside.cutover().retire();
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7.0"));
+
+    var search = new ExportRoutes.Search("7.0", new ExportRoutes.Place(STREAM, 0, 0, null));
+    assertThat(quayside.call(ExportRoutes.EXPORT, search).events())
+        .map(ExportRoutes.Exported::value)
+        .contains(JUNK)
+        .hasSizeGreaterThan(1);
+    quayside.erase(KEY_DESTROYED, "7");
+    assertThat(valueAt(300)).isNull();
+  }
+
   private static Assignment assignment(long offset, String... ids) {
     return new Assignment(STREAM, 0, offset, List.of(ids));
   }

@@ -73,7 +73,7 @@ final class QuarantineHandler {
     KeyIds ids = KeyIds.of(copies.stream().map(Quarantines::keyOf).toList());
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
     return holds
-        .eraseAfter(() -> requireNoHold(stream, ids, request), ids, "quarantine of " + name, principal)
+        .eraseAfter(() -> requireNoHold(stream, ids, request), ids, Ledger.QUARANTINE_REF + name, principal)
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
   }

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.PlaintextCopy;
@@ -82,18 +83,29 @@ final class Copies {
         .toList();
   }
 
-  /** Whether only a scrub in its ordinary course stands between this copy and being clean. */
+  /** Whether a scrub or a migration will clean this copy. One that needs an operator says so itself. */
   static boolean awaitsScrub(Rows rows, PlaintextCopy copy) {
     return copy.kind().equals(PlaintextCopy.DISK) && !lacksPolicy(rows, copy);
   }
 
   static String reason(Rows rows, PlaintextCopy copy) {
-    String why = lacksPolicy(rows, copy) ? "; the stream has no policy" : "";
+    StreamInfo stream = streamOf(rows, copy);
+    String why = "";
+    if (stream != null && stream.policy() == null) {
+      why = "; the stream has no policy";
+    } else if (stream != null && stream.migrating() && copy.kind().equals(PlaintextCopy.DISK)) {
+      why = stream.oldestGeneration() == 0 ? "; scrubbed from `migrate writers` on" : "; until `migrate retire`";
+    }
     return "%s (%s %s%s)".formatted(copy.description(), copy.kind(), copy.id(), why);
   }
 
   private static boolean lacksPolicy(Rows rows, PlaintextCopy copy) {
+    StreamInfo stream = streamOf(rows, copy);
+    return stream != null && stream.policy() == null;
+  }
+
+  private static @Nullable StreamInfo streamOf(Rows rows, PlaintextCopy copy) {
     StreamInfo stream = copy.stream() == null ? null : rows.get(StreamInfo.TABLE, copy.stream());
-    return stream != null && stream.id().equals(copy.streamId()) && stream.policy() == null;
+    return stream != null && stream.id().equals(copy.streamId()) ? stream : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -23,12 +24,27 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
         .progress()
         .thenAccept(
             progress -> {
-              if (progress.erased() < progress.end()) {
+              alarmIfCrowded(progress.end());
+ if (progress.erased() < progress.end()) {
                 alarmIfOverdue(progress.erased(), OVERDUE_AFTER, progress, "erasure-overdue");
                 alarmIfOverdue(
                     progress.keyDestroyed(), KEY_OVERDUE_AFTER, progress, "erasure-delayed");
                 node.alarms().list().thenAccept(raised -> alarmAboutCopies(progress, raised));
               }
+            });
+  }
+
+  private void alarmIfCrowded(long tombstones) {
+    Image image = node.metadata().image();
+    TombstoneRoom.least(image)
+        .filter(room -> 4 * tombstones >= 3 * room.most())
+        .ifPresent(
+            room -> {
+              String name = NodeInfo.nameOf(image, room.node());
+              String message =
+                  "The ledger has %,d tombstones, and %s has room for %,d. Past that, erasures are refused. Raise its memory_mb."
+                      .formatted(tombstones, name, room.most());
+              node.alarms().raise(Alarm.of("ledger-large", message).about(name), ALARM_LASTS);
             });
   }
 

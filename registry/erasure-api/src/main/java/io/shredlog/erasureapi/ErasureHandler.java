@@ -142,7 +142,7 @@ public final class ErasureHandler {
                     .find(named)
                     .thenCompose(
                         found ->
-                            keys.inspect(named.ids())
+                            keys.inspectIfAble(named.ids())
                                 .thenApplyAsync(has -> shown(ids, named, found, has), workers)));
   }
 
@@ -160,7 +160,8 @@ public final class ErasureHandler {
               ? 0
               : named.formsOf(p).mapToLong(f -> found.positions()[f]).reduce(0, Math::max);
       boolean hasKey = named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.HAS_KEY);
-      shown.add(new Person(ids.get(p), state, hasKey, named.held(p, found), position));
+      boolean unknown = !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
+      shown.add(new Person(ids.get(p), state, unknown ? null : hasKey, named.held(p, found), position));
     }
     long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);

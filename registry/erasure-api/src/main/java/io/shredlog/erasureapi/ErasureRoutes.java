@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
@@ -61,9 +62,13 @@ public final class ErasureRoutes {
       throw Refusal.invalid(
           "A reference has 1 to " + LONGEST_REF + " characters. Use a ticket's number.");
     }
+    // Programs escape these in different ways, so a receipt's signature could not be checked.
+    if (ref != null && ref.chars().anyMatch(c -> c == 0x7f || (c < ' ' && "\t\n\r".indexOf(c) < 0))) {
+      throw Refusal.invalid("A reference can't have control characters. Use a ticket's number.");
+    }
   }
 
-  public record Ids(List<String> ids) {}
+  public record Ids(@PeoplesIds List<String> ids) {}
 
   /**
    * The reply waits up to 20 s for {@code until}, which is {@code accepted} by default.
@@ -71,7 +76,7 @@ public final class ErasureRoutes {
    * @param skipOtherForms erase a hexadecimal id though the text that its bytes spell isn't listed
    */
   public record Erase(
-      List<String> ids,
+@PeoplesIds List<String> ids,
       @Nullable String ref,
       @Nullable ErasureState until,
       @Nullable Boolean skipOtherForms) {
@@ -103,6 +108,7 @@ public final class ErasureRoutes {
    * @param otherCase other forms of the ids, such as in another letter case, which may be the same
    *     people or someone else
    * @param neverSeenIds the first few
+   * @param keysUnknown a key shard did not answer, so people count as known, and only some other forms were looked for
    */
   public record Preview(
       int known,
@@ -112,7 +118,8 @@ public final class ErasureRoutes {
       int beingErased,
       boolean historyUnsealed,
       List<OtherCase> otherCase,
-      List<String> neverSeenIds) {}
+      List<String> neverSeenIds,
+ boolean keysUnknown) {}
 
   public record OtherCase(String id, String knownAs) {}
 
@@ -133,10 +140,10 @@ public final class ErasureRoutes {
   /**
    * One person.
    *
-   * @param hasKey whether the registry can unwrap a key for them, tombstones aside
+   * @param hasKey whether the registry can unwrap a key for them, tombstones aside; absent while a key shard does not answer
    */
   public record Person(
-      String id, ErasureState state, boolean hasKey, boolean held, long position) {}
+      String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {}
 
   /** Requests after a position, perhaps only those with a reference. */
   public record Page(@Nullable Long after, @Nullable String ref) {}
@@ -156,10 +163,10 @@ public final class ErasureRoutes {
       @Nullable String keyDestroyedAt,
       @Nullable String erasedAt) {}
 
-  public record AddHold(List<String> ids, String ref) {}
+  public record AddHold(@PeoplesIds List<String> ids, String ref) {}
 
   /** Without a reference, every hold on these people is released. */
-  public record ReleaseHold(List<String> ids, @Nullable String ref) {}
+  public record ReleaseHold(@PeoplesIds List<String> ids, @Nullable String ref) {}
 
   /**
    * The people of a request, by where it left them.

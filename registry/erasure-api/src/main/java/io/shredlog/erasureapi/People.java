@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the ids that operators type into the key ids that the registry knows. */
 public final class People {
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
-
   private static final int IDS_PER_CALL = 250_000;
 
   private final NodeContext node;
@@ -158,10 +156,6 @@ public final class People {
   }
 
   private static List<PersonId> formsOf(@Nullable String text) {
-    PersonId id = PersonId.parse(text == null ? "" : text);
-    Matcher whole = WHOLE_NUMBER.matcher(id.text());
-    return id.text().endsWith("0") && whole.matches()
-        ? List.of(id, new PersonId(whole.group(1)))
-        : List.of(id);
+    return PersonId.parse(text == null ? "" : text).forms();
   }
 }

@@ -23,6 +23,10 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
   private static final int MOST_CASES = 100_000;
   private static final int MOST_CASES_OF_ONE = 4096;
 
+  private record Counts(int known, int held, int erased, int unfinished) {}
+
+  private record Forms(List<OtherCase> found, boolean partial) {}
+
   CompletableFuture<Preview> of(List<Person> shown) {
     int known = 0;
     int held = 0;
@@ -36,28 +40,31 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
         erased++;
       } else if (person.state().reached(ErasureState.ACCEPTED)) {
         unfinished++;
-      } else if (person.hasKey()) {
+      } else if (!Boolean.FALSE.equals(person.hasKey())) {
         known++;
       } else {
         unseen.add(person.id());
       }
     }
     boolean unsealed = Copies.anyOutstanding(node.metadata().image());
-    var counts =
-        new Preview(
-            known,
-            unseen.size(),
-            held,
-            erased,
-            unfinished,
-            unsealed,
-            new ArrayList<>(),
-            unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList());
-    List<String> ids = shown.stream().map(Person::id).toList();
-    return otherForms(ids).thenApply(counts.otherCase()::addAll).thenApply(_ -> counts);
+    var counts = new Counts(known, held, erased, unfinished);
+    boolean unknown = shown.stream().anyMatch(person -> person.hasKey() == null);
+    return otherForms(shown.stream().map(Person::id).toList())
+        .thenApply(
+            others ->
+                new Preview(
+                    counts.known,
+                    unseen.size(),
+                    counts.held,
+                    counts.erased,
+                    counts.unfinished,
+                    unsealed,
+                    others.found,
+                    unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList(),
+                    unknown || others.partial));
   }
 
-  private CompletableFuture<List<OtherCase>> otherForms(List<String> ids) {
+  private CompletableFuture<Forms> otherForms(List<String> ids) {
     Set<String> listed = ids.stream().map(id -> new PersonId(id).text()).collect(toSet());
     int mostCases = Math.min(MOST_CASES_OF_ONE, MOST_CASES / ids.size());
     var guesses = new ArrayList<OtherCase>();
@@ -73,21 +80,21 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
     return withKeys(guesses)
         .thenCombine(
             notAskedFor(texts),
-            (a, b) -> Stream.concat(a.stream(), b.stream()).distinct().toList());
+            (a, b) -> new Forms(Stream.concat(a.found.stream(), b.stream()).distinct().toList(), a.partial));
   }
 
-  private CompletableFuture<List<OtherCase>> withKeys(List<OtherCase> guesses) {
-    if (guesses.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+  private CompletableFuture<Forms> withKeys(List<OtherCase> guesses) {
+ if (guesses.isEmpty()) {
+ return CompletableFuture.completedFuture(new Forms(List.of(), false));
     }
     List<PersonId> spellings =
         guesses.stream().map(guess -> new PersonId(guess.knownAs())).toList();
     return people
         .hasher()
         .thenComposeAsync(
-            h -> keys.inspect(KeyIds.of(spellings.stream().map(h::hash).toList())),
+            h -> keys.inspectIfAble(KeyIds.of(spellings.stream().map(h::hash).toList())),
             node.env().threads().live())
-        .thenApply(has -> those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY));
+        .thenApply(has -> new Forms(those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY), has[has.length - 1] == KeyInspector.UNKNOWN));
   }
 
   // No binary key is ever named by these ids, so their text counts before it has a key.

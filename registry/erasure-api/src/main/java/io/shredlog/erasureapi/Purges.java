@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -20,18 +21,11 @@ public record Purges(SortedMap<String, Long> purgedThrough) {
   /** The erasure topic. */
   public static final String TOPIC = "shredlog-erasures";
 
-  /** Every group on the erasure topic, and every consumer that is given personal data. */
+  /** Every group on the erasure topic, and every consumer that has been given personal data. */
   public static CompletableFuture<Purges> read(NodeContext node) {
     Rows rows = node.metadata().image();
     var purged = new TreeMap<String, Long>();
-    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
-      if (stream.contents() != StreamInfo.Contents.NO_PERSONAL_DATA
-          && !stream.name().equals(TOPIC)) {
-        ConsumerInfo.of(rows, stream).stream()
-            .filter(c -> c.reads() == ConsumerInfo.Reads.OPEN || !c.moved(stream))
-            .forEach(consumer -> purged.put(consumer.name(), 0L));
-      }
-    }
+    Recipients.of(rows).forEach(name -> purged.put(name, 0L));
     if (rows.get(StreamInfo.TABLE, TOPIC) == null) {
       return CompletableFuture.completedFuture(new Purges(purged));
     }

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import tools.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -78,11 +79,19 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       throw Refusal.invalid(
           "The receipt has a later format than this release reads. Check it with a later release.");
     }
-    return List.of(
-        CANONICAL
-            .readerFor(Receipt[].class)
-            .with(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
-            .<Receipt[]>readValue(json));
+    List<Receipt> receipts =
+        List.of(
+            CANONICAL
+                .readerFor(Receipt[].class)
+                .with(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+                .<Receipt[]>readValue(json));
+    // The signature is checked over what was read, so reading must have changed nothing.
+    JsonNode given = CANONICAL.readTree(json);
+    Object read = given.isArray() ? receipts : receipts.getFirst();
+    if (!given.equals(CANONICAL.readTree(CANONICAL.writeValueAsString(read)))) {
+      throw Refusal.invalid("The receipt is NOT valid: a member of it was altered.");
+    }
+    return receipts;
   }
 
   static Receipt sign(Statement statement, byte[] seed) {

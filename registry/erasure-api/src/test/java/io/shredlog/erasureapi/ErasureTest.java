@@ -91,7 +91,7 @@ class ErasureTest {
                 0,
                 false,
                 List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy")),
-                List.of("courier:cy", "eve")));
+                List.of("courier:cy", "eve"), false));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 
@@ -193,7 +193,7 @@ class ErasureTest {
         .hasSize(3)
         .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of("ada"))))
-        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of()));
+        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of(), false));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyHandler.LIST, new CopyHandler.Filter(null))[0].id();
     assertThatThrownBy(

@@ -175,11 +175,11 @@ assertThat(failure)
 
   @Test
   void holdsOfManyPagesAreReadWholeAndOnlyWhenTheyHaveChanged() {
-    hold("case-1", IntStream.range(0, 45_000).mapToObj(String::valueOf).toArray(String[]::new));
+    hold("case-1", IntStream.range(0, 30_000).mapToObj(String::valueOf).toArray(String[]::new));
     var reader = new LegalHolds(registry.cluster.context(2));
     var first = registry.world.await(reader.latest()).people();
-    assertThat(first).hasSize(45_000);
-    assertThat(holds()).singleElement().extracting(HoldRow::people).isEqualTo(45_000);
+    assertThat(first).hasSize(30_000);
+    assertThat(holds()).singleElement().extracting(HoldRow::people).isEqualTo(30_000);
     var page = registry.world.await(ledger.call(LedgerQueries.HELD, new LedgerQueries.HoldsAfter(null, null)));
     assertThat(page.next()).isNotNull();
     var known = new LedgerQueries.HoldsAfter(null, page.edition());
@@ -187,7 +187,7 @@ assertThat(failure)
 
     release(null, "7");
 
-    assertThat(registry.world.await(reader.latest()).people()).hasSize(44_999);
+    assertThat(registry.world.await(reader.latest()).people()).hasSize(29_999);
   }
 
   private void create(StreamInfo.Contents contents, String policy) {

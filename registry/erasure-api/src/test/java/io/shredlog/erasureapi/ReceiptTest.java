@@ -107,6 +107,17 @@ class ReceiptTest {
   }
 
   @Test
+  void aMemberThatOnlyReadsAsTheSignedOneIsAnAlteration() {
+    registry.erase(ERASED, "ada");
+    String text = JSON.writeValueAsString(issue().receipts().getFirst());
+
+    for (String altered : new String[] {"1.999", "\"1\"", "1,\"interim\":null"}) {
+      assertThatThrownBy(() -> parse(text.replace("\"people\":1", "\"people\":" + altered)))
+          .hasMessageContaining("NOT valid");
+    }
+  }
+
+  @Test
   void otherSoftwareCanCheckAReceiptFromItsDescription() throws GeneralSecurityException {
     registry.erase(ERASED, "ada");
     Receipt receipt = issue().receipts().getFirst();

@@ -29,6 +29,9 @@ public interface Ledger {
   /** Starts the names of the notes of {@link GrantLease}, which a drill may write too. */
   String REVOCATION_NOTES = "revoked/";
 
+  /** Starts the reference under which a stream's quarantine key is destroyed. */
+  String QUARANTINE_REF = "quarantine of ";
+
   static Ledger connect(NodeContext node) {
     return new LedgerClient(node);
   }

@@ -1,5 +1,7 @@
 package io.shredlog.keyshards;
 
+import java.time.Duration;
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.keyshards.client.Resolver;
@@ -9,6 +11,12 @@ import io.shredlog.keyshards.shard.TableCopier;
 
 /** Starts a node's part of the key registry: its lease, its caches and its shard replicas. */
 public final class KeyService {
+  private static final Duration WEIGH_EVERY = Duration.ofSeconds(5);
+
+  // What an erasure takes off the heap: on every node, and in its shard's table.
+  private static final int TOMBSTONE_BYTES = 33;
+  private static final int ROW_BYTES = 73;
+
   private KeyService() {}
 
   /** Returns at once. Look-ups are refused until the keepers have granted a lease. */
@@ -23,6 +31,14 @@ public final class KeyService {
     }
     view.start();
     node.fitness().watchFor(view::leaseTrouble);
+    node.env().threads().sharedLoop().every(WEIGH_EVERY, () -> reportRoom(node, resolver.ledgerPosition(), hosted));
     return resolver;
+  }
+
+  /** A quarter of what the node may take off the heap is left for caches and sockets. */
+  private static void reportRoom(NodeContext node, long held, HostedShards hosted) {
+    long free = node.memoryBytes() * 3 / 4 - hosted.tableBytes() - held * TOMBSTONE_BYTES;
+    long more = (long) (Math.max(0, free) / (TOMBSTONE_BYTES + ROW_BYTES * hosted.share()));
+    TombstoneRoom.report(node, held, held + more);
   }
 }

@@ -135,6 +135,21 @@ final class EraseCommand extends ClusterCommand {
       accepted = submit(batches);
     }
     report(preview, accepted, await(accepted));
+    if (preview.keysUnknown() && until != ErasureState.ACCEPTED) {
+      requireNoLateForms(ids);
+    }
+  }
+
+  /** The key shards have answered by now, or the erasure could not have got so far. */
+  private void requireNoLateForms(List<String> ids) {
+    if (exactCase || otherForms == OtherForms.SKIP) {
+      return;
+    }
+    Preview now = preview(IdOptions.batches(ids), "The ids as given are erased.");
+    if (now.keysUnknown() || !unlisted(now.otherCase(), ids).isEmpty()) {
+      throw Refusal.conflict(
+          "The ids as given are erased, but they may have other forms that are not. Run the command again.");
+    }
   }
 
   private boolean releasedInTime(List<List<String>> batches) {
@@ -149,7 +164,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Preview preview(List<List<String>> batches, String otherwise) {
-    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of());
+    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false);
     for (List<String> batch : batches) {
       Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
       sum =
@@ -162,8 +177,7 @@ final class EraseCommand extends ClusterCommand {
               one.historyUnsealed(),
               Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList(),
               Stream.concat(sum.neverSeenIds().stream(), one.neverSeenIds().stream())
-                  .limit(ErasureRoutes.MOST_NAMED)
-                  .toList());
+                  .limit(ErasureRoutes.MOST_NAMED).toList(), sum.keysUnknown() || one.keysUnknown());
     }
     return sum;
   }
@@ -318,7 +332,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private static String describe(Preview preview) {
-    return "%,d known, %,d never seen%s, %,d held, %,d already erased%s."
+    return "%,d known, %,d never seen%s, %,d held, %,d already erased%s.%s"
         .formatted(
             preview.known(),
             preview.neverSeen(),
@@ -329,7 +343,10 @@ final class EraseCommand extends ClusterCommand {
             preview.alreadyErased(),
             preview.beingErased() == 0
                 ? ""
-                : ", %,d asked for and unfinished".formatted(preview.beingErased()));
+                : ", %,d asked for and unfinished".formatted(preview.beingErased()),
+            preview.keysUnknown()
+                ? " A key shard is not answering, so misspelt ids and other forms go unnoticed. Run this again once it does."
+                : "");
   }
 
   static String count(long people) {

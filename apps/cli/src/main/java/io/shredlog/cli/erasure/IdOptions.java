@@ -1,5 +1,7 @@
 package io.shredlog.cli.erasure;
 
+import picocli.CommandLine.Mixin;
+import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.cli.idlist.IdList;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -47,6 +49,8 @@ final class IdOptions {
   @Option(names = "--kind", paramLabel = "KIND", description = "Put KIND: before every id.")
   private @Nullable String kind;
 
+  @Mixin private Escapes escapes = new Escapes();
+
   boolean given() {
     return file != null || !typed.isEmpty();
   }
@@ -74,7 +78,7 @@ final class IdOptions {
       list.remarks().forEach(tell);
       ids = list.ids();
     }
-    return ids.stream().map(id -> kind == null ? id : kind + ":" + id).distinct().toList();
+    return ids.stream().map(escapes::read).map(id -> kind == null ? id : kind + ":" + id).distinct().toList();
   }
 
   /** The ids, in lists that fit one request each. */

@@ -1,5 +1,6 @@
 package io.shredlog.cli.erasure;
 
+import java.util.Objects;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -26,7 +27,7 @@ final class StateCommands {
     record One(
         String id,
         ErasureState state,
-        boolean hasKey,
+        @Nullable Boolean hasKey,
         boolean held,
         long position,
         List<String> waitingFor) {}
@@ -59,7 +60,7 @@ final class StateCommands {
                       List.of("ID", "STATE", "HAS KEY", "HELD"),
                       shown,
                       person ->
-                          List.of(person.id(), person.state(), person.hasKey(), person.held()))
+                          List.of(person.id(), person.state(), Objects.<Object>requireNonNullElse(person.hasKey(), "unknown"), person.held()))
                   + waitingFor.stream()
                       .map(reason -> "Waiting for " + reason + "\n")
                       .collect(Collectors.joining()));

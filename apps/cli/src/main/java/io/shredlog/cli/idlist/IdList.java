@@ -90,8 +90,10 @@ public record IdList(List<String> ids, List<String> remarks) {
         throw Refusal.invalid(
             "Line %d has more columns than the header, so --column can't be trusted. Correct the file."
                 .formatted(row.line()));
-      } else {
-        ids.add(checked(id, "Line " + row.line()));
+      } else if (row.hasStrayQuote(layout.column)) {
+ throw Sheet.strayQuote(row.line());
+ } else {
+ ids.add(checked(id, "Line " + row.line()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.shredlog.cli.idlist;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a spreadsheet's text export into rows of cells, whatever its encoding and delimiter. */
 final class Sheet {
   private static final List<Character> DELIMITERS = List.of('\t', ';', ',');
+  private static final List<String> UTF_16_MARKS = List.of("feff", "fffe");
   private static final Pattern EXCEL_HINT = Pattern.compile("sep=(.)\\r?\\n");
   private static final Pattern PADDING = Pattern.compile("^[\\h\\v\\p{Cf}]+|[\\h\\v\\p{Cf}]+$");
   // A list that was copied from a ticket may come with these around it.
@@ -24,8 +26,14 @@ final class Sheet {
   // Excel's way of keeping leading zeros.
   private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"(.*)\"$");
 
-  /** The trimmed cells of the row that starts at a line. */
-  record Row(long line, List<String> cells) {
+  /** The trimmed cells of the row that starts at a line, and its lines as the file has them. */
+  record Row(long line, List<String> cells, String raw) {
+    /** A quotation mark that is meant is doubled, in a cell that is quoted. */
+    boolean hasStrayQuote(int column) {
+      String cell = cell(column);
+      return cell.contains("\"") && !raw.contains(cell.replace("\"", "\"\""));
+    }
+
     String cell(int column) {
       return column < cells.size() ? cells.get(column) : "";
     }
@@ -48,7 +56,7 @@ final class Sheet {
 
   // Bytes that aren't UTF-8 become U+FFFD, which matters only if they are in an id.
   private static String decode(byte[] bytes) {
-    boolean utf16 = bytes.length > 1 && bytes[0] + bytes[1] == (byte) 0xfe + (byte) 0xff;
+    boolean utf16 = bytes.length > 1 && UTF_16_MARKS.contains(HexFormat.of().formatHex(bytes, 0, 2));
     String text = new String(bytes, utf16 ? UTF_16 : UTF_8);
     if (text.indexOf(0) >= 0) {
       throw Refusal.invalid("The file is not text. Save it as CSV, in UTF-8.");
@@ -98,15 +106,21 @@ final class Sheet {
     var rows = new ArrayList<Row>();
     long line = 1;
     try (CSVParser parser = CSVParser.parse(text, format)) {
+      List<String> lines = text.lines().toList();
       for (var records = parser.iterator(); records.hasNext(); ) {
-        rows.add(new Row(line, records.next().stream().map(Sheet::trim).toList()));
+        List<String> cells = records.next().stream().map(Sheet::trim).toList();
+        int end = (int) Math.min(lines.size(), Math.max(line, parser.getCurrentLineNumber()));
+        rows.add(new Row(line, cells, String.join("\n", lines.subList(Math.min(end, (int) line - 1), end))));
         line = parser.getCurrentLineNumber() + 1;
       }
     } catch (IOException | UncheckedIOException _) {
-      throw Refusal.invalid(
-          "Line " + line + " has a quotation mark out of place. Correct the file.");
+      throw strayQuote(line);
     }
     return rows;
+  }
+
+  static Refusal strayQuote(long line) {
+    return Refusal.invalid("Line " + line + " has a quotation mark out of place. Correct the file.");
   }
 
   private static String trim(String cell) {

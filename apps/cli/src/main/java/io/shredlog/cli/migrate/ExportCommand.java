@@ -1,5 +1,7 @@
 package io.shredlog.cli.migrate;
 
+import picocli.CommandLine.Mixin;
+import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Exported;
@@ -25,8 +27,11 @@ final class ExportCommand extends ClusterCommand {
   @Parameters(paramLabel = "ID", description = "The person, such as 17 or courier:17.")
   String id = "";
 
+  @Mixin Escapes escapes = new Escapes();
+
   @Override
   protected void run() {
+    id = escapes.read(id);
     Found first = client().call(ExportRoutes.EXPORT, new Search(id, null));
     var events = new ArrayList<Exported>();
     long unattributed = 0;

@@ -25,7 +25,7 @@ final class ConsumerCommands {
     tree.add(
         "consumer",
         "Say what each consumer is served.",
-        List.of(Declare.class, Apply.class, ListAll.class, Remove.class));
+        List.of(Declare.class, Apply.class, ListAll.class, Remove.class, Purged.class));
   }
 
   private static String describe(ConsumerView... consumers) {
@@ -116,6 +116,22 @@ final class ConsumerCommands {
       print(
           client().call(ConsumerRoutes.REMOVE, new Named(name, stream)),
           () -> "Removed " + name + ".");
+    }
+  }
+
+  @Command(
+      name = "purged",
+      description =
+          "Say that a consumer has deleted what it was served in the clear, or before a cutover.")
+  static final class Purged extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "As receipts name it.")
+    String name = "";
+
+    @Override
+    protected void run() {
+      print(
+          client().call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged(name)),
+          () -> "Receipts now name " + name + " only for what it is still served.");
     }
   }
 }

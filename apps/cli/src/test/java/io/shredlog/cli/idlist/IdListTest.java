@@ -49,6 +49,7 @@ class IdListTest {
         arguments("Erasures for March\nid\n17\n", "--column 'id'"),
         arguments("name,user_id\nDoe, Jane,17\n", "Line 2 has more columns"),
         arguments("17\n\"18\n19\n", "Line 2 has a quotation mark"),
+ arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
         arguments("PK\3\4\0\0", "not text"),
         arguments("id\n\n", "no ids"),
         arguments("", "no ids"));
@@ -103,6 +104,16 @@ class IdListTest {
         .containsExactly("17");
     assertThatThrownBy(() -> IdList.read("17\nzoë\n".getBytes(ISO_8859_1), NONE))
         .hasMessageContaining("Line 2");
+  }
+
+  @Test
+  void aQuotationMarkIsTakenWhereItIsQuotedOrInAnotherColumn() {
+    assertThat(read("note,id\n5\" disk,17\n\"two\nlines\",\"o\"\"x\"", NONE).ids()).containsExactly("17", "o\"x");
+  }
+
+  @Test
+  void onlyAByteOrderMarkMeansUtf16() {
+    assertThat(read("8\u0142\n9\n", NONE).ids()).containsExactly("8\u0142", "9");
   }
 
   private static IdList read(String file, Hints hints) {

@@ -173,8 +173,8 @@ public final class PartitionRecovery {
 
   private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {
     Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::lostMajority);
-    return lost.isPresent() && survey.best() != null
-        ? recover(survey).thenApply(_ -> lost)
+    return lost.isPresent() && (survey.best() != null || ownStreamOf(survey).isPresent())
+ ? recover(survey).thenApply(Optional::of)
         : CompletableFuture.completedFuture(lost);
   }
 
@@ -233,6 +233,11 @@ public final class PartitionRecovery {
       throw Refusal.conflict(
           "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
     }
+    Optional<StreamInfo> own = ownStreamOf(survey);
+    if (survey.best() == null && own.isPresent()) {
+      var refilled = new Survey(survey.group(), views, "the keepers' ledger");
+      return context.streams().discardOwn(own.get()).thenApply(_ -> refilled);
+    }
     if (survey.best() == null) {
       throw Refusal.conflict(
           "No replica that answered has any of %s. Start a node that has, or restore a backup."
@@ -240,6 +245,13 @@ public final class PartitionRecovery {
     }
     NodeId best = ranked(views).getFirst().id();
     return context.env().rpc().call(best, GO_ALONE, survey.group(), TIMEOUT).thenApply(_ -> survey);
+  }
+
+  /** The cluster's own stream is a copy of the ledger, so it needs no survivor. */
+  private Optional<StreamInfo> ownStreamOf(Survey survey) {
+    return context.metadata().image().withPrefix(StreamInfo.TABLE, StreamInfo.OWN_PREFIX).stream()
+        .filter(stream -> stream.groups().contains(survey.group()))
+        .findAny();
   }
 
   private CompletableFuture<ReplicaView> view(Rows rows, NodeId node, GroupId group) {

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Grant;
@@ -36,6 +37,8 @@ public final class ConsumerRoutes {
   public record Filter(@Nullable String stream) {}
 
   public record Named(String name, String stream) {}
+
+  public record Purged(String name) {}
 
   /** A consumer, as users see it. It is {@code moved} once it reads a migration's new stream. */
   public record ConsumerView(
@@ -89,6 +92,14 @@ public final class ConsumerRoutes {
           Named.class,
           Named.class);
 
+  public static final Route<Purged, Purged> PURGED =
+      Route.action(
+          "consumer/purged",
+          "Say that a consumer no longer has the personal data that it was once served.",
+          Grant.ADMIN,
+          Purged.class,
+          Purged.class);
+
   private final Metadata metadata;
   private final PolicyReader policies;
 
@@ -103,6 +114,19 @@ public final class ConsumerRoutes {
     admin.serve(APPLY, (_, many) -> routes.apply(many.consumers()));
     admin.serve(LIST, (_, filter) -> metadata.latest().thenApply(image -> list(image, filter)));
     admin.serve(REMOVE, (_, named) -> routes.remove(named));
+    admin.serve(PURGED, (_, purged) -> routes.purged(purged.name()).thenApply(_ -> purged));
+  }
+
+  private CompletableFuture<Void> purged(String name) {
+    return metadata
+        .latest()
+        .thenCompose(
+            image -> {
+              if (!Recipients.of(image).contains(name)) {
+                throw Refusal.notFound("No consumer '" + name + "' is known to have personal data.");
+              }
+              return metadata.update(tx -> Recipients.purged(tx, name));
+            });
   }
 
   private CompletableFuture<ConsumerView[]> apply(List<Declaration> declarations) {
@@ -125,6 +149,7 @@ public final class ConsumerRoutes {
       if (stream.policy() != null) {
         requireTypes(row, typesByPolicy.computeIfAbsent(stream.policy(), policies::entityTypes));
       }
+      Recipients.redeclare(tx, stream, row);
       tx.put(ConsumerInfo.TABLE, row.key(), row);
       views[i] = ConsumerView.of(row, stream);
     }
@@ -185,7 +210,12 @@ public final class ConsumerRoutes {
                 throw Refusal.notFound(
                     "There is no consumer '" + named.name() + "'. See `shredlog consumer list`.");
               }
-              return metadata.update(tx -> tx.delete(ConsumerInfo.TABLE, key));
+              return metadata.update(tx -> {
+                    ConsumerInfo row = tx.get(ConsumerInfo.TABLE, key);
+                    if (row != null) {
+                      Recipients.remove(tx, StreamInfo.require(tx, named.stream()), row);
+                    }
+                  });
             })
         .thenCompose(_ -> metadata.awaitSpread())
         .thenApply(_ -> named);

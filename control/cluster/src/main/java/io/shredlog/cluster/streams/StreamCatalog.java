@@ -277,6 +277,16 @@ public final class StreamCatalog implements Streams {
         .thenCompose(_ -> metadata.awaitSpread());
   }
 
+  @Override
+  public CompletableFuture<Void> discardOwn(StreamInfo stream) {
+    return metadata.update(
+        tx -> {
+          if (stream.isOwn() && stream.equals(tx.get(StreamInfo.TABLE, stream.name()))) {
+            StreamDeletion.remove(tx, stream);
+          }
+        });
+  }
+
   /** Records the operator's word on whether a stream with no policy holds personal data. */
   public CompletableFuture<StreamInfo> classify(String name, Contents contents) {
     return metadata.transact(

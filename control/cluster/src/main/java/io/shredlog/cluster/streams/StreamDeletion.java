@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
@@ -82,15 +83,19 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
       if (closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions())) {
         throw Refusal.unavailable("The stream has changed since it was searched. Try again.");
       }
-      tx.delete(StreamInfo.TABLE, now.name());
-      StreamOnDisk.forget(tx, now);
-      KeptInPlace.set(tx, now.id(), false);
-      HoldStamp.forgetOverride(tx, now.id());
-      now.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
-      ConsumerInfo.of(tx, now).forEach(c -> tx.delete(ConsumerInfo.TABLE, c.key()));
+      remove(tx, now);
     }
     if (closing != null) {
       closing.lift(tx);
     }
+  }
+
+  static void remove(Transaction tx, StreamInfo stream) {
+    tx.delete(StreamInfo.TABLE, stream.name());
+      StreamOnDisk.forget(tx, stream);
+      KeptInPlace.set(tx, stream.id(), false);
+      HoldStamp.forgetOverride(tx, stream.id());
+      stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+      ConsumerInfo.of(tx, stream).forEach(c -> Recipients.remove(tx, stream, c));
   }
 }

@@ -210,8 +210,9 @@ public final class LocalPartition implements Partition {
 
   @Override
   public StreamRules rules(AttachedPolicy policy) {
+    boolean own = id().stream().startsWith(StreamInfo.OWN_PREFIX);
     return host.policyCache
-        .rules(streamId, state().textsBefore(policy.generation()), policy.text())
+        .rules(streamId, state().textsBefore(policy.generation()), policy.text(), own)
         .assigning(this::assignedTo);
   }
 

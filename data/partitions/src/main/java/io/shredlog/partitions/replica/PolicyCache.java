@@ -35,6 +35,11 @@ final class PolicyCache {
 
   /** Don't keep the result: the quarantine key moves on when it is destroyed. */
   StreamRules rules(String streamId, List<String> earlier, String policy) {
+    return rules(streamId, earlier, policy, false);
+  }
+
+  /** The cluster's own stream is the erasure topic. */
+  StreamRules rules(String streamId, List<String> earlier, String policy, boolean own) {
     var lineage = new ArrayList<>(earlier);
     lineage.add(policy);
     if (parsed.size() > LIMIT) {
@@ -42,7 +47,7 @@ final class PolicyCache {
     }
     return new StreamRules(
         parsed.computeIfAbsent(lineage, PolicyCache::parse),
-        keys.hasher(),
+        own ? keys.hasher().ofDays() : keys.hasher(),
         quarantines.currentKey(streamId),
         tombstones,
         schemas.of(streamId));

@@ -1,5 +1,6 @@
 package io.shredlog.migration.api;
 
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
@@ -13,7 +14,7 @@ public final class ExportRoutes {
           "person/export", "Find one person's events.", Grant.EXPORT, Search.class, Found.class);
 
   /** Whom to look for, and where. */
-  public record Search(String id, @Nullable Place from) {
+  public record Search(@PeoplesIds String id, @Nullable Place from) {
     /** Leaves the id out, so that it cannot reach a log by accident. */
     @Override
     public String toString() {

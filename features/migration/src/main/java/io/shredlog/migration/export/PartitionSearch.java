@@ -44,7 +44,7 @@ final class PartitionSearch {
   private final Keys keys;
   private final EventText text;
   private final Partition partition;
-  private final KeyId person;
+  private final List<KeyId> person;
   private final View view;
   private final StreamRules rules;
   private final long end;
@@ -65,8 +65,7 @@ final class PartitionSearch {
       Keys keys,
       EventText text,
       Partition partition,
-      KeyId person,
-      Place place,
+      List<KeyId> person, Place place,
       int largestEventBytes) {
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
@@ -121,7 +120,7 @@ final class PartitionSearch {
         return;
       }
       unattributed += unclear.get(event) ? 1 : 0;
-      if (plan.names(event, person) && !unclear.get(event)) {
+      if (names(event) && !unclear.get(event)) {
         if (!isMasked) {
           maskEveryoneElse();
           isMasked = true;
@@ -134,6 +133,10 @@ final class PartitionSearch {
     }
   }
 
+  private boolean names(int event) {
+    return person.stream().anyMatch(form -> plan.names(event, form));
+  }
+
   private static boolean hasLostValues(EventBatch events, int event) {
     return IntStream.range(0, events.headerCount(event))
         .anyMatch(header -> events.headerIs(event, header, LOST_NAME));
@@ -142,7 +145,7 @@ final class PartitionSearch {
   /** An access request gives no right to anyone else's data. */
   private void maskEveryoneElse() {
     for (int entry = 0; entry < people.size(); entry++) {
-      if (people.id(entry).equals(person)) {
+      if (person.contains(people.id(entry))) {
         people.setNotErased(entry);
       } else {
         people.setErased(entry, Long.MAX_VALUE);
@@ -165,7 +168,7 @@ final class PartitionSearch {
   }
 
   private boolean erasedMeanwhile() {
-    long erasedAt = keys.erasedAt(person.hi(), person.lo());
+    long erasedAt = person.stream().mapToLong(form -> keys.erasedAt(form.hi(), form.lo())).reduce(0, Math::max);
     return !keys.leased() || tickets.stream().anyMatch(ticket -> ticket.position() < erasedAt);
   }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.migration.export;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -26,7 +28,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves {@link ExportRoutes}. There is no index by person, so each leader reads its partition. */
 public final class PersonSearch {
-  private record Request(GroupId group, KeyId person, Place place) {}
+  /** An id such as 17.0 has another form. */
+  private record Request(GroupId group, KeyId person, @Nullable KeyId other, Place place) {
+    List<KeyId> forms() {
+      return Stream.concat(Stream.of(person), Stream.ofNullable(other)).toList();
+    }
+  }
 
   private static final Method<Request, Found> SEARCH =
       Method.of("export.search", Method.Lane.BULK, Request.class, Found.class);
@@ -69,9 +76,11 @@ public final class PersonSearch {
     if (policy == null || place.partition() < 0 || place.partition() >= stream.partitions()) {
       throw Refusal.invalid("That is not a place to search. Use one from an earlier answer.");
     }
-    KeyId id = keys.hasher().hashUnder(Policy.parse(policy), person);
+    Policy parsed = Policy.parse(policy);
+    List<KeyId> ids = person.forms().stream().map(form -> keys.hasher().hashUnder(parsed, form)).toList();
     GroupId group = stream.group(place.partition());
-    return node.leaders().call(group, SEARCH, new Request(group, id, place), PER_TRY, LIMIT);
+    var request = new Request(group, ids.getLast(), ids.size() > 1 ? ids.getFirst() : null, place);
+    return node.leaders().call(group, SEARCH, request, PER_TRY, LIMIT);
   }
 
   private static Found everyPlace(Rows rows) {
@@ -104,7 +113,7 @@ public final class PersonSearch {
                         keys,
                         new EventText(schemas),
                         partition,
-                        request.person(),
+                        request.forms(),
                         request.place(),
                         limit)
                     .run())

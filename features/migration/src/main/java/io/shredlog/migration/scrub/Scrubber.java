@@ -1,5 +1,6 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.migration.model.Stage;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -79,6 +80,20 @@ public final class Scrubber {
           isScrubbable(migration) ? StreamInfo.withId(image, migration.streamId()) : null;
       if (stream != null) {
         consider(image, migration, new LocalCopy(node, stream, histories.of(stream.id())));
+      } else if (!migration.stage().underWay() && migration.stage() != Stage.RETIRED) {
+        warnIfErasuresWait(image, migration);
+      }
+    }
+  }
+
+  /** No scrub will clean these disks, and the migration goes on only when it is told to. */
+  private void warnIfErasuresWait(Image image, Migration migration) {
+    for (PlaintextCopy copy : image.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(migration.streamId()))) {
+      if (node.self().id().equals(copy.node()) && copy.holdsUp(keys.ledgerPosition())) {
+        String message =
+            "Erasures are held at key-destroyed until `shredlog migrate %s %s`."
+                .formatted(migration.generation() == 1 ? "writers" : "retire", copy.stream());
+        node.alarms().raise(new Alarm("erasure-blocked", copy.stream(), message, null, null, null), TICK.multipliedBy(4));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.client;
 
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.env.Release;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Leaders;
@@ -87,7 +88,9 @@ public final class LedgerClient implements Ledger {
 
   /** Commits a command, and waits for whatever it destroys. */
   public CompletableFuture<LedgerCalls.Outcome> submit(Command.Request command) {
-    var submission = new LedgerCalls.Submission(cluster, command);
+    Long room =
+        metadata == null ? null : TombstoneRoom.least(metadata.image()).map(TombstoneRoom::most).orElse(null);
+    var submission = new LedgerCalls.Submission(cluster, command, room);
     int ids = command instanceof Command.OfPeople named ? named.people().ids().size() : 0;
     Duration more = Duration.ofSeconds(ids / IDS_PER_SECOND);
     return command.slow()

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.keeper.ledger.Requests;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
@@ -39,8 +40,8 @@ record LedgerCapacity(long memoryBytes) {
    * always pass, since it is by one of them that a day's notices expire. So does a request that
    * adds nothing, such as a repeated one.
    */
-  void require(Erasures erasures, Command.Request request) {
-    if (request instanceof Command.Erase erase && erase.context().notice() == null) {
+  void require(Erasures erasures, Command.Request request, @Nullable Long nodesRoom) {
+ if (request instanceof Command.Erase erase && erase.context().notice() == null) {
       return;
     }
     Requests.Growth growth = new Requests(erasures).growthOf(request);
@@ -48,6 +49,10 @@ record LedgerCapacity(long memoryBytes) {
         || overflows(erasures.heapBytes(), growth.heapBytes(), mostHeapBytes())) {
       throw Refusal.conflict(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
+    }
+    if (nodesRoom != null && overflows(erasures.tombstones().end(), growth.tombstones(), nodesRoom)) {
+      throw Refusal.conflict(
+          "A node has no room for this request's tombstones, so none of it was accepted. Raise its memory_mb. See `shredlog alarms`.");
     }
   }
 

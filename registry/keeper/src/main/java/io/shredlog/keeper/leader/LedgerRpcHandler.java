@@ -174,7 +174,7 @@ final class LedgerRpcHandler {
     Command.Request request = submission.request();
     validate(registry, request);
     leadership.releases.requireFor(request);
-    new LedgerCapacity(term.setup().memoryBytes()).require(state.erasures(), request);
+    new LedgerCapacity(term.setup().memoryBytes()).require(state.erasures(), request, submission.mostTombstones());
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
         .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());

@@ -76,7 +76,8 @@ public final class LedgerCalls {
 
   public record Notes(SortedMap<String, byte[]> byName) {}
 
-  public record Submission(String cluster, Command.Request request) {}
+  /** With {@code mostTombstones}, the cluster's nodes have room for no more than that. */
+  public record Submission(String cluster, Command.Request request, @Nullable Long mostTombstones) {}
 
   /**
    * What a request did.

@@ -269,15 +269,28 @@ public final class HostedShards implements LeaseHolder.Sink {
 
   /** A node stops when its tables outgrow its memory, and a shard's replicas all grow together. */
   private void weigh() {
-    var bytes = new AtomicLong();
-    forEach(shard -> bytes.addAndGet(shard.table().bytes()));
-    if (bytes.get() > node.memoryBytes() / 2) {
+    long bytes = tableBytes();
+    if (bytes > node.memoryBytes() / 2) {
       String name = node.self().name();
       String message =
           "Key shards take %,d MB on %s, over half of its memory_mb. Raise that, or add key-shard nodes."
-              .formatted(bytes.get() >> 20, name);
+              .formatted(bytes >> 20, name);
       node.alarms().raise(Alarm.of("key-shards-large", message).about(name));
     }
+  }
+
+  /** The memory that the tables here take. */
+  public long tableBytes() {
+    var bytes = new AtomicLong();
+    forEach(shard -> bytes.addAndGet(shard.table().bytes()));
+    return bytes.get();
+  }
+
+  /** The part of all shards that have a replica here. */
+  public double share() {
+    var count = new AtomicLong();
+    forEach(_ -> count.incrementAndGet());
+    return (double) count.get() / shards.length();
   }
 
   private void forEach(Consumer<ShardMachine> action) {

@@ -1,0 +1,75 @@
+package io.shredlog.cluster;
+
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The consumers that may have personal data which no erasure reaches: those that are given it now,
+ * and those that were, until an operator says that those records are gone.
+ */
+public final class Recipients {
+  private record Former(String name) {}
+
+  /** A consumer has no record of its stream from before this generation. */
+  private record Purged(int generation) {}
+
+  /** By consumer's name. */
+  private static final Table<Former> FORMER = new Table<>("former-recipients", Former.class);
+
+  /** By {@link ConsumerInfo#key}. */
+  private static final Table<Purged> PURGED = new Table<>("purged-consumers", Purged.class);
+
+  private Recipients() {}
+
+  public static SortedSet<String> of(Rows rows) {
+    var names = new TreeSet<String>();
+    rows.all(FORMER).forEach(former -> names.add(former.name));
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      ConsumerInfo.of(rows, stream).stream()
+          .filter(consumer -> isOne(rows, stream, consumer))
+          .forEach(consumer -> names.add(consumer.name()));
+    }
+    return names;
+  }
+
+  /** Call it when a consumer is declared anew. */
+  public static void redeclare(Transaction tx, StreamInfo stream, ConsumerInfo next) {
+    ConsumerInfo before = tx.get(ConsumerInfo.TABLE, next.key());
+    if (before != null && isOne(tx, stream, before) && next.reads() == Reads.SEALED && before.reads() == Reads.OPEN ) {
+      tx.put(FORMER, before.name(), new Former(before.name()));
+    }
+  }
+
+  /** Deletes a consumer's row. What it was given stays with it. */
+  public static void remove(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+    if (isOne(tx, stream, consumer)) {
+      tx.put(FORMER, consumer.name(), new Former(consumer.name()));
+    }
+    tx.delete(ConsumerInfo.TABLE, consumer.key());
+    tx.delete(PURGED, consumer.key());
+  }
+
+  /** The operator's word that a consumer has only records of the kind that it is served now. */
+  public static void purged(Transaction tx, String name) {
+    tx.delete(FORMER, name);
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
+      if (consumer != null) {
+        tx.put(PURGED, consumer.key(), new Purged(consumer.generation()));
+      }
+    }
+  }
+
+  // A consumer that a cutover has moved was served the generation before, in which more was clear.
+  private static boolean isOne(Rows rows, StreamInfo stream, ConsumerInfo consumer) {
+    if (!stream.mayHoldPersonalData() || stream.isOwn()) {
+      return false;
+    }
+    Purged purged = rows.get(PURGED, consumer.key());
+    return consumer.reads() == Reads.OPEN
+        || stream.policy() == null
+        || !consumer.moved(stream)
+        || consumer.generation() > (purged == null ? 0 : purged.generation);
+  }
+}
