@@ -1,0 +1,13 @@
+# erasure-5: a release that arrived late lifted a later hold
+
+**Found by** the tester of erasure and holds (a model).
+
+**How it showed.** A release timed out in a network cut, and the kernel delivered it afterwards. It lifted a hold that was placed meanwhile, and she was erased.
+
+**Cause.** A release named no moment.
+
+**Fix.** The ledger counts a version, each hold records it, and a release carries the one that it first read ([bug-registry-5](bug-registry-5-whole-people.md)). Placing a hold again renews its version. The old command lifts no hold that the new one has placed.
+
+**Test.** `HeldPeopleTest.aReleaseThatComesLateLiftsNoLaterHoldEvenOfItsReference`.
+
+**Cost.** One more call for each release. A hold whose request timed out can still be placed late. It shows in `hold list`, and destroys nothing.
