@@ -1,7 +1,7 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.ApiMappers;
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.env.Refusal;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
@@ -126,11 +126,13 @@ public final class Documents {
   }
 
   /** Null is allowed only where a record says {@code @Nullable}. */
-  private static void requireMembers(String source, String path, @Nullable Object value, boolean namesPeople) {
+  private static void requireMembers(
+      String source, String path, @Nullable Object value, boolean namesPeople) {
     if (value == null) {
       throw Refusal.invalid(source + " lacks `" + path + "`. Add it.");
     } else if (value instanceof String text) {
-      if (!namesPeople && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      if (!namesPeople
+          && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
         throw Refusal.invalid(source + " has half a character in `" + path + "`. Send valid text.");
       }
     } else if (value instanceof Collection<?> items) {
@@ -143,7 +145,11 @@ public final class Documents {
       for (RecordComponent part : value.getClass().getRecordComponents()) {
         Object member = memberOf(value, part);
         if (member != null || !optional(part)) {
-          requireMembers(source, (path.isEmpty() ? "" : path + ".") + nameOf(part), member, part.isAnnotationPresent(PeoplesIds.class));
+          requireMembers(
+              source,
+              (path.isEmpty() ? "" : path + ".") + nameOf(part),
+              member,
+              part.isAnnotationPresent(PeoplesIds.class));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.sealing.json.JsonText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -8,12 +7,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns people into key ids, under the cluster's secret hash key. Immutable. */
 public final class PersonHasher {
   private static final int KEY_SIZE = 16;
 
-  // No UTF-8 text starts with any of these bytes, so no person can share an id that is made with one.
+  // No UTF-8 text starts with any of these bytes, so no person can share an id that is made with
+  // one.
   private static final byte QUARANTINE_MARK = (byte) 0xff;
   private static final byte QUESTION_MARKS_MARK = (byte) 0xfe;
 
@@ -131,7 +132,8 @@ public final class PersonHasher {
   void hash(byte[] bytes, int start, int length, SipHash result) {
     if (length == DAY_BYTES
         && ofDays != null
-        && Arrays.equals(bytes, start, start + DAY_PREFIX.length, DAY_PREFIX, 0, DAY_PREFIX.length)) {
+        && Arrays.equals(
+            bytes, start, start + DAY_PREFIX.length, DAY_PREFIX, 0, DAY_PREFIX.length)) {
       byte[] namesake = Arrays.copyOfRange(bytes, start, start + length);
       namesake[0] = NAMESAKE_MARK;
       result.hash(key, namesake, 0, length);

@@ -1,11 +1,11 @@
 package io.shredlog.sealing;
 
-import java.util.regex.Matcher;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
+import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**

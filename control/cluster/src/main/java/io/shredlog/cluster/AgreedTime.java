@@ -62,7 +62,9 @@ public final class AgreedTime {
             .sorted()
             .toArray();
     Image image = metadata.image();
-    return times.length == 1 && image.sizeOf(NodeInfo.TABLE) > 1 && Releases.allows(image, Release.V0_3)
+    return times.length == 1
+            && image.sizeOf(NodeInfo.TABLE) > 1
+            && Releases.allows(image, Release.V0_3)
         ? OptionalLong.empty()
         : OptionalLong.of(times[(times.length - 1) / 2]);
   }
@@ -84,7 +86,9 @@ public final class AgreedTime {
           metadata.image().all(NodeInfo.TABLE).stream()
               .map(NodeInfo::id)
               .filter(id -> !id.equals(env.self()) && !known.contains(id))
-              .sorted(Comparator.comparing((NodeId id) -> id.compareTo(env.self()) < 0).thenComparing(id -> id))
+              .sorted(
+                  Comparator.comparing((NodeId id) -> id.compareTo(env.self()) < 0)
+                      .thenComparing(id -> id))
               .toList();
       for (int more = Math.min(WITNESSES - known.size(), others.size()); more > 0; more--) {
         ask(others.get(Math.floorMod(turn++, others.size())));

@@ -8,7 +8,8 @@ import io.shredlog.env.Refusal;
  */
 public record HoldStamp(String value) {
   private static final Table<HoldStamp> TABLE = new Table<>("hold-stamp", HoldStamp.class);
-  private static final Table<HoldStamp> OVERRIDES = new Table<>("holds-overridden", HoldStamp.class);
+  private static final Table<HoldStamp> OVERRIDES =
+      new Table<>("holds-overridden", HoldStamp.class);
   private static final String KEY = "latest";
 
   public static HoldStamp of(Rows rows) {

@@ -36,7 +36,10 @@ public final class Recipients {
   /** Call it when a consumer is declared anew. */
   public static void redeclare(Transaction tx, StreamInfo stream, ConsumerInfo next) {
     ConsumerInfo before = tx.get(ConsumerInfo.TABLE, next.key());
-    if (before != null && isOne(tx, stream, before) && next.reads() == Reads.SEALED && before.reads() == Reads.OPEN ) {
+    if (before != null
+        && isOne(tx, stream, before)
+        && next.reads() == Reads.SEALED
+        && before.reads() == Reads.OPEN) {
       tx.put(FORMER, before.name(), new Former(before.name()));
     }
   }

@@ -1,17 +1,15 @@
 package io.shredlog.erasuretopic;
 
-import io.shredlog.keeper.ledger.Erasures.Run;
-import io.shredlog.keeper.Ledger;
-import java.util.Objects;
-import java.util.OptionalLong;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.erasureapi.Notices;
 import io.shredlog.erasureapi.People;
 import io.shredlog.erasureapi.Purges;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command.Notice;
+import io.shredlog.keeper.ledger.Erasures.Run;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -19,6 +17,8 @@ import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes each day's ids unreadable in time, and first warns about whoever hasn't read them. */

@@ -1,7 +1,5 @@
 package io.shredlog.erasuretopic;
 
-import io.shredlog.keeper.ledger.Command.Spelling;
-import java.util.ArrayList;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -11,6 +9,7 @@ import io.shredlog.erasureapi.People;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command.Notice;
+import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.Erasures.Run;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -24,6 +23,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.shredlog.erasuretopic;
 
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Words;
@@ -9,6 +8,7 @@ import io.shredlog.erasureapi.Purges;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +23,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class Topic {
   static final PartitionId PARTITION = new PartitionId(Purges.TOPIC, 0);
 
-  
   private static final String POLICY =
       """
       type: $.type

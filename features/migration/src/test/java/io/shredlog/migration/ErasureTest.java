@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.keeper.ErasureState;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -14,6 +13,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
@@ -314,6 +314,10 @@ class ErasureTest {
     quayside.erase(ErasureState.KEY_DESTROYED, "7");
     quayside.world.runFor(Duration.ofSeconds(5));
 
-    assertTrue(quayside.alarms().stream().anyMatch(a -> a.kind().equals("erasure-blocked") && a.message().contains("migrate writers")));
+    assertTrue(
+        quayside.alarms().stream()
+            .anyMatch(
+                a ->
+                    a.kind().equals("erasure-blocked") && a.message().contains("migrate writers")));
   }
 }

@@ -1,34 +1,33 @@
 package io.shredlog.migration;
 
-import io.shredlog.env.Futures;
-import java.util.concurrent.CompletableFuture;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import io.shredlog.env.Refusal;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.keeper.LegalHolds;
-import io.shredlog.partitions.quarantine.Quarantines;
-import io.shredlog.partitions.holds.DeletionCheck;
-import io.shredlog.migration.api.QuarantineRoutes;
-import io.shredlog.cluster.Closing;
-import io.shredlog.cluster.Alarm;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.holds.DeletionCheck;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -303,7 +302,8 @@ class HoldsTest {
     hold(quayside, 7, "CASE-7");
     quayside.refusal(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
 
-    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 0, List.of("7")));
+    quayside.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 0, List.of("7")));
 
     String refusal = quayside.refusal(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
     assertTrue(refusal.contains("events of people under legal hold CASE-7"), refusal);
@@ -321,15 +321,21 @@ class HoldsTest {
     StreamInfo stream = StreamInfo.require(rows, STREAM);
     quayside.world.await(check.checkUnder(stream, key));
 
-    quayside.append(0, List.of(Orders.event(2, "{\"type\":\"order\",\"buyer\":{\"id\":7},\"note\":1,\"sel")));
+    quayside.append(
+        0, List.of(Orders.event(2, "{\"type\":\"order\",\"buyer\":{\"id\":7},\"note\":1,\"sel")));
     String refusal =
-        assertThrows(Refusal.class, () -> quayside.world.await(check.checkUnder(stream, key))).getMessage();
+        assertThrows(Refusal.class, () -> quayside.world.await(check.checkUnder(stream, key)))
+            .getMessage();
     assertTrue(refusal.contains("offset 2 ") && refusal.contains("CASE-7"), refusal);
 
-    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("7")));
+    quayside.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("7")));
     quayside.world.await(check.checkUnder(stream, key));
     var late = holds.eraseAfter(() -> askToHold(quayside, 9), key, "quarantine", "tester");
-    assertTrue(assertThrows(Refusal.class, () -> quayside.world.await(late)).getMessage().contains("meanwhile"));
+    assertTrue(
+        assertThrows(Refusal.class, () -> quayside.world.await(late))
+            .getMessage()
+            .contains("meanwhile"));
   }
 
   @Test

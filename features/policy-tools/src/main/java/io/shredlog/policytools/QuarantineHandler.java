@@ -1,7 +1,5 @@
 package io.shredlog.policytools;
 
-import org.jspecify.annotations.Nullable;
-import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -12,6 +10,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.policytools.PolicyRoutes.Destruction;
 import io.shredlog.sealing.KeyId;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys quarantine keys. The tombstone is the only state: whichever node sees that it has
@@ -73,7 +73,8 @@ final class QuarantineHandler {
     KeyIds ids = KeyIds.of(copies.stream().map(Quarantines::keyOf).toList());
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
     return holds
-        .eraseAfter(() -> requireNoHold(stream, ids, request), ids, Ledger.QUARANTINE_REF + name, principal)
+        .eraseAfter(
+            () -> requireNoHold(stream, ids, request), ids, Ledger.QUARANTINE_REF + name, principal)
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
   }
@@ -81,7 +82,9 @@ final class QuarantineHandler {
   /** Some of these events name a person too. Of the rest nobody can tell, so any hold may count. */
   private CompletableFuture<?> requireNoHold(
       @Nullable StreamInfo stream, KeyIds ids, PolicyRoutes.Destroy request) {
-    return (stream == null ? Futures.done() : new DeletionCheck(node, holds).checkUnder(stream, ids))
+    return (stream == null
+            ? Futures.done()
+            : new DeletionCheck(node, holds).checkUnder(stream, ids))
         .thenCompose(_ -> holds.latest())
         .thenAccept(
             held -> {

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.PlaintextCopy;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the list of plaintext copies, which stand between key-destroyed and erased. */
 final class Copies {
@@ -83,7 +83,9 @@ final class Copies {
         .toList();
   }
 
-  /** Whether a scrub or a migration will clean this copy. One that needs an operator says so itself. */
+  /**
+   * Whether a scrub or a migration will clean this copy. One that needs an operator says so itself.
+   */
   static boolean awaitsScrub(Rows rows, PlaintextCopy copy) {
     return copy.kind().equals(PlaintextCopy.DISK) && !lacksPolicy(rows, copy);
   }
@@ -94,7 +96,10 @@ final class Copies {
     if (stream != null && stream.policy() == null) {
       why = "; the stream has no policy";
     } else if (stream != null && stream.migrating() && copy.kind().equals(PlaintextCopy.DISK)) {
-      why = stream.oldestGeneration() == 0 ? "; scrubbed from `migrate writers` on" : "; until `migrate retire`";
+      why =
+          stream.oldestGeneration() == 0
+              ? "; scrubbed from `migrate writers` on"
+              : "; until `migrate retire`";
     }
     return "%s (%s %s%s)".formatted(copy.description(), copy.kind(), copy.id(), why);
   }

@@ -1,12 +1,12 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.Words;
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
@@ -25,7 +25,7 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
         .thenAccept(
             progress -> {
               alarmIfCrowded(progress.end());
- if (progress.erased() < progress.end()) {
+              if (progress.erased() < progress.end()) {
                 alarmIfOverdue(progress.erased(), OVERDUE_AFTER, progress, "erasure-overdue");
                 alarmIfOverdue(
                     progress.keyDestroyed(), KEY_OVERDUE_AFTER, progress, "erasure-delayed");

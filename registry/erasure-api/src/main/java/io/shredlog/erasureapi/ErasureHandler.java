@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.ledger.Standing;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -13,13 +12,12 @@ import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Erasures;
-import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
+import io.shredlog.keeper.ledger.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,8 +158,10 @@ public final class ErasureHandler {
               ? 0
               : named.formsOf(p).mapToLong(f -> found.positions()[f]).reduce(0, Math::max);
       boolean hasKey = named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.HAS_KEY);
-      boolean unknown = !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
-      shown.add(new Person(ids.get(p), state, unknown ? null : hasKey, named.held(p, found), position));
+      boolean unknown =
+          !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
+      shown.add(
+          new Person(ids.get(p), state, unknown ? null : hasKey, named.held(p, found), position));
     }
     long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);

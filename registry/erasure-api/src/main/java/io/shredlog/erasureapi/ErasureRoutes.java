@@ -1,7 +1,7 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
@@ -63,7 +63,8 @@ public final class ErasureRoutes {
           "A reference has 1 to " + LONGEST_REF + " characters. Use a ticket's number.");
     }
     // Programs escape these in different ways, so a receipt's signature could not be checked.
-    if (ref != null && ref.chars().anyMatch(c -> c == 0x7f || (c < ' ' && "\t\n\r".indexOf(c) < 0))) {
+    if (ref != null
+        && ref.chars().anyMatch(c -> c == 0x7f || (c < ' ' && "\t\n\r".indexOf(c) < 0))) {
       throw Refusal.invalid("A reference can't have control characters. Use a ticket's number.");
     }
   }
@@ -76,7 +77,7 @@ public final class ErasureRoutes {
    * @param skipOtherForms erase a hexadecimal id though the text that its bytes spell isn't listed
    */
   public record Erase(
-@PeoplesIds List<String> ids,
+      @PeoplesIds List<String> ids,
       @Nullable String ref,
       @Nullable ErasureState until,
       @Nullable Boolean skipOtherForms) {
@@ -108,7 +109,8 @@ public final class ErasureRoutes {
    * @param otherCase other forms of the ids, such as in another letter case, which may be the same
    *     people or someone else
    * @param neverSeenIds the first few
-   * @param keysUnknown a key shard did not answer, so people count as known, and only some other forms were looked for
+   * @param keysUnknown a key shard did not answer, so people count as known, and only some other
+   *     forms were looked for
    */
   public record Preview(
       int known,
@@ -119,7 +121,7 @@ public final class ErasureRoutes {
       boolean historyUnsealed,
       List<OtherCase> otherCase,
       List<String> neverSeenIds,
- boolean keysUnknown) {}
+      boolean keysUnknown) {}
 
   public record OtherCase(String id, String knownAs) {}
 
@@ -140,7 +142,8 @@ public final class ErasureRoutes {
   /**
    * One person.
    *
-   * @param hasKey whether the registry can unwrap a key for them, tombstones aside; absent while a key shard does not answer
+   * @param hasKey whether the registry can unwrap a key for them, tombstones aside; absent while a
+   *     key shard does not answer
    */
   public record Person(
       String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {}
@@ -172,7 +175,8 @@ public final class ErasureRoutes {
    * The people of a request, by where it left them.
    *
    * @param erasing those who have a tombstone: too late to hold, or released with a request kept
-   * @param retentionSuspended the streams in which nothing expires under a hold, for want of a policy
+   * @param retentionSuspended the streams in which nothing expires under a hold, for want of a
+   *     policy
    */
   public record HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {}
 

@@ -1,15 +1,14 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.ledger.HoldSummary;
-import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Nothing;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.HoldSummary;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds erasure requests by part of their reference, newest first, with what each waits for. */
@@ -121,7 +119,10 @@ public final class ErasureSearch {
 
   private static List<Held> held(List<HoldSummary.KeptRequest> kept, String text) {
     return kept.stream()
-        .map(one -> new Held(one.asker().ref(), one.asker().principal(), one.people().people(), one.holds()))
+        .map(
+            one ->
+                new Held(
+                    one.asker().ref(), one.asker().principal(), one.people().people(), one.holds()))
         .filter(
             held ->
                 contains(held.ref(), text)

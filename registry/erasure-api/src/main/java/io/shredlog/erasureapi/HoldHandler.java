@@ -1,29 +1,21 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.sealing.Policy;
 import io.shredlog.cluster.HoldStamp;
-import io.shredlog.keeper.ledger.Standing;
-import io.shredlog.keeper.ledger.HoldSummary.Matter;
-import java.util.Comparator;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
 import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
-import io.shredlog.erasureapi.People.Named;
-import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.Command;
-import io.shredlog.keeper.ledger.Erasures;
-import io.shredlog.keeper.ledger.LedgerQueries;
-import java.time.Instant;
+import io.shredlog.keeper.ledger.HoldSummary.Matter;
+import io.shredlog.keeper.ledger.Standing;
+import io.shredlog.sealing.Policy;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +63,13 @@ public final class HoldHandler {
   /** Someone who was erased in another spelling is too late only where case is ignored. */
   private HoldsChanged placed(PeopleCommands.Done done) {
     boolean inAnyCase = !done.with(Standing.ERASING_IN_ANY_CASE).isEmpty() && anyIgnoresCase();
-    int tooLate = done.with(Standing.ERASING | (inAnyCase ? Standing.ERASING_IN_ANY_CASE : 0)).size();
+    int tooLate =
+        done.with(Standing.ERASING | (inAnyCase ? Standing.ERASING_IN_ANY_CASE : 0)).size();
     List<String> suspended =
         streams()
-            .filter(stream -> stream.expires() && stream.mayHoldPersonalData() && stream.policy() == null)
+            .filter(
+                stream ->
+                    stream.expires() && stream.mayHoldPersonalData() && stream.policy() == null)
             .map(StreamInfo::name)
             .toList();
     return new HoldsChanged(done.standings().length - tooLate, tooLate, 0, suspended);

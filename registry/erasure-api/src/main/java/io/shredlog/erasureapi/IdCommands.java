@@ -46,7 +46,8 @@ record IdCommands(LedgerClient ledger, People people) {
     byte[] standings = new byte[named.count()];
     for (int person = 0; person < standings.length; person++) {
       int first = named.starts()[person];
-      standings[person] = Standing.of(named.grouped().of(person), i -> found.positions()[first + i]);
+      standings[person] =
+          Standing.of(named.grouped().of(person), i -> found.positions()[first + i]);
     }
     return new Done(Arrays.stream(found.positions()).reduce(0, Math::max), standings);
   }

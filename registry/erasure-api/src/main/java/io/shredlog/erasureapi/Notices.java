@@ -1,24 +1,22 @@
 package io.shredlog.erasureapi;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
+import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -80,7 +78,8 @@ public final class Notices {
         : ledger
             .secret(Spellings.SECRET)
             .thenApplyAsync(
-                secret -> new Spellings(secret).open(spellings, released), node.env().threads().bulk());
+                secret -> new Spellings(secret).open(spellings, released),
+                node.env().threads().bulk());
   }
 
   CompletableFuture<Map<Integer, Spelling>> spell(People.Named named, List<Integer> people) {

@@ -1,31 +1,22 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.ledger.PersonIds;
-import java.util.Arrays;
-import static java.util.stream.Collectors.toMap;
-
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.Futures;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
+import io.shredlog.keeper.ledger.PersonIds;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,8 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
             context ->
                 ledger.knowsPeople()
                     ? erase(named, ref, principal, context, Map.of())
-                    : byIds().erase(named, new Command.Erase(named.ids(), ref, principal, context)));
+                    : byIds()
+                        .erase(named, new Command.Erase(named.ids(), ref, principal, context)));
   }
 
   // Only the ledger knows who is held at the commit, so it says whose spellings it must keep.
@@ -84,7 +84,8 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
     if (!ledger.knowsPeople()) {
       return notices
           .contextFor(named)
-          .thenCompose(context -> byIds().submit(named, new Command.Release(named.ids(), ref, context)));
+          .thenCompose(
+              context -> byIds().submit(named, new Command.Release(named.ids(), ref, context)));
     }
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)

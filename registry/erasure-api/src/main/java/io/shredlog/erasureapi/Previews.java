@@ -80,12 +80,14 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
     return withKeys(guesses)
         .thenCombine(
             notAskedFor(texts),
-            (a, b) -> new Forms(Stream.concat(a.found.stream(), b.stream()).distinct().toList(), a.partial));
+            (a, b) ->
+                new Forms(
+                    Stream.concat(a.found.stream(), b.stream()).distinct().toList(), a.partial));
   }
 
   private CompletableFuture<Forms> withKeys(List<OtherCase> guesses) {
- if (guesses.isEmpty()) {
- return CompletableFuture.completedFuture(new Forms(List.of(), false));
+    if (guesses.isEmpty()) {
+      return CompletableFuture.completedFuture(new Forms(List.of(), false));
     }
     List<PersonId> spellings =
         guesses.stream().map(guess -> new PersonId(guess.knownAs())).toList();
@@ -94,7 +96,11 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
         .thenComposeAsync(
             h -> keys.inspectIfAble(KeyIds.of(spellings.stream().map(h::hash).toList())),
             node.env().threads().live())
-        .thenApply(has -> new Forms(those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY), has[has.length - 1] == KeyInspector.UNKNOWN));
+        .thenApply(
+            has ->
+                new Forms(
+                    those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY),
+                    has[has.length - 1] == KeyInspector.UNKNOWN));
   }
 
   // No binary key is ever named by these ids, so their text counts before it has a key.

@@ -1,8 +1,7 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;

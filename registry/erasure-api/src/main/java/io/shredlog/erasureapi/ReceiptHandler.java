@@ -63,7 +63,8 @@ public final class ReceiptHandler {
    * @param repeat whether the first receipt is for the reference's people whom other requests had
    *     erased already
    */
-  public record Issued(List<Receipt> receipts, int unfinished, @Nullable Long next, boolean repeat) {}
+  public record Issued(
+      List<Receipt> receipts, int unfinished, @Nullable Long next, boolean repeat) {}
 
   public record PublicKey(String publicKey) {}
 

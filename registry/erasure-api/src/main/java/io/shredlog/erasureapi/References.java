@@ -20,7 +20,8 @@ record References(LedgerClient ledger) {
     return ledger.knowsPeople()
         ? ledger.call(LedgerQueries.REFERENCE, new LedgerCalls.Named(ledger.cluster(), ref))
         : LegalHolds.summary(ledger)
-            .thenApply(holds -> holds.kept().stream().anyMatch(kept -> ref.equals(kept.asker().ref())))
+            .thenApply(
+                holds -> holds.kept().stream().anyMatch(kept -> ref.equals(kept.asker().ref())))
             .thenApply(anyKept -> new Reference(anyKept, null));
   }
 }

@@ -27,7 +27,8 @@ record Spellings(byte[] secret) {
   /** The last of a person's forms is the one that every other way of naming them has too. */
   Spelling seal(List<String> forms, byte[] nonce) {
     Lock lock = lockOf(forms.getLast());
-    return new Spelling(lock.tag, nonce, Crypto.encrypt(lock.key, nonce, UNBOUND, IdTexts.encode(forms)));
+    return new Spelling(
+        lock.tag, nonce, Crypto.encrypt(lock.key, nonce, UNBOUND, IdTexts.encode(forms)));
   }
 
   /** The forms in those that any of these ids opens. */
@@ -39,7 +40,8 @@ record Spellings(byte[] secret) {
             (spelling, forms) -> {
               byte[] key = keys.get(spelling.tag());
               if (key != null) {
-                IdTexts.decode(Crypto.decrypt(key, spelling.nonce(), UNBOUND, spelling.ciphertext()))
+                IdTexts.decode(
+                        Crypto.decrypt(key, spelling.nonce(), UNBOUND, spelling.ciphertext()))
                     .forEach(forms);
               }
             })
@@ -54,6 +56,7 @@ record Spellings(byte[] secret) {
     byte[] derived = new byte[mac.getMacSize()];
     mac.doFinal(derived, 0);
     return new Lock(
-        ByteBuffer.wrap(derived).getLong(Crypto.KEY_BYTES), Arrays.copyOf(derived, Crypto.KEY_BYTES));
+        ByteBuffer.wrap(derived).getLong(Crypto.KEY_BYTES),
+        Arrays.copyOf(derived, Crypto.KEY_BYTES));
   }
 }

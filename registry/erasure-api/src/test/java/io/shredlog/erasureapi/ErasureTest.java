@@ -91,7 +91,8 @@ class ErasureTest {
                 0,
                 false,
                 List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy")),
-                List.of("courier:cy", "eve"), false));
+                List.of("courier:cy", "eve"),
+                false));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 

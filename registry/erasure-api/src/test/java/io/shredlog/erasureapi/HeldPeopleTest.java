@@ -111,7 +111,7 @@ class HeldPeopleTest {
     registry.cluster.machine(leader).cutPower();
 
     Throwable failure = registry.world.await(erasure.handle((_, error) -> error));
-assertThat(failure)
+    assertThat(failure)
         .satisfiesAnyOf(
             error -> assertThat(error).isNull(),
             error -> assertThat(Refusal.of(error).kind()).isEqualTo(Refusal.Kind.TIMED_OUT));
@@ -153,7 +153,9 @@ assertThat(failure)
     registry.enrol(ANY_CASE + "jo");
     submit(new Command.Hold(idsOf(ANY_CASE + "jo"), "case-1", "counsel"));
     submit(new Command.Erase(idsOf(ANY_CASE + "jo", "jo"), "T-1", "clerk", Command.Context.NONE));
-    assertThat(holds()).map(row -> row.people() + " " + row.erasuresWaiting()).containsExactly("1 1");
+    assertThat(holds())
+        .map(row -> row.people() + " " + row.erasuresWaiting())
+        .containsExactly("1 1");
 
     release("case-1", "jo");
 
@@ -180,7 +182,9 @@ assertThat(failure)
     var first = registry.world.await(reader.latest()).people();
     assertThat(first).hasSize(30_000);
     assertThat(holds()).singleElement().extracting(HoldRow::people).isEqualTo(30_000);
-    var page = registry.world.await(ledger.call(LedgerQueries.HELD, new LedgerQueries.HoldsAfter(null, null)));
+    var page =
+        registry.world.await(
+            ledger.call(LedgerQueries.HELD, new LedgerQueries.HoldsAfter(null, null)));
     assertThat(page.next()).isNotNull();
     var known = new LedgerQueries.HoldsAfter(null, page.edition());
     assertThat(registry.world.await(ledger.call(LedgerQueries.HELD, known)).groups()).isEmpty();

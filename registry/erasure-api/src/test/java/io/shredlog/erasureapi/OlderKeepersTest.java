@@ -57,7 +57,7 @@ class OlderKeepersTest {
         node.leaders(),
         node.alarms(),
         node.fitness(),
- node.time(),
+        node.time(),
         node.access(),
         node.streams(),
         node.consumers(),

@@ -1,9 +1,9 @@
 package io.shredlog.keeper;
 
-import java.util.Arrays;
-import io.shredlog.env.Refusal;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.sealing.KeyIds;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the key shards what they have, tombstones aside and past all caches. */
@@ -35,7 +35,8 @@ public interface KeyInspector {
     for (int first = 0; first < found.length; first += IDS_AT_ONCE) {
       int from = first;
       done =
-          done.thenCompose(_ -> inspect(ids.slice(from, Math.min(found.length, from + IDS_AT_ONCE))))
+          done.thenCompose(
+                  _ -> inspect(ids.slice(from, Math.min(found.length, from + IDS_AT_ONCE))))
               .thenAccept(part -> System.arraycopy(part, 0, found, from, part.length));
     }
     return done.handle(

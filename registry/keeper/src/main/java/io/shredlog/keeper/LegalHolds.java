@@ -1,31 +1,30 @@
 package io.shredlog.keeper;
 
 import io.shredlog.cluster.HoldStamp;
-import java.util.function.Supplier;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.keeper.ledger.Command;
-import io.shredlog.keeper.ledger.LedgerQueries.HoldsAfter;
-import io.shredlog.keeper.ledger.LedgerQueries.HeldPage;
-import io.shredlog.keeper.ledger.LedgerQueries.HeldGroup;
-import io.shredlog.keeper.ledger.LedgerQueries.Edition;
-import io.shredlog.keeper.ledger.HoldSummary;
-import io.shredlog.env.Workers;
-import io.shredlog.env.Refusal;
-import java.util.ArrayList;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Workers;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.HoldSummary;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.LedgerQueries.Edition;
+import io.shredlog.keeper.ledger.LedgerQueries.HeldGroup;
+import io.shredlog.keeper.ledger.LedgerQueries.HeldPage;
+import io.shredlog.keeper.ledger.LedgerQueries.HoldsAfter;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whatever deletes events who is under a legal hold. Thread-safe. */
@@ -39,7 +38,9 @@ public final class LegalHolds {
 
   /** Each held person's references, as of a time or later. */
   public record Held(Map<KeyId, List<String>> people, long askedAtNanos) {
-    /** Whether nobody is held but those of an earlier answer. It is quick if nothing has changed. */
+    /**
+     * Whether nobody is held but those of an earlier answer. It is quick if nothing has changed.
+     */
     @SuppressWarnings("ReferenceEquality")
     public boolean isWithin(Map<KeyId, List<String>> earlier) {
       return earlier == people || earlier.keySet().containsAll(people.keySet());
@@ -79,7 +80,9 @@ public final class LegalHolds {
   public static CompletableFuture<HoldSummary> summary(LedgerClient ledger) {
     return ledger.knowsPeople()
         ? summaryAfter(ledger, null, new ArrayList<>())
-        : ledger.call(LedgerQueries.HOLDS, Nothing.NOTHING).thenApply(all -> HoldSummary.of(all.people()));
+        : ledger
+            .call(LedgerQueries.HOLDS, Nothing.NOTHING)
+            .thenApply(all -> HoldSummary.of(all.people()));
   }
 
   private static CompletableFuture<HoldSummary> summaryAfter(
@@ -110,7 +113,8 @@ public final class LegalHolds {
   // Several pages take long, so they are of use only once the keepers have confirmed their edition.
   private CompletableFuture<Held> latest(int readingsLeft) {
     if (readingsLeft == 0) {
-      throw Refusal.unavailable("The legal holds are changing faster than they can be read. Try again.");
+      throw Refusal.unavailable(
+          "The legal holds are changing faster than they can be read. Try again.");
     }
     long askedAtNanos = clock.nanos();
     Known before = known;
@@ -159,7 +163,11 @@ public final class LegalHolds {
     }
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)
-        .thenCompose(version -> check.get().thenApply(_ -> new Command.EraseUnlessHeld(ids, ref, principal, version)))
+        .thenCompose(
+            version ->
+                check
+                    .get()
+                    .thenApply(_ -> new Command.EraseUnlessHeld(ids, ref, principal, version)))
         .thenCompose(ledger::submit)
         .thenAccept(
             outcome -> {
@@ -189,14 +197,16 @@ public final class LegalHolds {
   }
 
   /** Gives the same map while nothing changes, which makes comparing two answers cheap. */
-  private Map<KeyId, List<String>> learn(@Nullable Edition edition, Map<KeyId, List<String>> people) {
+  private Map<KeyId, List<String>> learn(
+      @Nullable Edition edition, Map<KeyId, List<String>> people) {
     Map<KeyId, List<String>> before = known.people;
     var now = new Known(edition, people.equals(before) ? before : people);
     known = now;
     return now.people;
   }
 
-  private static Map<KeyId, List<String>> add(List<HeldGroup> groups, Map<KeyId, List<String>> people) {
+  private static Map<KeyId, List<String>> add(
+      List<HeldGroup> groups, Map<KeyId, List<String>> people) {
     groups.forEach(group -> group.ids().toList().forEach(id -> people.put(id, group.refs())));
     return people;
   }

@@ -13,7 +13,8 @@ import java.util.Optional;
  * that ran out would stop again at each start. A node has a row only while it is near its limit.
  */
 public record TombstoneRoom(NodeId node, long most) {
-  private static final Table<TombstoneRoom> TABLE = new Table<>("tombstone-room", TombstoneRoom.class);
+  private static final Table<TombstoneRoom> TABLE =
+      new Table<>("tombstone-room", TombstoneRoom.class);
   private static final long NEAR = 8_000_000;
   private static final int STEP_PERCENT = 2;
 

@@ -1,13 +1,13 @@
 package io.shredlog.keyshards;
 
-import java.time.Duration;
-import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keyshards.client.Resolver;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.shard.HostedShards;
 import io.shredlog.keyshards.shard.TableCopier;
+import java.time.Duration;
 
 /** Starts a node's part of the key registry: its lease, its caches and its shard replicas. */
 public final class KeyService {
@@ -31,7 +31,10 @@ public final class KeyService {
     }
     view.start();
     node.fitness().watchFor(view::leaseTrouble);
-    node.env().threads().sharedLoop().every(WEIGH_EVERY, () -> reportRoom(node, resolver.ledgerPosition(), hosted));
+    node.env()
+        .threads()
+        .sharedLoop()
+        .every(WEIGH_EVERY, () -> reportRoom(node, resolver.ledgerPosition(), hosted));
     return resolver;
   }
 

@@ -310,6 +310,7 @@ class KeysTest {
 
     assertThat(small.world.await(small.cluster.context(1).alarms().list()))
         .extracting(Alarm::kind)
-        .containsExactly("key-shards-large", "key-shards-large", "key-shards-large");
+        .containsExactly(
+            "key-shards-large", "key-shards-large", "key-shards-large", "ledger-large");
   }
 }

@@ -177,7 +177,9 @@ final class EraseCommand extends ClusterCommand {
               one.historyUnsealed(),
               Stream.concat(sum.otherCase().stream(), one.otherCase().stream()).toList(),
               Stream.concat(sum.neverSeenIds().stream(), one.neverSeenIds().stream())
-                  .limit(ErasureRoutes.MOST_NAMED).toList(), sum.keysUnknown() || one.keysUnknown());
+                  .limit(ErasureRoutes.MOST_NAMED)
+                  .toList(),
+              sum.keysUnknown() || one.keysUnknown());
     }
     return sum;
   }

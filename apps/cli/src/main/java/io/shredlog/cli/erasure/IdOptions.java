@@ -1,6 +1,5 @@
 package io.shredlog.cli.erasure;
 
-import picocli.CommandLine.Mixin;
 import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.cli.idlist.IdList;
 import io.shredlog.env.Refusal;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -49,6 +49,9 @@ final class IdOptions {
   @Option(names = "--kind", paramLabel = "KIND", description = "Put KIND: before every id.")
   private @Nullable String kind;
 
+  @Option(names = "--grouped-digits", description = "Ids such as 12.345 in the file are meant so.")
+  private boolean groupedDigits;
+
   @Mixin private Escapes escapes = new Escapes();
 
   boolean given() {
@@ -75,10 +78,17 @@ final class IdOptions {
       byte[] bytes =
           file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
       IdList list = IdList.read(bytes, new IdList.Hints(column, header, delimiter));
+      if (!groupedDigits) {
+        list.refuseGroupedDigits();
+      }
       list.remarks().forEach(tell);
       ids = list.ids();
     }
-    return ids.stream().map(escapes::read).map(id -> kind == null ? id : kind + ":" + id).distinct().toList();
+    return ids.stream()
+        .map(escapes::read)
+        .map(id -> kind == null ? id : kind + ":" + id)
+        .distinct()
+        .toList();
   }
 
   /** The ids, in lists that fit one request each. */

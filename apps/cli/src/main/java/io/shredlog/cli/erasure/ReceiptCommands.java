@@ -123,7 +123,9 @@ final class ReceiptCommands {
         if (page.repeat()) {
           repeat = page.receipts().getFirst();
         }
-        page.receipts().stream().skip(page.repeat() ? 1 : 0).forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
+        page.receipts().stream()
+            .skip(page.repeat() ? 1 : 0)
+            .forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
         unfinished += page.unfinished();
         after = page.next();
         progress("%,d receipts so far".formatted(byLastPosition.size()));

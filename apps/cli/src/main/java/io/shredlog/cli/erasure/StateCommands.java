@@ -1,6 +1,5 @@
 package io.shredlog.cli.erasure;
 
-import java.util.Objects;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +60,11 @@ final class StateCommands {
                       List.of("ID", "STATE", "HAS KEY", "HELD"),
                       shown,
                       person ->
-                          List.of(person.id(), person.state(), Objects.<Object>requireNonNullElse(person.hasKey(), "unknown"), person.held()))
+                          List.of(
+                              person.id(),
+                              person.state(),
+                              Objects.<Object>requireNonNullElse(person.hasKey(), "unknown"),
+                              person.held()))
                   + waitingFor.stream()
                       .map(reason -> "Waiting for " + reason + "\n")
                       .collect(Collectors.joining()));

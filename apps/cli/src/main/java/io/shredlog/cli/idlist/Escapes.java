@@ -16,7 +16,8 @@ public final class Escapes {
     try {
       return escaped ? JsonMapper.shared().readValue('"' + id + '"', String.class) : id;
     } catch (JacksonException _) {
-      throw Refusal.invalid("An id is not the inside of a JSON string. Check it, or omit --escaped.");
+      throw Refusal.invalid(
+          "An id is not the inside of a JSON string. Check it, or omit --escaped.");
     }
   }
 }

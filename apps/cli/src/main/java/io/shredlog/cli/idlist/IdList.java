@@ -31,6 +31,10 @@ public record IdList(List<String> ids, List<String> remarks) {
   private static final Pattern ROUNDED =
       Pattern.compile("(.*:)?-?\\d+([.,]\\d+[eE][+-]?|[eE][+-])\\d+");
 
+  private static final Pattern GROUPED =
+      Pattern.compile("(.*:)?-?[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\2\\d{3})*");
+  private static final Pattern IP_ADDRESS = Pattern.compile("(.*:)?\\d{1,3}(\\.[12]\\d\\d){3}");
+
   /** What the user said about the file, where they did. */
   public record Hints(
       @Nullable String column, @Nullable Boolean header, @Nullable Character delimiter) {}
@@ -61,6 +65,17 @@ public record IdList(List<String> ids, List<String> remarks) {
     return list;
   }
 
+  /** Refuses an id such as 12.000, which a spreadsheet writes for 12000, and which means 12. */
+  public void refuseGroupedDigits() {
+    for (String id : ids) {
+      if (GROUPED.matcher(id).matches() && !IP_ADDRESS.matcher(id).matches()) {
+        throw Refusal.invalid(
+            "The id %s looks like a number with its thousands marked. Export the column as text or, if the ids are written so, add --grouped-digits."
+                .formatted(id));
+      }
+    }
+  }
+
   /** The id, unless it can't be what was meant. */
   public static String checked(String id, String where) {
     refuseIfRounded(id, where);
@@ -79,6 +94,14 @@ public record IdList(List<String> ids, List<String> remarks) {
     if (header != null && header.filled() > 1) {
       remarks.add("Reading ids from the column '" + header.cell(layout.column) + "'.");
     }
+    boolean severalColumns = rows.stream().anyMatch(row -> row.filled() > 1);
+    Row model =
+        header != null
+            ? header
+            : rows.stream()
+                .filter(row -> !row.cell(layout.column).isEmpty())
+                .findFirst()
+                .orElse(rows.getFirst());
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
       String id = row.cell(layout.column);
@@ -86,21 +109,19 @@ public record IdList(List<String> ids, List<String> remarks) {
           header != null && header.filled() > 1 && row.cells().equals(header.cells());
       if (index <= layout.headerRow || id.isEmpty() || repeatsHeader) {
         remarks.add("Skipped line " + row.line() + ": " + String.join(", ", row.cells()));
-      } else if (header != null && isWider(row, header)) {
+      } else if (severalColumns && row.cells().size() != model.cells().size()) {
         throw Refusal.invalid(
-            "Line %d has more columns than the header, so --column can't be trusted. Correct the file."
-                .formatted(row.line()));
+            "Line %d has %s columns than %s, so --column can't be trusted. Correct the file."
+                .formatted(
+                    row.line(),
+                    row.cells().size() > model.cells().size() ? "more" : "fewer",
+                    header == null ? "line " + model.line() : "the header"));
       } else if (row.hasStrayQuote(layout.column)) {
- throw Sheet.strayQuote(row.line());
- } else {
- ids.add(checked(id, "Line " + row.line()));
+        throw Sheet.strayQuote(row.line());
+      } else {
+        ids.add(checked(id, "Line " + row.line()));
       }
     }
-  }
-
-  private static boolean isWider(Row row, Row header) {
-    return IntStream.range(header.cells().size(), row.cells().size())
-        .anyMatch(c -> !row.cell(c).isEmpty());
   }
 
   private static Layout layoutOf(List<Row> rows, Hints hints) {

@@ -1,6 +1,5 @@
 package io.shredlog.cli.idlist;
 
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import io.shredlog.env.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,7 +56,8 @@ final class Sheet {
 
   // Bytes that aren't UTF-8 become U+FFFD, which matters only if they are in an id.
   private static String decode(byte[] bytes) {
-    boolean utf16 = bytes.length > 1 && UTF_16_MARKS.contains(HexFormat.of().formatHex(bytes, 0, 2));
+    boolean utf16 =
+        bytes.length > 1 && UTF_16_MARKS.contains(HexFormat.of().formatHex(bytes, 0, 2));
     String text = new String(bytes, utf16 ? UTF_16 : UTF_8);
     if (text.indexOf(0) >= 0) {
       throw Refusal.invalid("The file is not text. Save it as CSV, in UTF-8.");
@@ -110,7 +111,9 @@ final class Sheet {
       for (var records = parser.iterator(); records.hasNext(); ) {
         List<String> cells = records.next().stream().map(Sheet::trim).toList();
         int end = (int) Math.min(lines.size(), Math.max(line, parser.getCurrentLineNumber()));
-        rows.add(new Row(line, cells, String.join("\n", lines.subList(Math.min(end, (int) line - 1), end))));
+        rows.add(
+            new Row(
+                line, cells, String.join("\n", lines.subList(Math.min(end, (int) line - 1), end))));
         line = parser.getCurrentLineNumber() + 1;
       }
     } catch (IOException | UncheckedIOException _) {
@@ -120,7 +123,8 @@ final class Sheet {
   }
 
   static Refusal strayQuote(long line) {
-    return Refusal.invalid("Line " + line + " has a quotation mark out of place. Correct the file.");
+    return Refusal.invalid(
+        "Line " + line + " has a quotation mark out of place. Correct the file.");
   }
 
   private static String trim(String cell) {

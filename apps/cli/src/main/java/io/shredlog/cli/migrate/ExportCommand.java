@@ -1,8 +1,7 @@
 package io.shredlog.cli.migrate;
 
-import picocli.CommandLine.Mixin;
-import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.cli.ClusterCommand;
+import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Found;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(

@@ -156,7 +156,8 @@ public final class StreamCommands {
     @Override
     protected void run() {
       if (partitions == null && retention == null && retentionBytes == null && !overrideHolds) {
-        throw Refusal.invalid("Give --partitions, --retain-for, --retain-bytes or --override-holds.");
+        throw Refusal.invalid(
+            "Give --partitions, --retain-for, --retain-bytes or --override-holds.");
       }
       Long millis = retention == null ? null : retention.toMillis();
       Stream.of(client().call(StreamRoutes.LIST, Nothing.NOTHING))
@@ -170,7 +171,8 @@ public final class StreamCommands {
     private void confirm(StreamView before, @Nullable Long millis) {
       var effects = new ArrayList<String>();
       if (overrideHolds) {
-        effects.add("Retention will delete the events of unknown people, in spite of the legal holds.");
+        effects.add(
+            "Retention will delete the events of unknown people, in spite of the legal holds.");
       }
       if ((millis != null && StreamLimits.isTighter(millis, before.retentionMillis()))
           || (retentionBytes != null

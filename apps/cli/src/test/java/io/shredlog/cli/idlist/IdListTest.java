@@ -49,7 +49,9 @@ class IdListTest {
         arguments("Erasures for March\nid\n17\n", "--column 'id'"),
         arguments("name,user_id\nDoe, Jane,17\n", "Line 2 has more columns"),
         arguments("17\n\"18\n19\n", "Line 2 has a quotation mark"),
- arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
+        arguments("address,user_id,notes\nQuay,5,\nView, 12,17,\n", "Line 3 has more columns"),
+        arguments("address,user_id,phone\nQuay,5,555\n17,556\n", "Line 3 has fewer columns"),
+        arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
         arguments("PK\3\4\0\0", "not text"),
         arguments("id\n\n", "no ids"),
         arguments("", "no ids"));
@@ -108,12 +110,26 @@ class IdListTest {
 
   @Test
   void aQuotationMarkIsTakenWhereItIsQuotedOrInAnotherColumn() {
-    assertThat(read("note,id\n5\" disk,17\n\"two\nlines\",\"o\"\"x\"", NONE).ids()).containsExactly("17", "o\"x");
+    assertThat(read("note,id\n5\" disk,17\n\"two\nlines\",\"o\"\"x\"", NONE).ids())
+        .containsExactly("17", "o\"x");
   }
 
   @Test
   void onlyAByteOrderMarkMeansUtf16() {
     assertThat(read("8\u0142\n9\n", NONE).ids()).containsExactly("8\u0142", "9");
+  }
+
+  @Test
+  void rowsMustAgreeInWidthEvenWithNoHeader() {
+    assertThatThrownBy(() -> read("Quay,5\nView, 12,17\n", new Hints("2", null, null)))
+        .hasMessageContaining("Line 2 has more columns than line 1");
+  }
+
+  @Test
+  void aNumberWithItsThousandsMarkedIsNoId() {
+    assertThatThrownBy(() -> read("id;name\n950;A\n12.000;B\n", NONE).refuseGroupedDigits())
+        .hasMessageContaining("12.000");
+    read("17.0\n192.168.100.200\n", NONE).refuseGroupedDigits();
   }
 
   private static IdList read(String file, Hints hints) {

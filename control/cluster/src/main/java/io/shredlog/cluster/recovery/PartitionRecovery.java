@@ -174,7 +174,7 @@ public final class PartitionRecovery {
   private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {
     Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::lostMajority);
     return lost.isPresent() && (survey.best() != null || ownStreamOf(survey).isPresent())
- ? recover(survey).thenApply(Optional::of)
+        ? recover(survey).thenApply(Optional::of)
         : CompletableFuture.completedFuture(lost);
   }
 

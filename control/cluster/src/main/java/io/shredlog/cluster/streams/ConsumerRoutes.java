@@ -1,10 +1,10 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -123,7 +123,8 @@ public final class ConsumerRoutes {
         .thenCompose(
             image -> {
               if (!Recipients.of(image).contains(name)) {
-                throw Refusal.notFound("No consumer '" + name + "' is known to have personal data.");
+                throw Refusal.notFound(
+                    "No consumer '" + name + "' is known to have personal data.");
               }
               return metadata.update(tx -> Recipients.purged(tx, name));
             });
@@ -210,7 +211,8 @@ public final class ConsumerRoutes {
                 throw Refusal.notFound(
                     "There is no consumer '" + named.name() + "'. See `shredlog consumer list`.");
               }
-              return metadata.update(tx -> {
+              return metadata.update(
+                  tx -> {
                     ConsumerInfo row = tx.get(ConsumerInfo.TABLE, key);
                     if (row != null) {
                       Recipients.remove(tx, StreamInfo.require(tx, named.stream()), row);

@@ -1,9 +1,7 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.HoldStamp;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.KeptInPlace;
+import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
@@ -19,7 +17,6 @@ import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.placement.Planner;
-import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
@@ -144,12 +141,14 @@ public final class StreamCatalog implements Streams {
                   .thenCompose(_ -> health.overview())
                   .thenCompose(
                       overview ->
-                          metadata.transact(tx -> alter(tx, before.id(), change, stamp, overview.nodes())))
+                          metadata.transact(
+                              tx -> alter(tx, before.id(), change, stamp, overview.nodes())))
                   .thenCompose(this::awaitUsable);
             });
   }
 
-  private StreamInfo alter(Transaction tx, String id, Alteration change, HoldStamp stamp, List<NodeHealth> nodes) {
+  private StreamInfo alter(
+      Transaction tx, String id, Alteration change, HoldStamp stamp, List<NodeHealth> nodes) {
     StreamInfo before = StreamInfo.require(tx, change.name());
     if (!before.id().equals(id)) {
       throw Refusal.conflict("Stream '" + change.name() + "' was deleted meanwhile.");

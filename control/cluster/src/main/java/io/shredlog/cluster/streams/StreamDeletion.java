@@ -1,16 +1,16 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -92,10 +92,10 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
 
   static void remove(Transaction tx, StreamInfo stream) {
     tx.delete(StreamInfo.TABLE, stream.name());
-      StreamOnDisk.forget(tx, stream);
-      KeptInPlace.set(tx, stream.id(), false);
-      HoldStamp.forgetOverride(tx, stream.id());
-      stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
-      ConsumerInfo.of(tx, stream).forEach(c -> Recipients.remove(tx, stream, c));
+    StreamOnDisk.forget(tx, stream);
+    KeptInPlace.set(tx, stream.id(), false);
+    HoldStamp.forgetOverride(tx, stream.id());
+    stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+    ConsumerInfo.of(tx, stream).forEach(c -> Recipients.remove(tx, stream, c));
   }
 }

@@ -1,10 +1,5 @@
 package io.shredlog.partitions.holds;
 
-import java.util.Objects;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import io.shredlog.sealing.KeyIds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -13,9 +8,13 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.partitions.holds.HoldSearch.Found;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses to delete events that are, or may be, about someone under a legal hold. */
 public final class DeletionCheck implements Streams.DeletionGuard {
@@ -79,7 +78,11 @@ public final class DeletionCheck implements Streams.DeletionGuard {
       if (!one.refs().isEmpty()) {
         throw Refusal.conflict(
             "The quarantined event at offset %s of partition %d names someone under %s. Keep it with `shredlog quarantine assign %s`, or see `shredlog hold release`."
-                .formatted(Objects.toString(one.offset(), "unknown"), partition, LegalHolds.describe(one.refs()), stream.name()));
+                .formatted(
+                    Objects.toString(one.offset(), "unknown"),
+                    partition,
+                    LegalHolds.describe(one.refs()),
+                    stream.name()));
       }
     }
     judge(stream, held, found, true);

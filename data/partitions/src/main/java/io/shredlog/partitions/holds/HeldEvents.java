@@ -1,8 +1,5 @@
 package io.shredlog.partitions.holds;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.Set;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.Partition;
@@ -20,13 +17,16 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Picks held people's events out of a stretch of a partition that has a policy. It opens nothing: a
@@ -173,8 +173,8 @@ public final class HeldEvents {
 
   private void pick(int event) {
     if (firstPicked == null) {
- firstPicked = events.offset(event);
-}
+      firstPicked = events.offset(event);
+    }
     picked.add(events, event);
     pickedBytes += events.bodyLength(event);
     if (picked.openBytes() >= BATCH_BYTES) {

@@ -1,10 +1,6 @@
 package io.shredlog.partitions.holds;
 
-import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.cluster.Closing;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.sealing.KeyIds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -14,14 +10,18 @@ import io.shredlog.env.Workers;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks through a partition that this node leads for any held person's event. A long search goes on
@@ -157,13 +157,13 @@ public final class HoldSearch {
         return Repeat.STOP;
       }
       return new HeldEvents(partition, question.held, next)
-.onlyUnder(question.under)
+          .onlyUnder(question.under)
           .readTo(end, bulk)
           .thenApply(
               read -> {
                 next = read.endOffset();
                 refs = List.copyOf(read.refs());
- offset = read.firstPicked();
+                offset = read.firstPicked();
                 unattributed |= read.anyUnattributed();
                 return true;
               });

@@ -1,8 +1,7 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Image;
-import io.shredlog.partitions.Outcome;
 import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -15,6 +14,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.LostOffsets;
+import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionFiles;
@@ -423,7 +423,12 @@ public final class LocalPartition implements Partition {
               () -> LostOffsets.marked(host.node.metadata().image(), streamId));
       trimmer =
           new Trimmer(
-              host.node, LocalPartition.this, machine, leader, host.holds, host.layout.segmentBytes());
+              host.node,
+              LocalPartition.this,
+              machine,
+              leader,
+              host.holds,
+              host.layout.segmentBytes());
       sequencer = leader;
       host.onEvents.run();
     }

@@ -1,7 +1,6 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.env.Clock;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionState;
@@ -26,7 +25,12 @@ final class Retention {
 
   /** The trim that is due, if any. */
   Optional<Control.Trim> due(
-      StreamInfo stream, Applied applied, List<Span> files, PartitionHistory history, long epochMillis, long nanos) {
+      StreamInfo stream,
+      Applied applied,
+      List<Span> files,
+      PartitionHistory history,
+      long epochMillis,
+      long nanos) {
     PartitionState state = applied.state();
     undated.noteRefused(stream.retentionMillis() > 0);
     if (stream.retentionMillis() <= 0) {

@@ -1,8 +1,7 @@
 package io.shredlog.partitions.replica;
 
-import java.util.OptionalLong;
-import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,7 @@ final class Trimmer {
   private long restNanos;
 
   Trimmer(
- NodeContext node,
+      NodeContext node,
       LocalPartition partition,
       PartitionMachine machine,
       Sequencer sequencer,
@@ -104,7 +104,12 @@ final class Trimmer {
     }
     Optional<Control.Trim> due =
         retention.due(
-            stream, applied, partition.log().spans(), partition.history(), agreed.getAsLong(), began);
+            stream,
+            applied,
+            partition.log().spans(),
+            partition.history(),
+            agreed.getAsLong(),
+            began);
     PartitionState state = applied.state();
     boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();
     if (state.policy() == null && !(expires && stream.mayHoldPersonalData())) {
@@ -120,7 +125,10 @@ final class Trimmer {
           holds
               .recent()
               .thenComposeAsync(
-                  held -> canKeep || held.people().isEmpty() ? pass(stream, state, held, due) : Futures.done(),
+                  held ->
+                      canKeep || held.people().isEmpty()
+                          ? pass(stream, state, held, due)
+                          : Futures.done(),
                   loop)
               .whenCompleteAsync((_, error) -> end(stream, began, error), loop);
     }

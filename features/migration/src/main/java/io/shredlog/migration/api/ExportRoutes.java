@@ -1,7 +1,7 @@
 package io.shredlog.migration.api;
 
-import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -65,7 +65,8 @@ final class PartitionSearch {
       Keys keys,
       EventText text,
       Partition partition,
-      List<KeyId> person, Place place,
+      List<KeyId> person,
+      Place place,
       int largestEventBytes) {
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
@@ -168,7 +169,8 @@ final class PartitionSearch {
   }
 
   private boolean erasedMeanwhile() {
-    long erasedAt = person.stream().mapToLong(form -> keys.erasedAt(form.hi(), form.lo())).reduce(0, Math::max);
+    long erasedAt =
+        person.stream().mapToLong(form -> keys.erasedAt(form.hi(), form.lo())).reduce(0, Math::max);
     return !keys.leased() || tickets.stream().anyMatch(ticket -> ticket.position() < erasedAt);
   }
 }

@@ -1,7 +1,5 @@
 package io.shredlog.migration.export;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -25,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ExportRoutes}. There is no index by person, so each leader reads its partition. */
 public final class PersonSearch {
@@ -77,7 +77,8 @@ public final class PersonSearch {
       throw Refusal.invalid("That is not a place to search. Use one from an earlier answer.");
     }
     Policy parsed = Policy.parse(policy);
-    List<KeyId> ids = person.forms().stream().map(form -> keys.hasher().hashUnder(parsed, form)).toList();
+    List<KeyId> ids =
+        person.forms().stream().map(form -> keys.hasher().hashUnder(parsed, form)).toList();
     GroupId group = stream.group(place.partition());
     var request = new Request(group, ids.getLast(), ids.size() > 1 ? ids.getFirst() : null, place);
     return node.leaders().call(group, SEARCH, request, PER_TRY, LIMIT);

@@ -69,7 +69,8 @@ public final class QuarantineReview {
         ASSIGN,
         (events, request) ->
             events.assign(
-                request.place().offset(), request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList()));
+                request.place().offset(),
+                request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList()));
   }
 
   private CompletableFuture<Found> list(

@@ -1,6 +1,5 @@
 package io.shredlog.migration.scrub;
 
-import io.shredlog.migration.model.Stage;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -17,6 +16,7 @@ import io.shredlog.migration.history.Range;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
+import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.schemas.StoredSchema;
@@ -88,12 +88,16 @@ public final class Scrubber {
 
   /** No scrub will clean these disks, and the migration goes on only when it is told to. */
   private void warnIfErasuresWait(Image image, Migration migration) {
-    for (PlaintextCopy copy : image.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(migration.streamId()))) {
+    for (PlaintextCopy copy :
+        image.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(migration.streamId()))) {
       if (node.self().id().equals(copy.node()) && copy.holdsUp(keys.ledgerPosition())) {
         String message =
             "Erasures are held at key-destroyed until `shredlog migrate %s %s`."
                 .formatted(migration.generation() == 1 ? "writers" : "retire", copy.stream());
-        node.alarms().raise(new Alarm("erasure-blocked", copy.stream(), message, null, null, null), TICK.multipliedBy(4));
+        node.alarms()
+            .raise(
+                new Alarm("erasure-blocked", copy.stream(), message, null, null, null),
+                TICK.multipliedBy(4));
       }
     }
   }

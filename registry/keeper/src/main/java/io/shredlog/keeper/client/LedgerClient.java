@@ -1,11 +1,9 @@
 package io.shredlog.keeper.client;
 
-import io.shredlog.keeper.TombstoneRoom;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
@@ -18,6 +16,7 @@ import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.OpenPage;
@@ -72,7 +71,9 @@ public final class LedgerClient implements Ledger {
     return cluster;
   }
 
-  /** Whether every keeper knows the commands that name people, and the queries that came with them. */
+  /**
+   * Whether every keeper knows the commands that name people, and the queries that came with them.
+   */
   public boolean knowsPeople() {
     return metadata != null && Releases.allows(metadata.image(), Release.V0_3);
   }
@@ -89,7 +90,9 @@ public final class LedgerClient implements Ledger {
   /** Commits a command, and waits for whatever it destroys. */
   public CompletableFuture<LedgerCalls.Outcome> submit(Command.Request command) {
     Long room =
-        metadata == null ? null : TombstoneRoom.least(metadata.image()).map(TombstoneRoom::most).orElse(null);
+        metadata == null
+            ? null
+            : TombstoneRoom.least(metadata.image()).map(TombstoneRoom::most).orElse(null);
     var submission = new LedgerCalls.Submission(cluster, command, room);
     int ids = command instanceof Command.OfPeople named ? named.people().ids().size() : 0;
     Duration more = Duration.ofSeconds(ids / IDS_PER_SECOND);

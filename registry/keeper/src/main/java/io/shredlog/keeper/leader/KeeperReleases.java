@@ -35,7 +35,11 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
           Command.WriteOffShares _ ->
           Release.V0_1;
       case Command.Witness _, Command.RecoverShards _ -> Release.V0_2;
-      case Command.ErasePeople _, Command.HoldPeople _, Command.ReleasePeople _, Command.EraseUnlessHeld _ -> Release.V0_3;
+      case Command.ErasePeople _,
+          Command.HoldPeople _,
+          Command.ReleasePeople _,
+          Command.EraseUnlessHeld _ ->
+          Release.V0_3;
     };
   }
 }

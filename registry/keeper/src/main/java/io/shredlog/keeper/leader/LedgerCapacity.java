@@ -1,15 +1,13 @@
 package io.shredlog.keeper.leader;
 
-import org.jspecify.annotations.Nullable;
-import io.shredlog.keeper.ledger.Requests;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Requests;
 import io.shredlog.keeper.ledger.TombstoneTable;
-import io.shredlog.sealing.KeyIds;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much ledger fits in a keeper's memory. A ledger that outgrew it would stop every keeper, and
@@ -41,7 +39,7 @@ record LedgerCapacity(long memoryBytes) {
    * adds nothing, such as a repeated one.
    */
   void require(Erasures erasures, Command.Request request, @Nullable Long nodesRoom) {
- if (request instanceof Command.Erase erase && erase.context().notice() == null) {
+    if (request instanceof Command.Erase erase && erase.context().notice() == null) {
       return;
     }
     Requests.Growth growth = new Requests(erasures).growthOf(request);
@@ -50,7 +48,8 @@ record LedgerCapacity(long memoryBytes) {
       throw Refusal.conflict(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
-    if (nodesRoom != null && overflows(erasures.tombstones().end(), growth.tombstones(), nodesRoom)) {
+    if (nodesRoom != null
+        && overflows(erasures.tombstones().end(), growth.tombstones(), nodesRoom)) {
       throw Refusal.conflict(
           "A node has no room for this request's tombstones, so none of it was accepted. Raise its memory_mb. See `shredlog alarms`.");
     }

@@ -1,7 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import io.shredlog.keeper.ledger.PersonIds;
-import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -10,6 +8,7 @@ import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -174,7 +173,8 @@ final class LedgerRpcHandler {
     Command.Request request = submission.request();
     validate(registry, request);
     leadership.releases.requireFor(request);
-    new LedgerCapacity(term.setup().memoryBytes()).require(state.erasures(), request, submission.mostTombstones());
+    new LedgerCapacity(term.setup().memoryBytes())
+        .require(state.erasures(), request, submission.mostTombstones());
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
         .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());
@@ -249,7 +249,9 @@ final class LedgerRpcHandler {
 
   CompletableFuture<LedgerQueries.Reference> reference(LedgerCalls.Named ref) {
     return confirmed(
-        () -> new LedgerQueries.Reference(holds.keepsAnyOf(ref.name()), state.erasures().repeated(ref.name())));
+        () ->
+            new LedgerQueries.Reference(
+                holds.keepsAnyOf(ref.name()), state.erasures().repeated(ref.name())));
   }
 
   CompletableFuture<LedgerCalls.Notes> notes(LedgerCalls.Named prefix) {

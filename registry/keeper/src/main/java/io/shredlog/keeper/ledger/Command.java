@@ -1,12 +1,12 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.sealing.KeyIds;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the ledger's log. None holds a key, a share or a readable id. */
@@ -66,7 +66,8 @@ public sealed interface Command {
       @Nullable String ref,
       String principal,
       Context context,
-      Map<Integer, Spelling> spellings) implements OfPeople, Request {}
+      Map<Integer, Spelling> spellings)
+      implements OfPeople, Request {}
 
   /** Places legal holds, or renews their version. */
   record HoldPeople(PersonIds people, String ref, String principal) implements OfPeople, Request {}
@@ -77,13 +78,15 @@ public sealed interface Command {
    *
    * @param version the ledger's when this was asked for. Later holds stay, however late it comes.
    */
-  record ReleasePeople(PersonIds people, @Nullable String ref, long version, Context context) implements OfPeople, Request {}
+  record ReleasePeople(PersonIds people, @Nullable String ref, long version, Context context)
+      implements OfPeople, Request {}
 
   /**
    * Writes tombstones for ids that are no person's, unless a hold has been asked for since a
    * version. Its outcome then counts as held.
    */
-  record EraseUnlessHeld(KeyIds ids, String ref, String principal, long version) implements Request {}
+  record EraseUnlessHeld(KeyIds ids, String ref, String principal, long version)
+      implements Request {}
 
   /** Writes a tombstone for each id that has none, or keeps the request while that id is held. */
   record Erase(KeyIds ids, @Nullable String ref, String principal, Context context)

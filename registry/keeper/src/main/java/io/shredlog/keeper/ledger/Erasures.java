@@ -1,22 +1,17 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.shredlog.keeper.ledger.Repeats.Repeat;
-import io.shredlog.keeper.ledger.Holds.HeldId;
-import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
-import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.keeper.ledger.Holds.Asker;
+import io.shredlog.keeper.ledger.Holds.HeldId;
+import io.shredlog.keeper.ledger.Repeats.Repeat;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the ledger that says who asked for what, and how far it has all got. */
@@ -24,7 +19,6 @@ public final class Erasures {
   // What each takes on the heap, but for the text of its reference and its notice.
   private static final int RUN_BYTES = 360;
   private static final int MARK_BYTES = 48;
-  
 
   private static final int PART_BYTES = 1 << 20;
 
@@ -70,7 +64,8 @@ public final class Erasures {
 
     Run withNotice(@Nullable Notice notice) {
       var other =
-          new Context(notice, context.unsealedHistory(), notice == null ? null : context.spellings());
+          new Context(
+              notice, context.unsealedHistory(), notice == null ? null : context.spellings());
       return new Run(after, through, people, ref, principal, atMillis, other);
     }
   }
@@ -268,7 +263,9 @@ public final class Erasures {
       last = Math.max(last, position);
     }
     if (tombstones.end() > before) {
-      add(new Run(before, tombstones.end(), people, asker.ref(), asker.principal(), atMillis, context));
+      add(
+          new Run(
+              before, tombstones.end(), people, asker.ref(), asker.principal(), atMillis, context));
     }
     return last;
   }
@@ -293,7 +290,10 @@ public final class Erasures {
           Notice notice = run.context.notice();
           return notice != null && notice.secret().equals(secret) ? run.withNotice(null) : run;
         });
-    runBytes = IntStream.range(0, runs.size()).mapToLong(i -> runs.get(i).heapBytesAfter(runBefore(i))).sum();
+    runBytes =
+        IntStream.range(0, runs.size())
+            .mapToLong(i -> runs.get(i).heapBytesAfter(runBefore(i)))
+            .sum();
   }
 
   Stored freeze() {
@@ -301,8 +301,15 @@ public final class Erasures {
     List<Run> listed =
         version == 0
             ? List.copyOf(runs)
-            : IntStream.range(0, runs.size()).mapToObj(i -> runs.get(i).listedAfter(runBefore(i))).toList();
-    return new Stored(listed, List.copyOf(keyDestroyed), List.copyOf(erased), holds.all(), version == 0 ? null : repeats.all());
+            : IntStream.range(0, runs.size())
+                .mapToObj(i -> runs.get(i).listedAfter(runBefore(i)))
+                .toList();
+    return new Stored(
+        listed,
+        List.copyOf(keyDestroyed),
+        List.copyOf(erased),
+        holds.all(),
+        version == 0 ? null : repeats.all());
   }
 
   // A run may take several steps to finish. What any of them wrote off counts against it.

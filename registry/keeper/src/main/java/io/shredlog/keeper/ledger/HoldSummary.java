@@ -1,9 +1,9 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.LinkedHashMap;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Holds.HeldId;
 import io.shredlog.keeper.ledger.Holds.Hold;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -35,7 +35,11 @@ public record HoldSummary(List<Matter> matters, List<KeptRequest> kept) {
     Matter plus(Matter other) {
       Matter first = other.sinceMillis < sinceMillis ? other : this;
       return new Matter(
-          ref, held.plus(other.held), waiting.plus(other.waiting), first.principal, first.sinceMillis);
+          ref,
+          held.plus(other.held),
+          waiting.plus(other.waiting),
+          first.principal,
+          first.sinceMillis);
     }
   }
 
@@ -85,7 +89,8 @@ public record HoldSummary(List<Matter> matters, List<KeptRequest> kept) {
 
   private static HoldSummary merged(Stream<Matter> matters, Stream<KeptRequest> kept) {
     return new HoldSummary(
-        merge(matters, Matter::ref, Matter::plus), merge(kept, KeptRequest::asker, KeptRequest::plus));
+        merge(matters, Matter::ref, Matter::plus),
+        merge(kept, KeptRequest::asker, KeptRequest::plus));
   }
 
   private static <K, V> List<V> merge(Stream<V> all, Function<V, K> key, BinaryOperator<V> plus) {

@@ -118,7 +118,9 @@ public final class Holds {
   }
 
   boolean anyAfter(long version) {
-    return held.values().stream().flatMap(e -> e.holds.stream()).anyMatch(hold -> hold.version > version);
+    return held.values().stream()
+        .flatMap(e -> e.holds.stream())
+        .anyMatch(hold -> hold.version > version);
   }
 
   boolean covers(List<KeyId> person) {

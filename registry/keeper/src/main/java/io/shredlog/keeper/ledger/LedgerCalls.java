@@ -77,7 +77,8 @@ public final class LedgerCalls {
   public record Notes(SortedMap<String, byte[]> byName) {}
 
   /** With {@code mostTombstones}, the cluster's nodes have room for no more than that. */
-  public record Submission(String cluster, Command.Request request, @Nullable Long mostTombstones) {}
+  public record Submission(
+      String cluster, Command.Request request, @Nullable Long mostTombstones) {}
 
   /**
    * What a request did.
@@ -89,7 +90,11 @@ public final class LedgerCalls {
    * @param people each one's {@link Standing}, for a request that names people
    */
   public record Outcome(
-      int changed, int held, long position, @Nullable ShardExtent extent, byte @Nullable [] people) {
+      int changed,
+      int held,
+      long position,
+      @Nullable ShardExtent extent,
+      byte @Nullable [] people) {
     public Outcome(int changed, int held, long position) {
       this(changed, held, position, null, null);
     }

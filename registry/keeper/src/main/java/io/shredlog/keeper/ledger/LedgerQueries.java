@@ -1,8 +1,5 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import io.shredlog.sealing.KeyId;
 import static io.shredlog.env.Method.Lane.CONTROL;
 import static io.shredlog.env.Method.Lane.LIVE;
 
@@ -11,9 +8,12 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What operators' commands ask the ledger's leader. Every answer is as of the call or later. */
@@ -24,7 +24,7 @@ public final class LedgerQueries {
       Method.of("ledger.find", LIVE, Ids.class, Found.class);
   public static final Method<After, Stories> STORIES =
       Method.of("ledger.stories", LIVE, After.class, Stories.class);
-  
+
   /** All in one reply, which is all that keepers from before release 0.3.0 can give. */
   public static final Method<Nothing, AllHolds> HOLDS =
       Method.of("ledger.holds", LIVE, Nothing.class, AllHolds.class);

@@ -68,7 +68,7 @@ public final class LedgerState {
       @Nullable SortedMap<Integer, ShardExtent> extents,
       Erasures.Stored erasures,
       int parts,
- long version) {}
+      long version) {}
 
   private final Erasures erasures;
   private final List<Cut> cuts;
@@ -91,7 +91,10 @@ public final class LedgerState {
             new TreeMap<>(),
             List.of(),
             null,
-            Erasures.Stored.EMPTY, 0, 0), new Erasures(new TombstoneTable(), 0));
+            Erasures.Stored.EMPTY,
+            0,
+            0),
+        new Erasures(new TombstoneTable(), 0));
   }
 
   private LedgerState(Stored stored, Erasures erasures) {
@@ -110,7 +113,8 @@ public final class LedgerState {
   public static LedgerState read(InputStream in, LedgerState old) throws IOException {
     var data = new DataInputStream(in);
     Stored stored = FORMAT.decode(SNAPSHOT, readFrame(data));
-    var erasures = new Erasures(TombstoneTable.read(data, old.erasures.tombstones()), stored.version);
+    var erasures =
+        new Erasures(TombstoneTable.read(data, old.erasures.tombstones()), stored.version);
     erasures.load(stored.erasures, old.erasures);
     for (int part = 0; part < stored.parts; part++) {
       erasures.load(PART.decode(SNAPSHOT, readFrame(data)), old.erasures);
@@ -159,7 +163,8 @@ public final class LedgerState {
             List.copyOf(sharesWrittenOff),
             new TreeMap<>(extents),
             inParts ? Erasures.Stored.EMPTY : all,
-            parts.size(), erasures.version());
+            parts.size(),
+            erasures.version());
     TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
     return out -> {
       var data = new DataOutputStream(out);

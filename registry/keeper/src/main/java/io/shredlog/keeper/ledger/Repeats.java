@@ -2,8 +2,8 @@ package io.shredlog.keeper.ledger;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,9 @@ final class Repeats {
     }
   }
 
-  private record Entry(String principal, long atMillis, SortedSet<Long> positions) {}
+  private record Entry(String principal, long atMillis, NavigableSet<Long> positions) {}
 
-  private final SortedMap<String, Entry> byRef = new TreeMap<>();
+  private final NavigableMap<String, Entry> byRef = new TreeMap<>();
   private long heapBytes;
 
   /** Of some positions, and of their reference if it is given. */
@@ -41,7 +41,7 @@ final class Repeats {
 
   void add(Repeat repeat) {
     Entry old = byRef.get(repeat.ref);
-    SortedSet<Long> positions = old == null ? new TreeSet<>() : old.positions;
+    NavigableSet<Long> positions = old == null ? new TreeSet<>() : old.positions;
     heapBytes -= old == null ? 0 : heapBytesOf(repeat.ref, positions.size());
     Arrays.stream(repeat.positions).forEach(positions::add);
     heapBytes += heapBytesOf(repeat.ref, positions.size());

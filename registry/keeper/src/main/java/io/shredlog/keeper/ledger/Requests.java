@@ -72,7 +72,9 @@ public final class Requests {
     if (living(request.ids()) > 0 && holds.anyAfter(request.version())) {
       return new Outcome(0, 1, 0);
     }
-    return erase(new Command.Erase(request.ids(), request.ref(), request.principal(), Context.NONE), atMillis);
+    return erase(
+        new Command.Erase(request.ids(), request.ref(), request.principal(), Context.NONE),
+        atMillis);
   }
 
   Outcome erase(Command.Erase request, long atMillis) {
@@ -97,7 +99,8 @@ public final class Requests {
       for (KeyId id : request.people().of(p).reversed()) {
         boolean living = positionOf(id) == 0;
         if (!id.caseBlind()) {
-          hold = living ? new Hold(request.ref(), request.principal(), atMillis, id, version) : null;
+          hold =
+              living ? new Hold(request.ref(), request.principal(), atMillis, id, version) : null;
         }
         if (living && hold != null && holds.place(id, hold)) {
           placed++;
@@ -204,7 +207,8 @@ public final class Requests {
     for (int p = 0; p < standings.length; p++) {
       List<KeyId> person = people.of(p);
       standings[p] =
-          Standing.of(person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+          Standing.of(
+              person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
       held += Standing.has(standings[p], Standing.HELD) ? 1 : 0;
     }
     return new Outcome(changed, held, position, null, standings);
@@ -221,7 +225,8 @@ public final class Requests {
       case Command.Erase erase -> growthOfRun(living(erase.ids()), erase.context(), 0);
       case Command.HoldPeople hold -> growthOfHolds(hold.people().ids(), hold.ref());
       case Command.Hold hold -> growthOfHolds(hold.ids(), hold.ref());
-      case Command.ReleasePeople release -> growthOfRelease(release.people().ids(), release.context());
+      case Command.ReleasePeople release ->
+          growthOfRelease(release.people().ids(), release.context());
       case Command.Release release -> growthOfRelease(release.ids(), release.context());
       default -> new Growth(0, 0);
     };
@@ -239,7 +244,8 @@ public final class Requests {
           bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
         }
       } else if (!holds.keeps(person, asker)) {
-        bytes += Holds.heapBytesOf(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
+        bytes +=
+            Holds.heapBytesOf(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
       }
     }
     return growthOfRun(living, request.context(), bytes);

@@ -1,7 +1,5 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.stream.LongStream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.DiskId;
@@ -14,8 +12,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -148,7 +148,9 @@ class LedgerStateTest {
     var spelling = new Command.Spelling(7, new byte[12], new byte[20]);
     ask(new Command.HoldPeople(person(1, 1, 2, 0), "case", "counsel"));
     for (String ref : List.of("T-1", "T-2")) {
-      ask(new Command.ErasePeople(person(1, 1, 3, 0), ref, "officer", Command.Context.NONE, Map.of(0, spelling)));
+      ask(
+          new Command.ErasePeople(
+              person(1, 1, 3, 0), ref, "officer", Command.Context.NONE, Map.of(0, spelling)));
       ask(new Command.ErasePeople(person(4, 0), ref, "officer", Command.Context.NONE, Map.of()));
     }
     byte[] snapshot = bytesOf(state.freeze(false));
