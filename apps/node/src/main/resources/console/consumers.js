@@ -15,7 +15,7 @@ function standing(consumer, type, lag, alarm, partial) {
 }
 
 export async function consumers() {
-  /** @type {[any[], {consumers: any[], unreachable: number[]}]} */
+  /** @type {[any[], {consumers: any[], unreachable: number[], unseen: string[]}]} */
   const [known, lags] = await Promise.all([
     call("consumer/list", { stream: stream() }),
     call("consumer/lag", { stream: stream() }),
@@ -53,9 +53,10 @@ export async function consumers() {
       ...cells.map((cell) => Object.assign(element("td", cell.style, cell.text), { title: cell.detail })),
     ]);
   const troubled = all.filter((row) => row.trouble > 0).length;
+  const unseen = lags.unseen.length > 0 ? ` No fetch is on record for ${count(lags.unseen.length)}.` : "";
   const key = partial
     ? `The lag is unknown: no leader answers for ${count(lags.unreachable.length)} of the stream's partitions.`
-    : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first. Below: events waiting · age of the oldest.`;
+    : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first.${unseen} Below: events waiting · age of the oldest.`;
   const headings = ["Consumer", "Reads", "Moved", ...types];
   return [element("div", "map", ...map), element("p", partial ? "warn" : "quiet", key), element("div", "scroll", ...table(headings, rows, "No consumers match."))];
 }

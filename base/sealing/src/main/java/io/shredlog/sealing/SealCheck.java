@@ -4,6 +4,7 @@ import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.Utf8Names;
+import io.shredlog.sealing.schema.Schemas;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -97,8 +98,11 @@ public final class SealCheck {
   /**
    * For an event that has {@linkplain Flaw#CHANGED changed}: the event as it opened, if it differs
    * only where the original is erased. Scan that, and {@link #expect} it in the original's place.
+   *
+   * @param eitherWay whether the sealed event may be the one that lacks more, if someone in it is
+   *     erased
    */
-  public @Nullable EventBatch unlessErasedSince() {
+  public @Nullable EventBatch unlessErasedSince(boolean eitherWay) {
     EventBatch original = plan.events();
     var expected = new EventBatch();
     if (isMasked) {
@@ -110,7 +114,19 @@ public final class SealCheck {
     var found = new EventBatch();
     found.beginEvent().put(opened.array(), 0, opened.size());
     found.endEvent(page.events().offset(event), page.events().timestamp(event));
-    return new ErasedMatch(expected, found, plan.rules().schemas()).holds() ? found : null;
+    Schemas schemas = plan.rules().schemas();
+    boolean same =
+        new ErasedMatch(expected, found, schemas).holds()
+            || (eitherWay
+                && namesErased(expected)
+                && new ErasedMatch(found, expected, schemas).holds());
+    return same ? found : null;
+  }
+
+  private static boolean namesErased(EventBatch one) {
+    return OwnHeaders.find(
+            one, 0, OwnHeaders.producerHeaders(one, 0, Form.MASKED), OwnHeaders.ERASED)
+        >= 0;
   }
 
   /** What is wrong with the event that has opened, if anything. */

@@ -67,6 +67,7 @@ public final class SealPlan {
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
   private long binaryBytes;
+  private Outcome goneOutcome = Outcome.ERASED;
 
   // The holes of the event last visited.
   int editedFrom;
@@ -512,6 +513,19 @@ public final class SealPlan {
     return mask(out, false);
   }
 
+  /**
+   * As {@link #scrub}, for an earlier version of the policy. An id that is gone may have gone
+   * since, so it is not taken for one of that version's erasures.
+   */
+  public int scrubAgain(EventBatch out) {
+    goneOutcome = Outcome.LIVE;
+    try {
+      return scrub(out);
+    } finally {
+      goneOutcome = Outcome.ERASED;
+    }
+  }
+
   private int mask(EventBatch out, boolean refusedToo) {
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
@@ -627,7 +641,7 @@ public final class SealPlan {
     int entry = keyEntries.get(row, 0);
     return switch (entry) {
       case NO_ENTRY -> Outcome.LIVE;
-      case GONE_ENTRY -> Outcome.ERASED;
+      case GONE_ENTRY -> goneOutcome;
       default -> keys.outcome(entry);
     };
   }

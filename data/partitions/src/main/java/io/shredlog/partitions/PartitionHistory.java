@@ -62,6 +62,14 @@ public interface PartitionHistory {
     return 0;
   }
 
+  /**
+   * The version of the stream's newest policy. A replica that lacks it, as one may after {@code
+   * partition recover}, serves nobody until it has it. Any thread may ask, for every fetch.
+   */
+  default int orderedVersion() {
+    return 0;
+  }
+
   /** How many events were quarantined when the history was sealed. Any thread may ask. */
   default long quarantined() {
     return 0;
@@ -75,4 +83,9 @@ public interface PartitionHistory {
 
   /** The replica is closing. Files under {@link Partition#folder} are deleted with it, if it is. */
   void close();
+
+  /**
+   * After {@link #close}, waits until nothing more is written in the partition's folder. It blocks.
+   */
+  default void awaitWriters() {}
 }

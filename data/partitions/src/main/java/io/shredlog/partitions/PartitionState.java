@@ -35,16 +35,22 @@ public record PartitionState(
    *
    * @param attachedAt the partition's end offset when it was attached, if that is known. Releases
    *     before 0.3.0 did not note it.
+   * @param scrubbedThrough the ledger position up to which some disk may have been scrubbed by the
+   *     version before
    */
   public record AttachedPolicy(
-      int generation, int version, String text, @Nullable Long attachedAt) {
+      int generation, int version, String text, @Nullable Long attachedAt, long scrubbedThrough) {
     /** One that no partition has attached yet. */
     public AttachedPolicy(int generation, int version, String text) {
-      this(generation, version, text, null);
+      this(generation, version, text, null, 0);
     }
 
     public AttachedPolicy at(long endOffset) {
-      return new AttachedPolicy(generation, version, text, endOffset);
+      return new AttachedPolicy(generation, version, text, endOffset, scrubbedThrough);
+    }
+
+    public AttachedPolicy afterScrubs(long position) {
+      return new AttachedPolicy(generation, version, text, attachedAt, position);
     }
   }
 

@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.TypeLag;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -169,5 +171,72 @@ class WatchTest {
             LogRoutes.PartitionStats::lateWrites,
             LogRoutes.PartitionStats::drifted)
         .containsExactly(tuple(3L, 1L, 1L), tuple(0L, 0L, 0L));
+  }
+
+  @Test
+  void aStallIsReportedAgainAfterEveryNodeRestarts() {
+    var log = migrating(7);
+    log.read("refunds", 0);
+    log.append(event("refund", "ada"));
+    log.world.runFor(Duration.ofSeconds(10));
+
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).cutPower());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("refunds");
+  }
+
+  @Test
+  void lagOutsideAMigrationOutlivesItsLeaderAndNamesThoseWhoNeverFetched() {
+    var log = LogWorld.sealed(8);
+    log.declare("stopped", OPEN, 1);
+    log.declare("absent", OPEN, 1);
+    log.read("stopped", 0);
+    log.append(order("a"), order("b"));
+    log.world.runFor(Duration.ofSeconds(5));
+
+    log.cluster.machine(log.leader()).kill();
+    log.world.runFor(Duration.ofSeconds(10));
+
+    var asked = new LogRoutes.OfConsumers("orders", null);
+    LogRoutes.Lags lags =
+        log.world.await(
+            log.cluster.context(log.leader()).admin().call("admin", LogRoutes.LAG, asked));
+    assertThat(lags.consumers())
+        .extracting(LogRoutes.Lag::consumer, LogRoutes.Lag::offsetsBehind)
+        .containsExactly(tuple("stopped", 2L));
+    assertThat(lags.unseen()).containsExactly("absent");
+  }
+
+  @Test
+  void aConsumerThatKeepsResumingAtItsCommitIsStalledAndOneThatReplaysIsNot() {
+    var log = migrating(9);
+    log.declare("replayer", OPEN, 0);
+    log.append(order("a"), order("b"), order("c"));
+    var commits =
+        new OffsetRoutes.Committed[] {new OffsetRoutes.Committed("g", "orders", 0, 1, "")};
+    LogWorld.NODES.forEach(
+        node ->
+            log.cluster
+                .context(node)
+                .admin()
+                .serve(
+                    OffsetRoutes.LIST,
+                    (_, _) -> CompletableFuture.completedFuture(commits.clone())));
+
+    for (int life = 0; life < 20; life++) {
+      log.read("all", 1);
+      log.read("replayer", 0);
+      log.world.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("all");
+    assertThat(ask(log, LogRoutes.LAG, new LogRoutes.OfConsumers("orders", "all")).consumers())
+        .extracting(LogRoutes.Lag::offsetsBehind)
+        .containsExactly(2L);
+
+    commits[0] = new OffsetRoutes.Committed("g", "orders", 0, 3, "");
+    log.world.runFor(Duration.ofSeconds(20));
+    assertThat(stalls(log)).isEmpty();
   }
 }

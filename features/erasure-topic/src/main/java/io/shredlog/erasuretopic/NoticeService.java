@@ -1,5 +1,6 @@
 package io.shredlog.erasuretopic;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
@@ -15,6 +16,7 @@ import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,9 @@ public final class NoticeService {
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(200);
   private static final Duration IDLE = Duration.ofSeconds(1);
 
+  private static final int FAILURES_TO_ALARM = 30;
+  private static final Duration ALARM_LASTS = Duration.ofSeconds(30);
+
   private final NodeContext node;
   private final Partitions partitions;
   private final LedgerClient ledger;
@@ -32,6 +37,7 @@ public final class NoticeService {
   private final Expiry expiry;
 
   private int turnsPassed;
+  private int failures;
 
   private NoticeService(NodeContext node, Partitions partitions) {
     this.node = node;
@@ -71,7 +77,22 @@ public final class NoticeService {
     }
     long published = topic.state().endOffset();
     // A topic that can't be written must not keep old ids readable, so neither waits for the other.
-    return CompletableFuture.allOf(publisher.publishAfter(published), expiry.checkIfDue());
+    return CompletableFuture.allOf(
+        publisher
+            .publishAfter(published)
+            .whenCompleteAsync((_, error) -> notePublishing(error), loop),
+        expiry.checkIfDue());
+  }
+
+  private void notePublishing(@Nullable Throwable error) {
+    failures = error == null ? 0 : failures + 1;
+    if (error != null && failures >= FAILURES_TO_ALARM) {
+      String message =
+          "The erasure topic can't be written, so consumers hear of no new erasure. "
+              + Refusal.of(error).getMessage();
+      node.alarms()
+          .raise(Alarm.of("erasure-topic-stalled", message).onStream(Purges.TOPIC), ALARM_LASTS);
+    }
   }
 
   /** Later nodes look ever less often, so that a large cluster's do not all make it at once. */

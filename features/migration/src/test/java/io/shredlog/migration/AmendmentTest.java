@@ -11,9 +11,14 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.View;
 import io.shredlog.records.Event;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -178,5 +183,55 @@ entities:
             quayside.refusal(
                 MigrationRoutes.AMEND, new MigrationRoutes.Amend("shredlog-erasures", BUYERS)))
         .contains("cluster's own");
+  }
+
+  @Test
+  void aReplicaThatMissedAScrubServesWhatTheOthersDo() {
+    var quayside = new Quayside(119, 1).declare("app", Reads.OPEN);
+    quayside.append(0, List.of(delivered(1, 2), delivered(3, 4)));
+    quayside.readers(BUYERS).writers().machine(3).kill();
+    quayside.erase(ErasureState.KEY_DESTROYED, "1");
+    quayside.eventually(
+        "the scrub",
+        Duration.ofMinutes(1),
+        () -> quayside.disksShowing(Orders.secretOf(1)).equals(List.of(3)));
+    quayside.amend(COURIERS).cluster.startAll();
+    quayside.erase(ErasureState.ERASED, "3");
+
+    var pages = new ArrayList<List<Event>>();
+    for (int node : Quayside.LOG_NODES) {
+      var page = new EventPage();
+      quayside.world.await(
+          quayside
+              .partitions(node)
+              .hosted()
+              .getFirst()
+              .readInto(page, new View(0, true, true), 0, 2, 1 << 20));
+      pages.add(page.events().events());
+    }
+    assertThat(pages).containsOnly(pages.getFirst());
+    assertThat(quayside.backfill().cutover().retire().mismatches()).isZero();
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(4))
+        .doesNotContain(Orders.secretOf(1), Orders.secretOf(3));
+  }
+
+  @Test
+  void aReplicaThatWasSentScrubbedPlaintextCausesNoMismatch() {
+    var quayside = new Quayside(120, 1).readers(BUYERS);
+    quayside.machine(3).kill();
+    quayside.append(0, Collections.nCopies(2000, delivered(1, 2)));
+    quayside.erase(ErasureState.KEY_DESTROYED, "1");
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertThat(quayside.disksShowing(Orders.secretOf(2))).containsExactly(1, 2);
+
+    quayside.amend(COURIERS).writers().beginBackfill(0);
+
+    assertThat(
+            quayside
+                .awaitStatus(status -> status.state() != MigrationStatus.State.RUNNING)
+                .mismatches())
+        .isZero();
   }
 }

@@ -320,4 +320,37 @@ class ErasureTest {
                 a ->
                     a.kind().equals("erasure-blocked") && a.message().contains("migrate writers")));
   }
+
+  @Test
+  void aReplicaThatIsOnlyBehindDoesNotCallItsDiskClean() {
+    var quayside = new Quayside(30, 1);
+    int behind = quayside.leader(0) % 3 + 1;
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == behind && method.startsWith("raft.") ? null : Duration.ZERO);
+    quayside.append(0, Orders.history(0, 20, 10));
+    quayside.erase(KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(3));
+
+    assertTrue(quayside.partitions(behind).hosted().getFirst().files().holdsNoEvents());
+    assertTrue(quayside.copies().stream().allMatch(copy -> copy.cleanThrough() == 0));
+  }
+
+  @Test
+  void aTrimmedEventThatNobodyCanAttributeHoldsNoErasureUp() {
+    var quayside = new Quayside(31, 1);
+    quayside.append(0, List.of(Orders.event(0, "junk about secret-7-")));
+    quayside.append(
+        0, List.of(Orders.event(0, "more junk about secret-7-"), Orders.order(1, 7, 8)));
+    var leader = quayside.partitions(quayside.leader(0)).hosted().getFirst();
+    quayside.world.await(leader.commands().dropBefore(2));
+    quayside.readers(Orders.POLICY).writers().erase(ERASED, "7");
+
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+    assertEquals(1, quayside.backfill().cutover().retire().eventsVerified());
+    assertEquals(2, quayside.read("app", 0, 2).getFirst().offset());
+  }
 }

@@ -15,7 +15,13 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,5 +198,34 @@ class FaultsTest {
     quayside.append(0, Orders.history(0, 1000, 50));
     quayside.readers(Orders.POLICY).writers().backfill().cutover();
     assertEquals(0, quayside.retire().mismatches());
+  }
+
+  @Test
+  void aLeaderWhoseSuccessorMayHaveCommittedTheMarkerWritesNoPlaintext() {
+    var quayside = new Quayside(49, 1).readers(Orders.POLICY);
+    int old = quayside.leader(0);
+    var id = new PartitionId(Quayside.STREAM, 0);
+    quayside
+        .world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                (from.value() == old || to.value() == old) && method.startsWith("raft.")
+                    ? null
+                    : Duration.ZERO);
+    quayside.world.runFor(Duration.ofMillis(1200));
+    var batch =
+        new BatchWriter(Compression.NONE)
+            .addAll(EventBatch.of(List.of(Orders.order(0, 7, 8))))
+            .toArray();
+
+    var _ =
+        quayside
+            .partitions(old)
+            .appender()
+            .append(List.of(new Appender.Batch(id, ByteBuffer.wrap(batch))));
+    quayside.world.runFor(Duration.ofMillis(500));
+
+    assertEquals(List.of(), quayside.disksShowing(Orders.SECRET));
   }
 }

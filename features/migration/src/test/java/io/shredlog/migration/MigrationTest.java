@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.migration.api.MigrationReport;
@@ -281,5 +283,16 @@ class MigrationTest {
             .toList(),
         Orders.without(quayside.read("app", 0, 0)));
     assertEquals(List.of(), quayside.disksShowing("city-"));
+  }
+
+  @Test
+  void partitionsThatAreAddedLaterAreNoPartOfTheReport() {
+    var quayside = new Quayside(9, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
+    quayside.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, 2, null, null, null, null));
+    quayside.append(1, Orders.history(100, 7, 50));
+
+    assertEquals(100, quayside.await(Step.RETIRE).eventsTotal());
   }
 }

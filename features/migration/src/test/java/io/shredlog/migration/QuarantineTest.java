@@ -63,6 +63,9 @@ class QuarantineTest {
     assertThat(quayside.call(ExportRoutes.EXPORT, everywhere).events())
         .map(ExportRoutes.Exported::value)
         .contains(JUNK);
+    assertThat(quayside.call(ExportRoutes.EXPORT, everywhere).unattributed())
+        .as("the one that is not assigned")
+        .isOne();
     assertThat(quayside.disksShowing(JUNK)).isEmpty();
 
     quayside.erase(KEY_DESTROYED, "7", "9");

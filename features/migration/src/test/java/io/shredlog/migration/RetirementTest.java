@@ -174,4 +174,22 @@ class RetirementTest {
     assertEquals(events.size(), read);
     assertTrue(quayside.status().hasFinished(Step.BACKFILL));
   }
+
+  @Test
+  void aLeaderThatLacksTheNewStreamServesItFromItsPeers() {
+    var quayside = new Quayside(59, 1).declare("app", Reads.OPEN);
+    List<Event> events = quayside.append(0, Orders.history(0, 600, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover();
+    int leader = quayside.leader(0);
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals("migration.read-file") ? null : Duration.ZERO);
+    quayside.rangeFiles(leader).forEach(quayside.machine(leader).disk()::remove);
+
+    assertEquals(Orders.without(events), Orders.without(quayside.read("app", 0, 0)));
+    assertEquals(
+        List.of(leader, 0), List.of(quayside.leader(0), quayside.rangeFiles(leader).size()));
+  }
 }

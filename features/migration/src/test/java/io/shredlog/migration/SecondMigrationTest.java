@@ -16,8 +16,11 @@ import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.View;
 import io.shredlog.records.Event;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -205,5 +208,28 @@ entities:
 
     assertThat(page.events().event(0).valueText()).contains("odd", "kept");
     assertThat(page.events().event(1).valueText()).doesNotContain("Ada");
+  }
+
+  @Test
+  void aStalledConsumerOfANewTypeIsReported() {
+    Quayside quayside = sealedBy(110, Orders.POLICY.replace("  refund:", "  '*':"));
+    quayside.append(0, Orders.history(0, 100, 20));
+    quayside.readers(Orders.POLICY);
+    quayside.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("refunds", STREAM, Reads.OPEN, List.of("refund"), null));
+    var want = new Fetch.Want(new PartitionId(STREAM, 0), 0, 1);
+    quayside.world.await(
+        quayside
+            .partitions(quayside.leader(0))
+            .fetch(
+                new Fetch(new Fetch.Reader("refunds", true), List.of(want), 1, 1, Duration.ZERO)));
+
+    quayside.world.runFor(Duration.ofSeconds(55));
+
+    assertThat(quayside.alarms())
+        .anyMatch(
+            alarm ->
+                alarm.kind().equals("consumer-stalled") && "refund".equals(alarm.entityType()));
   }
 }

@@ -87,6 +87,9 @@ public final class LogCommands {
           lags,
           () ->
               (name == null || all.isEmpty() ? byConsumer(all) : byType(all.getFirst()))
+                  + (lags.unseen().isEmpty()
+                      ? ""
+                      : "No fetch is on record for: " + String.join(", ", lags.unseen()) + ".\n")
                   + leftOut(lags.unreachable()));
     }
 

@@ -87,7 +87,8 @@ final class ExportCommand extends ClusterCommand {
     }
     if (export.unattributed() > 0) {
       text.append(
-          "The policy cannot say whose %,d other events are.\n".formatted(export.unattributed()));
+          "The policy cannot say whose %,d other events are. See `shredlog quarantine list` and `shredlog findings list`.\n"
+              .formatted(export.unattributed()));
     }
     if (export.lost() > 0) {
       text.append(

@@ -233,7 +233,8 @@ public final class MetricsHandler implements HttpHandler {
           });
       ask(
           ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
-              ? CompletableFuture.completedFuture(new LogRoutes.Lags(List.of(), List.of()))
+              ? CompletableFuture.completedFuture(
+                  new LogRoutes.Lags(List.of(), List.of(), List.of()))
               : call(LogRoutes.LAG, new LogRoutes.OfConsumers(stream.name(), null)),
           lags -> lag(lags, named));
       if (stream.migrating()) {

@@ -26,6 +26,7 @@ final class OfficerView {
           "erasure-held-by-amendment",
           "erasure-held-by-mismatch",
           "erasure-overdue",
+          "erasure-topic-stalled",
           "erasures-unread",
           "ledger-large",
           "scrub-failed");

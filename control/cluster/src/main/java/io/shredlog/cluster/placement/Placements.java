@@ -76,9 +76,13 @@ public final class Placements {
     }
   }
 
-  /** Whether some disk that was given the stream has not confirmed that it is gone. */
-  public static boolean isOnAnyDisk(Rows rows, String streamId) {
-    return !rows.withPrefix(StreamOnDisk.TABLE, PlaintextCopy.prefixOf(streamId)).isEmpty();
+  /** Lists a disk that has come back with a generation of the stream that was retired. */
+  public static void listRetired(Transaction tx, StreamInfo stream, NodeInfo node, DiskId disk) {
+    PlaintextCopy copy =
+        new StreamOnDisk(stream.id(), node.id(), node.name(), disk).asCopyOf(stream);
+    if (tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
+      tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+    }
   }
 
   private static boolean isDisk(@Nullable PlaintextCopy copy) {

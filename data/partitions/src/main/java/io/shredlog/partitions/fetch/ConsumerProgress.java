@@ -32,6 +32,15 @@ public final class ConsumerProgress {
 
   private final UnwantedStretches unwanted = new UnwantedStretches();
   private long position = -1;
+  private long lastOffset = -1;
+
+  // Where it last went back to, when, and how many times in a row.
+  private long rewoundTo = -1;
+  private long rewoundNanos;
+  private int rewinds;
+
+  /** The committed offset that it keeps starting again from, or -1. */
+  private long stuckAt = -1;
 
   /** Every offset from here to the position was searched by this node, with no seek past any. */
   private long unbrokenFrom = Long.MAX_VALUE;
@@ -63,6 +72,12 @@ public final class ConsumerProgress {
    */
   synchronized long resume(long offset, List<String> types, int policies, long nanos) {
     fetchedNanos = nanos;
+    if (offset < lastOffset) {
+      rewinds = offset == rewoundTo ? rewinds + 1 : 1;
+      rewoundTo = offset;
+      rewoundNanos = nanos;
+    }
+    lastOffset = offset;
     position = unwanted.skipFrom(offset, types, policies);
     if (position > searchedTo) {
       unbrokenFrom = position;
@@ -124,12 +139,36 @@ public final class ConsumerProgress {
 
   /** Takes the position that another node, the leader, has seen. */
   public synchronized void standAt(long offset) {
-    position = offset;
+    position = offset < 0 ? position : offset;
+    stuckAt = -1;
+    rewinds = 0;
+  }
+
+  /** Takes a position from before this node started, unless it has a later word. */
+  public synchronized void standAtUnlessKnown(long offset) {
+    position = position < 0 ? offset : position;
   }
 
   /** The consumer has all that it wants before this offset; -1 if it has not fetched. */
   public synchronized long position() {
     return position;
+  }
+
+  /**
+   * The offset that it keeps going back to, unless it has since gone on fetching that long; or -1.
+   */
+  public synchronized long restartsAt(long patienceNanos) {
+    return rewinds >= 2 && fetchedNanos - rewoundNanos < patienceNanos ? rewoundTo : -1;
+  }
+
+  /** Notes that it gets no further than an offset, whatever it fetches, or with -1 that it does. */
+  public synchronized void stickAt(long offset) {
+    stuckAt = offset;
+  }
+
+  /** Its position, or the offset that it is stuck at. */
+  public synchronized long standing() {
+    return stuckAt >= 0 ? Math.min(stuckAt, position) : position;
   }
 
   /** Events sent, by entity type. One that was fetched twice counts twice. */

@@ -33,6 +33,7 @@ import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPartition implements Partition {
   private static final Appender.Result CLOSING =
       Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted.");
+
+  /** Well under the shortest election timeout. */
+  private static final Duration NO_SUCCESSOR_FOR = Duration.ofMillis(750);
 
   private final Replicas host;
   private final Env env;
@@ -70,6 +74,7 @@ public final class LocalPartition implements Partition {
 
   private @Nullable Trimmer trimmer;
 
+  private long electedAtNanos;
   private volatile long leasedEnd;
   private long loadedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
@@ -190,9 +195,17 @@ public final class LocalPartition implements Partition {
     return sequencer != null;
   }
 
-  /** Whether this replica surely leads, and so knows of every committed event and policy. */
+  /**
+   * Whether this replica surely leads, and so knows of every committed event and policy, and has
+   * every policy that the metadata has.
+   */
   public boolean serves() {
-    return leads() && replica().hasLeaderLease();
+    // The lease is asked first: the state is then as new as what it vouches for.
+    if (!leads() || !replica().hasLeaderLease()) {
+      return false;
+    }
+    AttachedPolicy policy = state().policy();
+    return (policy == null ? 0 : policy.version()) >= history().orderedVersion();
   }
 
   /** Whether the stream is known to seal in a generation that this log has not reached. */
@@ -223,7 +236,7 @@ public final class LocalPartition implements Partition {
    */
   public Optional<CompletableFuture<Appender.Result>> offer(Offer offer, Offer.Sender sender) {
     Sequencer leader = sequencer;
-    return leader == null
+    return leader == null || mayBeDeposed()
         ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
         : leader.offer(isClosing() ? offer.declined(CLOSING) : offer, sender);
   }
@@ -249,6 +262,15 @@ public final class LocalPartition implements Partition {
   @Override
   public Amendment.Effect amendedAt(int generation, long offset) {
     return reads.amendedAt(state(), generation, offset);
+  }
+
+  /**
+   * A successor may have committed a marker, and what this log takes after that would be on its
+   * disk in the clear. A new leader has no lease for one round trip, and no successor either.
+   */
+  private boolean mayBeDeposed() {
+    return !replica().hasLeaderLease()
+        && env.clock().nanos() - electedAtNanos > NO_SUCCESSOR_FOR.toNanos();
   }
 
   /** Its reads, those for consumers included. */
@@ -412,6 +434,7 @@ public final class LocalPartition implements Partition {
 
     @Override
     public void leading(long term) {
+      electedAtNanos = env.clock().nanos();
       var leader =
           new Sequencer(
               replica(),

@@ -43,7 +43,11 @@ final class OutboundScrub {
                   entry ->
                       isPlaintext(entry)
                           ? Rewriting.withBatch(
-                              entry, scrubber.scrub(rules, EventsEntry.in(entry).batch()))
+                              entry,
+                              scrubber.scrub(
+                                  rules,
+                                  BatchScrubber.afterEarlierScrubs(
+                                      partition, keys, EventsEntry.in(entry).batch())))
                           : entry)
               .toList();
       return confirmed || !scrubber.metUnknownSchema() ? scrubbed : List.of();

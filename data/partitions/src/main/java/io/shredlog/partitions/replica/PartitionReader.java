@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Env;
 import io.shredlog.env.Workers;
+import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
@@ -50,7 +51,19 @@ public final class PartitionReader {
     int storedIn = Math.max(generation, applied.state().generationAt(offset));
     Assignments assignments = machine.assignments();
     return inFiles(applied, generation, offset, endOffset, maxBytes, workers)
-        .thenApply(page -> assignments.applyTo(page, storedIn));
+        .thenApply(
+            page -> storedIn == 0 ? afterEarlierScrubs(page) : assignments.applyTo(page, storedIn));
+  }
+
+  private StoredPage afterEarlierScrubs(StoredPage page) {
+    if (partition.state().policies().size() < 2) {
+      return page;
+    }
+    return new StoredPage(
+        page.batches().stream()
+            .map(batch -> BatchScrubber.afterEarlierScrubs(partition, host.keys, batch))
+            .toList(),
+        page.endOffset());
   }
 
   private CompletableFuture<StoredPage> inFiles(

@@ -216,7 +216,11 @@ public final class Replicas {
     public CompletableFuture<Void> delete() {
       open.remove(key, partition);
       upkeep.cancel();
-      return replica().loop().run(partition::close).thenCompose(_ -> replica().delete());
+      return replica()
+          .loop()
+          .run(partition::close)
+          .thenRunAsync(() -> partition.history().awaitWriters(), node.env().threads().disk())
+          .thenCompose(_ -> replica().delete());
     }
 
     @Override

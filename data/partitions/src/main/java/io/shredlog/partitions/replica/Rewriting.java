@@ -103,7 +103,8 @@ final class Rewriting {
 
   static Entry withBatch(Entry entry, StoredBatch batch) {
     EventsEntry events = EventsEntry.in(entry);
-    if (batch.baseOffset() < events.baseOffset() || batch.endOffset() > events.endOffset()) {
+    if (batch.bytes().hasRemaining()
+        && (batch.baseOffset() < events.baseOffset() || batch.endOffset() > events.endOffset())) {
       throw new IllegalArgumentException("a rewritten batch must cover the same offsets");
     }
     return new Entry(entry.term(), entry.index(), entry.kind(), events.with(batch));

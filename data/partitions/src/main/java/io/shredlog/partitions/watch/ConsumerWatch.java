@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ public final class ConsumerWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration ALARM_LASTS = Duration.ofSeconds(4);
   private static final int SHARE_EVERY_ROUNDS = 3;
+
+  /** A node with more positions than this saves and shares them less often. */
+  private static final int POSITIONS_A_ROUND = 5000;
+
+  /** Outside a migration, positions that have not changed are shared only this much less often. */
+  private static final int RESHARE_ONE_IN = 20;
 
   // Looking behind stalled consumers reads this much in a round at most.
   private static final int LOOKS_PER_ROUND = 8;
@@ -81,6 +88,11 @@ public final class ConsumerWatch {
   private final FetchPath fetches;
   private final Loop loop;
   private final DeliveryCheck deliveries;
+  private final RestartCheck restarts;
+  private final SavedPositions saved;
+  private Map<String, Map<String, Long>> remembered = Map.of();
+  private long rememberInRound;
+  private long remembrances;
   private final Map<PartitionId, Heard> fromLeaders = new ConcurrentHashMap<>();
   private Map<Key, Standstill> standstills = new LinkedHashMap<>();
   private CompletableFuture<?> looks = Futures.done();
@@ -91,6 +103,8 @@ public final class ConsumerWatch {
     this.replicas = replicas;
     this.fetches = fetches;
     deliveries = new DeliveryCheck(node.alarms());
+    restarts = new RestartCheck(node);
+    saved = new SavedPositions(node.env());
     loop = node.env().threads().sharedLoop();
   }
 
@@ -131,11 +145,56 @@ public final class ConsumerWatch {
       }
     }
     standstills = standing;
+    if (round >= rememberInRound) {
+      remember();
+    }
     fromLeaders.keySet().removeIf(partition -> replicas.find(partition) == null);
     if (looks.isDone()) {
       due.sort(Comparator.comparingLong(look -> look.standstill().lookedInRound));
       looks = Futures.all(due.stream().limit(LOOKS_PER_ROUND).map(this::look).toList());
     }
+  }
+
+  /**
+   * Keeps every stream's positions through a restart or a change of leader, for {@code consumer
+   * lag} too.
+   */
+  private void remember() {
+    Image image = node.metadata().image();
+    var all = new TreeMap<String, Map<String, Long>>();
+    int count = 0;
+    boolean again = ++remembrances % RESHARE_ONE_IN == 0;
+    for (LocalPartition partition : replicas.all()) {
+      saved
+          .claim(partition)
+          .forEach((name, at) -> fetches.audience(partition).of(name).standAtUnlessKnown(at));
+      var known = new TreeMap<String, Long>();
+      for (ConsumerProgress progress : fetches.audience(partition).all()) {
+        ConsumerInfo consumer =
+            image.get(
+                ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
+        if (consumer != null && partition.leads()) {
+          restarts.check(partition.id(), consumer, progress);
+        }
+        if (consumer != null && progress.position() >= 0) {
+          known.put(consumer.name(), progress.standing());
+        }
+      }
+      if (known.isEmpty()) {
+        continue;
+      }
+      String key = SavedPositions.keyOf(partition);
+      all.put(key, known);
+      count += known.size();
+      if (partition.leads()
+          && !partition.state().migrating()
+          && (again || !known.equals(remembered.get(key)))) {
+        share(partition, Map.of());
+      }
+    }
+    saved.save(all);
+    remembered = all;
+    rememberInRound = round + Math.max(SHARE_EVERY_ROUNDS, count / POSITIONS_A_ROUND);
   }
 
   private CompletableFuture<Void> look(Look look) {
@@ -149,7 +208,7 @@ public final class ConsumerWatch {
     Map<String, Long> latest = partition.latestByType();
     long end = partition.state().endOffset();
     for (ConsumerProgress progress : fetches.audience(partition).all()) {
-      long position = progress.position();
+      long position = progress.standing();
       ConsumerInfo consumer =
           image.get(
               ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
@@ -220,7 +279,7 @@ public final class ConsumerWatch {
     fetches
         .audience(partition)
         .all()
-        .forEach(one -> byConsumer.put(one.consumer(), one.position()));
+        .forEach(one -> byConsumer.put(one.consumer(), one.standing()));
     Map<String, Long> stood = new LinkedHashMap<>();
     long now = node.env().clock().nanos();
     standing.forEach((key, one) -> stood.put(key.consumer(), now - one.sinceNanos));

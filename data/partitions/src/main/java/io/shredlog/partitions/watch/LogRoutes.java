@@ -3,6 +3,7 @@ package io.shredlog.partitions.watch;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations that look at partitions and their consumers. */
@@ -54,8 +55,16 @@ public final class LogRoutes {
 
   /**
    * Consumers by name, and the numbers of the partitions that are left out for want of a leader.
+   *
+   * @param unseen the known consumers that have no position, so that nothing says how far behind
+   *     they are
    */
-  public record Lags(List<Lag> consumers, List<Integer> unreachable) {}
+  public record Lags(List<Lag> consumers, List<Integer> unreachable, List<String> unseen) {
+    /** A node of a release before 0.3.0 names none. */
+    public Lags {
+      unseen = Objects.requireNonNullElse(unseen, List.of());
+    }
+  }
 
   /**
    * One consumer, over the partitions that it has fetched.

@@ -25,8 +25,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,16 @@ public final class StreamStatsHandler {
               + "'. See `shredlog consumer list`.");
     }
     return askAll(stream, new Question(stream.id(), true, consumer))
-        .thenApply(all -> new Lags(all.lags(), unreachable(stream, all)));
+        .thenApply(
+            all -> new Lags(all.lags(), unreachable(stream, all), unseen(stream, consumer, all)));
+  }
+
+  private List<String> unseen(StreamInfo stream, @Nullable String wanted, Answer all) {
+    Set<String> seen = all.lags().stream().map(Lag::consumer).collect(Collectors.toSet());
+    return ConsumerInfo.of(node.metadata().image(), stream).stream()
+        .map(ConsumerInfo::name)
+        .filter(name -> !seen.contains(name) && (wanted == null || wanted.equals(name)))
+        .toList();
   }
 
   private @Nullable ConsumerInfo consumer(String streamId, String name) {
@@ -155,7 +166,7 @@ public final class StreamStatsHandler {
         ConsumerInfo consumer = consumer(question.streamId(), progress.consumer());
         if (consumer != null
             && (question.consumer() == null || consumer.name().equals(question.consumer()))) {
-          long position = led.contains(partition) ? progress.position() : -1;
+          long position = led.contains(partition) ? progress.standing() : -1;
           long behind = position < 0 ? 0 : Math.max(0, partition.state().endOffset() - position);
           readings.add(new Reading(partition, consumer, progress.delivered(), position, behind));
         }

@@ -85,9 +85,11 @@ final class StreamComparison {
     SealCheck.Flaw flaw = check.flaw();
     // An erasure since the sealing takes from the old stream all that the old policy gave that
     // person.
+    // And a replica may have been sent its plaintext as an earlier version of the policy scrubbed
+    // it.
     EventBatch sealedEarlier =
-        flaw == SealCheck.Flaw.CHANGED && extent.generation() > 1
-            ? check.unlessErasedSince()
+        flaw == SealCheck.Flaw.CHANGED && (extent.generation() > 1 || isAmended())
+            ? check.unlessErasedSince(extent.generation() == 1)
             : null;
     if (sealedEarlier != null) {
       check.expect(old.planInstead(sealedEarlier), 0);
@@ -108,6 +110,10 @@ final class StreamComparison {
     return old.type().equals(fresh.type())
         || extent.generation() > 1
         || fresh.type().equals(Policy.UNKNOWN_TYPE);
+  }
+
+  private boolean isAmended() {
+    return extent.partition().state().versionsOf(extent.generation()).size() > 1;
   }
 
   private void takeSame(long offset) {

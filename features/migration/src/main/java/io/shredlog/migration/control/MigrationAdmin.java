@@ -166,6 +166,11 @@ public final class MigrationAdmin {
               }
               // A survey from before the backfill's end vouches for nothing.
               Steps.after(survey.rows(), survey.stream(), Stage.VERIFIED);
+              if (survey.migration().auditable() && !survey.isVerified()) {
+                throw Refusal.conflict(
+                    "A partition of stream '%s' has gone back, and is sealing its history again. Run `shredlog migrate backfill %<s` to wait for it."
+                        .formatted(name));
+              }
               return survey;
             });
   }

@@ -13,6 +13,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
+import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
 import java.time.Duration;
 import java.util.HashMap;
@@ -180,6 +181,7 @@ public final class MigrationCoordinator {
               tx.delete(Migration.TABLE, streamId);
               tx.delete(OrderedPolicy.TABLE, streamId);
               tx.delete(ScrubFloor.TABLE, streamId);
+              tx.delete(ScrubReach.TABLE, streamId);
               tx.delete(MisplacedValues.TABLE, streamId);
             });
   }

@@ -58,6 +58,13 @@ record MigrationState(
         .toList();
   }
 
+  /**
+   * Whether every partition that answered has all its history verified. A recovery can undo that.
+   */
+  boolean isVerified() {
+    return !any(p -> !isCurrent(p) || p.rangesUnverified() > 0);
+  }
+
   /** Whether the stage that is under way has all that it needs. */
   boolean isStageComplete() {
     return migration.stage().underWay()
@@ -105,7 +112,9 @@ record MigrationState(
       return State.PAUSED;
     }
     boolean moving = stage == Stage.MOVING && !Steps.unmoved(rows, stream).isEmpty();
-    return stage.underWay() || moving ? State.RUNNING : State.DONE;
+    return stage.underWay() || moving || (!stage.isBefore(Stage.VERIFIED) && !isVerified())
+        ? State.RUNNING
+        : State.DONE;
   }
 
   /** What only an operator can clear. */
@@ -114,7 +123,7 @@ record MigrationState(
     if (migration.auditable() && !mismatches().isEmpty()) {
       obstacles.add(mismatchMessage());
     }
-    if (migration.stage() == Stage.BACKFILLING && findingEvents(false) > 0) {
+    if (findingEvents(false) > 0) {
       List<String> missing =
           findings().stream().flatMap(FindingGroup::missingSchemas).distinct().toList();
       obstacles.add(
@@ -156,14 +165,16 @@ record MigrationState(
       pending.add("No leader answers for partition " + Steps.some(silent) + ".");
     }
     int version = OrderedPolicy.versionOf(rows, stream);
+    if (!migration.stage().isBefore(Stage.BACKFILLING)) {
+      addUnverified(pending);
+    }
     switch (migration.stage()) {
       case ATTACHING ->
           add(pending, count(p -> p.policyVersion() < version), "partitions to attach the policy");
       case MARKING -> add(pending, count(p -> p.round() < 0), "partitions to commit their marker");
-      case BACKFILLING -> addUnverified(pending);
+      case ATTACHED, MARKED, BACKFILLING, VERIFIED, RETIRED -> {}
       case MOVING -> add(pending, Steps.unmoved(rows, stream).size(), "consumers to be cut over");
       case CHECKING -> {
-        addUnverified(pending);
         add(
             pending,
             sum(PartitionProgress::rangesUnconfirmed),
@@ -175,7 +186,6 @@ record MigrationState(
               .filter(copy -> copy.kind().equals(PlaintextCopy.DISK))
               .forEach(
                   copy -> pending.add("Waiting for the deletion of " + copy.description() + "."));
-      case ATTACHED, MARKED, VERIFIED, RETIRED -> {}
     }
     return pending;
   }

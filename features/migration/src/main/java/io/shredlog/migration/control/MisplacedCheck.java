@@ -5,10 +5,8 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
-import io.shredlog.cluster.placement.Placements;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
 import io.shredlog.migration.audit.MisplacedSearch;
@@ -60,12 +58,6 @@ public final class MisplacedCheck {
       StreamInfo stream = ordered.amended() ? StreamInfo.withId(image, ordered.streamId()) : null;
       if (stream != null) {
         consider(image, stream, ordered.policy().version());
-      }
-    }
-    for (PlaintextCopy copy : MisplacedValues.listed(image)) {
-      String id = copy.streamId();
-      if (id != null && isOffEveryDisk(image, id)) {
-        occupy(id, () -> node.metadata().update(tx -> MisplacedValues.unlist(tx, id)));
       }
     }
   }
@@ -136,10 +128,6 @@ public final class MisplacedCheck {
     } else if (MisplacedValues.copyOf(tx, stream.id()) == null) {
       MisplacedValues.list(tx, stream);
     }
-  }
-
-  private static boolean isOffEveryDisk(Rows rows, String streamId) {
-    return StreamInfo.withId(rows, streamId) == null && !Placements.isOnAnyDisk(rows, streamId);
   }
 
   /** A failure is tried again at the next tick. */

@@ -18,6 +18,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
+import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.sealing.Policy;
@@ -234,7 +235,12 @@ final class Steps {
           "This amendment would leave sealed events where an erasure can't reach them: %s. Run `shredlog migrate run %s --policy FILE` with it instead, which seals every event afresh."
               .formatted(effect.reattribution(), stream.name()));
     }
-    OrderedPolicy next = last.amendedTo(amended.text(), stream.migrating(), quarantined);
+    OrderedPolicy next =
+        last.amendedTo(
+            amended.text(),
+            stream.migrating(),
+            quarantined,
+            stream.oldestGeneration() == 0 ? ScrubReach.of(tx, stream.id()) : 0);
     order(stream.amended(amended.text()), next);
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {

@@ -120,7 +120,9 @@ final class PartitionSearch {
         next = events.offset(event);
         return;
       }
-      unattributed += unclear.get(event) ? 1 : 0;
+
+      boolean quarantined = plan.names(event, rules.quarantineKey()) && !names(event);
+      unattributed += unclear.get(event) || quarantined ? 1 : 0;
       if (names(event) && !unclear.get(event)) {
         if (!isMasked) {
           maskEveryoneElse();

@@ -92,6 +92,11 @@ public record BackfillState(
     return marker() - start() - files().mapToLong(file -> file.to() - file.from()).sum();
   }
 
+  /** Whether every range has been sealed, and has the auditor's verdict. */
+  public boolean isSettled() {
+    return ranges.stream().allMatch(range -> range.file() != null && !range.awaitsAudit());
+  }
+
   /** Every mismatch that stands. */
   public List<Mismatch> mismatches() {
     return ranges.stream().flatMap(range -> range.mismatches().stream()).toList();

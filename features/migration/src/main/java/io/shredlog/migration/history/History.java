@@ -3,11 +3,13 @@ package io.shredlog.migration.history;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Codec;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Workers;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
@@ -161,7 +163,25 @@ public final class History implements PartitionHistory {
   @Override
   public CompletableFuture<StoredPage> read(
       int generation, long offset, int maxBytes, Workers workers) {
-    return workers.submit(() -> page(generation, offset, maxBytes));
+    return workers
+        .submit(() -> page(generation, offset, maxBytes))
+        .exceptionallyCompose(
+            error -> {
+              RangeRef file = fileAt(generation, offset);
+              if (file == null || !(Futures.cause(error) instanceof Refusal)) {
+                return CompletableFuture.failedFuture(error);
+              }
+              // The caller decodes the page, which is no work for a thread of the network.
+              return PeerPages.read(node.env(), this, file, offset, maxBytes)
+                  .thenApplyAsync(page -> page, node.env().threads().bulk());
+            });
+  }
+
+  private @Nullable RangeRef fileAt(int generation, long offset) {
+    BackfillState build = build(generation);
+    return build == null || offset < build.start() || offset >= build.marker()
+        ? null
+        : build.ranges().get(build.indexOf(offset)).file();
   }
 
   private StoredPage page(int generation, long offset, int maxBytes) {
@@ -201,12 +221,14 @@ public final class History implements PartitionHistory {
   }
 
   @Override
+  public int orderedVersion() {
+    OrderedPolicy ordered = OrderedPolicy.find(node.metadata().image(), streamId());
+    return ordered == null ? 0 : ordered.policy().version();
+  }
+
+  @Override
   public int sealedBy(int generation, long offset) {
-    BackfillState build = build(generation);
-    RangeRef file =
-        build == null || offset < build.start() || offset >= build.marker()
-            ? null
-            : build.ranges().get(build.indexOf(offset)).file();
+    RangeRef file = fileAt(generation, offset);
     return file == null ? 0 : file.policyVersion();
   }
 
@@ -238,6 +260,11 @@ public final class History implements PartitionHistory {
   public synchronized void close() {
     closed = true;
     rangeFiles().close();
+  }
+
+  @Override
+  public void awaitWriters() {
+    rangeFiles().gate().drain();
   }
 
   void raiseMissing(Refusal why) {

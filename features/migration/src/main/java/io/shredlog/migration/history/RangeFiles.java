@@ -49,7 +49,7 @@ public final class RangeFiles {
   /** The files that are here but damaged. Each stays until a sound copy replaces it. */
   private final Set<String> damaged = new HashSet<>();
 
-  private volatile boolean closed;
+  private final FolderGate gate = new FolderGate();
 
   /** {@code onLoss} is told the name of each file that turns out damaged or missing. */
   public RangeFiles(Env env, String folder, Consumer<String> onLoss) {
@@ -76,15 +76,20 @@ public final class RangeFiles {
    * behind goes in the next sweep.
    */
   public TemporaryFile draft(long leastBytes) {
-    if (closed) {
-      throw Refusal.unavailable("The replica is closing. Try another.");
-    }
+
     requireRoom(disk, folder, leastBytes);
-    return new TemporaryFile(disk, path(draftPrefix + drafts.incrementAndGet() + ".tmp"));
+    return gate.get(
+        () -> new TemporaryFile(disk, gate, path(draftPrefix + drafts.incrementAndGet() + ".tmp")));
   }
 
   /** Checks that a draft is the file named, and durably gives it that name. */
   public void install(TemporaryFile draft, RangeRef ref) {
+    if (!gate.runIfOpen(() -> name(draft, ref))) {
+      throw FolderGate.closing();
+    }
+  }
+
+  private void name(TemporaryFile draft, RangeRef ref) {
     draft.sync();
     try (RangeFile file = RangeFile.open(disk, draft.path(), ref)) {
       file.checkAll();
@@ -145,7 +150,11 @@ public final class RangeFiles {
   }
 
   /** Learns which files are here, and deletes dead drafts and the files that nobody needs. */
-  synchronized void sweep(Predicate<RangeRef.Name> unneeded) {
+  void sweep(Predicate<RangeRef.Name> unneeded) {
+    gate.runIfOpen(() -> sweepNow(unneeded));
+  }
+
+  private synchronized void sweepNow(Predicate<RangeRef.Name> unneeded) {
     List<String> listed = disk.list(folder);
     var present = new HashSet<>(listed);
     if (!listed.isEmpty() && readBackAt.isEmpty()) {
@@ -185,8 +194,13 @@ public final class RangeFiles {
     }
   }
 
+  /** What every change of a file in the replica's folder must pass. */
+  public FolderGate gate() {
+    return gate;
+  }
+
   void close() {
-    closed = true;
+    gate.close();
   }
 
   private <T> T reading(RangeRef ref, Function<RangeFile, T> read) {
@@ -205,7 +219,7 @@ public final class RangeFiles {
   }
 
   private void lose(String fileName) {
-    if (readBackAt.remove(fileName) != null && !closed) {
+    if (readBackAt.remove(fileName) != null && !gate.isClosed()) {
       onLoss.accept(fileName);
     }
   }

@@ -42,6 +42,7 @@ public final class RangeTransfer {
     this.downloads = new Downloads(env, histories, syncs);
     this.loop = loop;
     this.histories = histories;
+    PeerPages.serve(env, histories);
     env.rpc().serve(OFFER, (from, offer) -> loop.compose(() -> accept(from, offer)));
   }
 

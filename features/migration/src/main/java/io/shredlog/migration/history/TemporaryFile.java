@@ -8,13 +8,15 @@ import java.nio.ByteBuffer;
 /** A temporary file that is being appended to. Closing deletes it, unless it was kept. */
 public final class TemporaryFile implements AutoCloseable {
   private final Disk disk;
+  private final FolderGate gate;
   private final String path;
   private final DiskFile file;
   private long size;
   private long synced;
   private boolean closed;
 
-  TemporaryFile(Disk disk, String path) {
+  TemporaryFile(Disk disk, FolderGate gate, String path) {
+    this.gate = gate;
     this.disk = disk;
     this.path = path;
     this.file = disk.create(path);
@@ -59,7 +61,7 @@ public final class TemporaryFile implements AutoCloseable {
     if (!closed) {
       closed = true;
       file.close();
-      disk.delete(path);
+      gate.runIfOpen(() -> disk.delete(path));
     }
   }
 }

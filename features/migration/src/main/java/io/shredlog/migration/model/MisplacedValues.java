@@ -5,7 +5,6 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,6 @@ public record MisplacedValues(int searchedVersion) {
   /** The stream's copy, if it is listed. */
   public static @Nullable PlaintextCopy copyOf(Rows rows, String streamId) {
     return rows.get(PlaintextCopy.TABLE, ID_PREFIX + streamId);
-  }
-
-  /** Every such copy. */
-  public static List<PlaintextCopy> listed(Rows rows) {
-    return rows.withPrefix(PlaintextCopy.TABLE, ID_PREFIX);
   }
 
   /** Lists the copy afresh. A write-off covered only the values that were misplaced then. */

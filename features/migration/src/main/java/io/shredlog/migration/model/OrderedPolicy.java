@@ -78,8 +78,11 @@ public record OrderedPolicy(
   }
 
   /** With the next version of its policy. */
-  public OrderedPolicy amendedTo(String text, boolean migrating, boolean hasQuarantined) {
-    var next = new AttachedPolicy(policy.generation(), policy.version() + 1, text);
+  public OrderedPolicy amendedTo(
+      String text, boolean migrating, boolean hasQuarantined, long scrubbedThrough) {
+    var next =
+        new AttachedPolicy(policy.generation(), policy.version() + 1, text)
+            .afterScrubs(scrubbedThrough);
     return new OrderedPolicy(
         streamId, next, beganWith, earlier, migrating ? null : migratedWith(), hasQuarantined);
   }

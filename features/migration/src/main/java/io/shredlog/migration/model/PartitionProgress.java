@@ -41,4 +41,10 @@ public record PartitionProgress(
     return new PartitionProgress(
         policyVersion, -1, eventsTotal, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
   }
+
+  /** The progress of a partition that was added in that generation. */
+  public static PartitionProgress withoutHistory(int policyVersion, int round) {
+    return new PartitionProgress(
+        policyVersion, round, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), List.of());
+  }
 }

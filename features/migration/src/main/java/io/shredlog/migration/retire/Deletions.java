@@ -4,6 +4,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.placement.Placements;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.migration.history.Histories;
@@ -11,14 +12,21 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.scrub.PeopleFilter;
+import io.shredlog.partitions.Partition;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Strikes this disk from the list of copies once a retired stream is durably gone from it. */
+/**
+ * Strikes this disk from the list of copies once a retired stream is durably gone from it, and
+ * lists it again if that comes back.
+ */
 public final class Deletions {
   private static final Duration TICK = Duration.ofMillis(50);
+
+  private static final Duration RETURN_PERIOD = Duration.ofMillis(500);
 
   private final NodeContext node;
   private final Loop loop;
@@ -33,6 +41,28 @@ public final class Deletions {
 
   public void start() {
     loop.every(TICK, this::tick);
+    loop.every(RETURN_PERIOD, this::listReturned);
+  }
+
+  /** A disk that is restored from an image can have a retired stream again. */
+  private void listReturned() {
+    Image image = node.metadata().image();
+    for (History history :
+        image.sizeOf(Migration.TABLE) == 0 ? List.<History>of() : histories.all()) {
+      Partition partition = history.partition();
+      String id = history.streamId();
+      StreamInfo stream = image.get(StreamInfo.TABLE, partition.id().stream());
+      if (stream != null
+          && stream.id().equals(id)
+          && partition.state().oldestGeneration() < stream.oldestGeneration()
+          && image.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(id, node.diskId())) == null
+          && !partition.files().holdsNoEvents()
+          && busy.add(id)) {
+        node.metadata()
+            .update(tx -> Placements.listRetired(tx, stream, node.self(), node.diskId()))
+            .whenCompleteAsync((_, _) -> busy.remove(id), loop);
+      }
+    }
   }
 
   private void tick() {

@@ -10,6 +10,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.PartitionProgress;
 import io.shredlog.migration.retire.LocalCopy;
 import java.time.Duration;
 import java.util.HashSet;
@@ -17,12 +18,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Says that this disk is clean of everyone erased so far while it has no event of a plaintext
- * stream, and takes that back when one arrives. Each disk speaks for itself, because one may hold
- * an event that was never committed. From the markers on, the {@link Scrubber} does this.
+ * Says that this disk is clean of everyone erased so far while neither it nor its leaders have any
+ * event of a plaintext stream, and takes that back when one arrives. Each disk speaks for itself,
+ * because one may hold an event that was never committed. From the markers on, the {@link Scrubber}
+ * does this.
  */
 public final class EmptyCopies {
   private static final Duration TICK = Duration.ofMillis(250);
+
+  private static final Duration PER_TRY = Duration.ofSeconds(1);
 
   private final NodeContext node;
   private final Loop loop;
@@ -60,9 +64,34 @@ public final class EmptyCopies {
       node.env()
           .threads()
           .disk()
-          .compose(() -> empty && !copy.coversDisk() ? Futures.done() : report(copy, position))
+          .compose(
+              () ->
+                  !empty
+                      ? report(copy, 0)
+                      : copy.coversDisk() ? claim(copy, position) : Futures.done())
           .whenCompleteAsync((_, _) -> busy.remove(copy.stream().id()), loop);
     }
+  }
+
+  /** A replica that is only behind, or is new, is about to be sent what its leader has. */
+  private CompletableFuture<Void> claim(LocalCopy copy, long position) {
+    return Futures.all(
+            copy.replicas().stream()
+                .map(
+                    replica ->
+                        node.leaders()
+                            .call(
+                                replica.group(),
+                                PartitionProgress.ASK,
+                                new PartitionProgress.Query(replica.group(), 1),
+                                PER_TRY,
+                                PER_TRY))
+                .toList())
+        .thenCompose(
+            leaders ->
+                leaders.stream().allMatch(leader -> leader.eventsTotal() == 0)
+                    ? report(copy, position)
+                    : Futures.done());
   }
 
   private CompletableFuture<Void> report(LocalCopy copy, long position) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -11,6 +12,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
+import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -66,10 +68,31 @@ final class ScrubPass {
     return threads
         .bulk()
         .submit(() -> copy.replicas().stream().flatMap(this::dirtyFiles).toList())
-        .thenCompose(files -> Repeat.forEach(threads.bulk(), threads.cores(), files, this::scrub))
+        .thenCompose(
+            files ->
+                (files.isEmpty() ? Futures.done() : announce())
+                    .thenCompose(
+                        _ -> Repeat.forEach(threads.bulk(), threads.cores(), files, this::scrub)))
         .thenRunAsync(this::stamp, threads.bulk())
         .thenComposeAsync(_ -> clean ? report() : Futures.done(), threads.bulk())
         .thenApply(_ -> clean);
+  }
+
+  private CompletableFuture<Void> announce() {
+    String id = copy.stream().id();
+    Metadata metadata = copy.node().metadata();
+    if (ScrubReach.of(metadata.image(), id) >= position) {
+      return Futures.done();
+    }
+    return metadata.update(
+        tx -> {
+          if (OrderedPolicy.versionOf(tx, copy.stream()) != policyVersion) {
+            throw behind();
+          }
+          if (ScrubReach.of(tx, id) < position) {
+            tx.put(ScrubReach.TABLE, id, new ScrubReach(position));
+          }
+        });
   }
 
   /** A replica that is behind does not keep the others from being scrubbed. */

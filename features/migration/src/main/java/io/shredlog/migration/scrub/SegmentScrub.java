@@ -6,6 +6,8 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.history.FolderGate;
+import io.shredlog.migration.history.History;
 import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.ScrubStamp;
@@ -46,6 +48,7 @@ final class SegmentScrub {
   private final BooleanSupplier yielding;
   private final Keys keys;
   private final Disk disk;
+  private final FolderGate gate;
   private final Workers bulk;
 
   SegmentScrub(
@@ -59,6 +62,7 @@ final class SegmentScrub {
     this.bulk = node.env().threads().bulk();
     this.quarantines = new Quarantines(node.metadata(), keys);
     this.partition = file.partition();
+    this.gate = ((History) partition.history()).rangeFiles().gate();
     this.group = partition.replica().id();
     this.policyVersion = file.policy().version();
     this.rules = partition.rules(file.policy());
@@ -98,7 +102,7 @@ final class SegmentScrub {
               if (!clean) {
                 return rewrite(new Reading(largestEventBytes));
               }
-              reading.filter.write(disk, group, segment, policyVersion);
+              save(reading.filter, segment);
               return CompletableFuture.completedFuture(Result.NEEDS_STAMP);
             },
             bulk);
@@ -112,7 +116,7 @@ final class SegmentScrub {
             _ -> {
               partition.files().segmentsBelow(partition.state().marker(1)).stream()
                   .filter(this::isRewritten)
-                  .forEach(file -> reading.filter.write(disk, group, file, policyVersion));
+                  .forEach(file -> save(reading.filter, file));
               return Result.REWRITTEN;
             },
             bulk)
@@ -135,6 +139,10 @@ final class SegmentScrub {
         && file.stamp().covers(stamp);
   }
 
+  private void save(PeopleFilter filter, Partition.Segment file) {
+    gate.runIfOpen(() -> filter.write(disk, group, file, policyVersion));
+  }
+
   private void requireWanted() {
     if (yielding.getAsBoolean()) {
       throw Refusal.unavailable("The scrub gives way.");
@@ -155,7 +163,9 @@ final class SegmentScrub {
     private final BatchScrubber scrubber;
 
     Reading(int largestEventBytes) {
-      scrubber = new BatchScrubber(keys, largestEventBytes, people -> filter.add(people, position));
+      scrubber =
+          new BatchScrubber(keys, largestEventBytes, people -> filter.add(people, position))
+              .through(position);
     }
 
     boolean metUnattributed() {
@@ -164,7 +174,11 @@ final class SegmentScrub {
 
     CompletableFuture<List<StoredBatch>> scrub(List<StoredBatch> page) {
       requireWanted();
-      List<StoredBatch> result = page.stream().map(batch -> scrubber.scrub(noting, batch)).toList();
+      List<StoredBatch> result =
+          page.stream()
+              .map(batch -> BatchScrubber.afterEarlierScrubs(partition, keys, batch))
+              .map(batch -> scrubber.scrub(noting, batch, partition.state().startOffset()))
+              .toList();
       if (scrubber.metNobodysEvent()) {
         filter.noteNobodysEvent();
       }

@@ -15,7 +15,6 @@ import io.shredlog.migration.history.MigrationRecord;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.model.Migration;
-import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -97,11 +96,11 @@ public final class Reconciler {
   private @Nullable CompletableFuture<?> nextChange(History history, Rows rows) {
     Partition partition = history.partition();
     PartitionState state = partition.state();
-    OrderedPolicy ordered = OrderedPolicy.find(rows, history.streamId());
-    if (ordered != null && TaskDispatcher.policyVersion(state) < ordered.policy().version()) {
-      return partition.commands().attachPolicy(ordered.policy());
+    PartitionState.AttachedPolicy policy = CatchUp.policyOf(history, rows);
+    if (policy != null && TaskDispatcher.policyVersion(state) < policy.version()) {
+      return partition.commands().attachPolicy(policy);
     }
-    Migration migration = Migration.find(rows, history.streamId());
+    Migration migration = CatchUp.migrationOf(history, rows);
     if (migration == null || migration.stage().isBefore(Stage.MARKING)) {
       return null;
     }
@@ -109,9 +108,7 @@ public final class Reconciler {
     if (state.oldestGeneration() >= generation) {
       return null;
     }
-    if (!migration.stage().isBefore(Stage.DELETING)) {
-      return partition.commands().retireBefore(generation);
-    }
+
     if (state.generation() < generation) {
       return partition.commands().startSealing(generation);
     }
@@ -130,7 +127,12 @@ public final class Reconciler {
               MigrationRecord.FORMAT.encode(
                   new MigrationRecord.NewRound(generation, orders.round(), discard)));
     }
-    return null;
+    // Whatever the stage, the old stream goes only where this replica has all of the new one.
+    boolean retires =
+        !migration.stage().isBefore(Stage.DELETING)
+            && build.ranges().stream().allMatch(Range::verified)
+            && history.completeness().getAsBoolean();
+    return retires ? partition.commands().retireBefore(generation) : null;
   }
 
   /** Sizes the ranges from the files' sizes alone. No event is read before the backfill. */
@@ -159,7 +161,7 @@ public final class Reconciler {
   }
 
   private void raiseAlarms(History history) {
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     BackfillState build = migration == null ? null : history.build(migration.generation());
     if (build == null || !history.partition().replica().status().leading()) {
       return;

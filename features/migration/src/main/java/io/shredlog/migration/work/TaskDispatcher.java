@@ -77,7 +77,7 @@ public final class TaskDispatcher {
 
   private Task.Offer claim(NodeId worker, Task.Claim claim) {
     History history = led(claim.group());
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     BackfillState build = migration == null ? null : history.build(migration.generation());
     Membership members = history.partition().replica().status().membership();
     if (migration == null
@@ -141,7 +141,7 @@ public final class TaskDispatcher {
   }
 
   private void admit(History history, MigrationRecord.Sealed sealed) {
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     if (migration == null || !migration.backfilling()) {
       throw Refusal.conflict("The backfill has stopped.");
     }
@@ -156,6 +156,10 @@ public final class TaskDispatcher {
     PartitionState state = history.partition().state();
     int policyVersion = policyVersion(state);
     BackfillState build = history.build(query.generation());
+    Migration ordered = Migration.find(node.metadata().image(), history.streamId());
+    if (build == null && ordered != null && state.oldestGeneration() >= query.generation()) {
+      return PartitionProgress.withoutHistory(policyVersion, ordered.orders().round());
+    }
     if (build == null) {
       return PartitionProgress.unplanned(policyVersion, state.endOffset() - state.startOffset());
     }
@@ -169,7 +173,7 @@ public final class TaskDispatcher {
       verified += range.verified() ? events : 0;
     }
     TaskClaims taskClaims = taskClaims(history, build);
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     if (migration != null) {
       taskClaims.observe(migration, now());
       taskClaims.prove(() -> runner.proveKeys(history, build));

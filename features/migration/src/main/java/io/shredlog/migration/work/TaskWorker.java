@@ -42,6 +42,7 @@ public final class TaskWorker {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration RENEWAL_PERIOD = TaskClaims.CLAIM_LASTS.dividedBy(4);
   private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STRAGGLER_PERIOD = Duration.ofSeconds(2);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(5);
   private static final Duration REST = Duration.ofSeconds(1);
 
@@ -117,6 +118,7 @@ public final class TaskWorker {
   private final Map<String, RateLimit> limits = new HashMap<>();
   private final Map<Task.Kind, LongSummaryStatistics> taskMillis = new EnumMap<>(Task.Kind.class);
   private boolean allChecking;
+  private boolean catchingUp;
   private int busy;
   private int tasksInHand;
   private int sealedElsewhere;
@@ -137,6 +139,7 @@ public final class TaskWorker {
     node.metadata().watch(loop, _ -> review());
     loop.every(TICK, this::pace);
     loop.every(TICK, this::review);
+    loop.every(STRAGGLER_PERIOD, this::lookForStragglers);
     loop.every(REPORT_PERIOD, this::report);
     loop.every(RENEWAL_PERIOD, () -> assignments.values().forEach(this::renew));
   }
@@ -183,11 +186,11 @@ public final class TaskWorker {
     assignments
         .values()
         .removeIf(
-            assignment -> assignment.history.isClosed() || !isActive(image, assignment.streamId));
-    if (image.all(Migration.TABLE).stream().anyMatch(Migration::auditable)) {
+            assignment -> assignment.history.isClosed() || !isActive(image, assignment.history));
+    if (catchingUp || image.all(Migration.TABLE).stream().anyMatch(Migration::auditable)) {
       for (History history : histories.all()) {
         String streamId = history.streamId();
-        if (isActive(image, streamId)) {
+        if (isActive(image, history)) {
           assignments.computeIfAbsent(
               history.group(), _ -> new Assignment(history, streamId, now()));
         }
@@ -201,9 +204,10 @@ public final class TaskWorker {
       loop.after(TICK, () -> assignments.values().forEach(Assignment::reorder));
     }
     allChecking =
-        image.all(Migration.TABLE).stream()
-            .filter(Migration::auditable)
-            .allMatch(migration -> migration.stage() == Stage.CHECKING);
+        !catchingUp
+            && image.all(Migration.TABLE).stream()
+                .filter(Migration::auditable)
+                .allMatch(migration -> migration.stage() == Stage.CHECKING);
     if (assignments.isEmpty()) {
       limits.clear();
       runner.rest();
@@ -211,8 +215,21 @@ public final class TaskWorker {
     seekWork();
   }
 
-  private static boolean isActive(Rows rows, String streamId) {
-    Migration migration = Migration.find(rows, streamId);
+  /** It visits every replica, which is too much for each tick. */
+  private void lookForStragglers() {
+    var image = node.metadata().image();
+    catchingUp =
+        image.sizeOf(Migration.TABLE) > 0
+            && histories.all().stream()
+                .anyMatch(
+                    history ->
+                        !Objects.equals(
+                            CatchUp.migrationOf(history, image),
+                            Migration.find(image, history.streamId())));
+  }
+
+  private static boolean isActive(Rows rows, History history) {
+    Migration migration = CatchUp.migrationOf(history, rows);
     return migration != null && migration.auditable() && Releases.allows(rows, Release.V0_2);
   }
 

@@ -1,9 +1,11 @@
 package io.shredlog.migration.history;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.Env;
+import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimWorld;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -54,5 +56,22 @@ class RangeFilesTest {
     rangeFiles.sweep(_ -> true);
 
     assertEquals(List.of(), lost);
+  }
+
+  @Test
+  void nothingIsNamedOrMadeOnceTheReplicaIsToBeDeleted() {
+    Env env = new SimWorld(1).machine(1).boot();
+    var rangeFiles = new RangeFiles(env, "replica/ranges", lost::add);
+    TemporaryFile draft = rangeFiles.draft(0);
+    RangeRef file =
+        new RangeWriter(draft, RangeFile.TEMPLATED)
+            .finish(BackfillState.of(new MigrationRecord.Planned(1, 0, List.of(0L, 5L))), 0, 1);
+    List<String> listed = env.disk().list("replica/ranges");
+
+    rangeFiles.close();
+
+    assertThrows(Refusal.class, () -> rangeFiles.install(draft, file));
+    draft.close();
+    assertEquals(listed, env.disk().list("replica/ranges"));
   }
 }

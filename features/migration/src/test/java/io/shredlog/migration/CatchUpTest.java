@@ -1,0 +1,131 @@
+package io.shredlog.migration;
+
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A partition that is behind the controller's stage, as after a recovery from old disks. Here the
+ * metadata is moved on without it.
+ */
+class CatchUpTest {
+  private final Quayside quayside = new Quayside(121, 1).declare("app", Reads.OPEN);
+  private final List<Event> events = quayside.append(0, Orders.history(0, 600, 50));
+
+  /** As if each policy's migration had been run, and the last had reached the stage. */
+  private void skipTo(Stage stage, String... policies) {
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(
+                tx -> {
+                  StreamInfo stream = StreamInfo.require(tx, STREAM);
+                  OrderedPolicy ordered = OrderedPolicy.first(stream.id(), policies[0]);
+                  stream = stream.migratingTo(policies[0]);
+                  for (int n = 1; n < policies.length; n++) {
+                    ordered = ordered.succeededBy(n + 1, policies[n]);
+                    stream = stream.retired().migratingTo(policies[n]);
+                  }
+                  if (stage == Stage.RETIRED) {
+                    stream = stream.retired();
+                    tx.all(PlaintextCopy.TABLE)
+                        .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+                  }
+                  tx.put(StreamInfo.TABLE, STREAM, stream);
+                  tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
+                  tx.put(
+                      Migration.TABLE,
+                      stream.id(),
+                      Migration.begin(stream.id(), policies.length).at(stage));
+                }));
+  }
+
+  private void withhold(String method) {
+    quayside
+        .world
+        .network()
+        .intercept((_, _, called, _) -> called.equals(method) ? null : Duration.ZERO);
+  }
+
+  @Test
+  void itSealsItsHistoryBeforeItRetiresIt() {
+    quayside.readers(Orders.POLICY).writers();
+
+    skipTo(Stage.RETIRED, Orders.POLICY);
+
+    assertThat(quayside.await(Step.RETIRE).eventsVerified()).isEqualTo(600);
+    assertThat(Orders.without(quayside.read("app", 0, 0))).isEqualTo(Orders.without(events));
+  }
+
+  @Test
+  void itsPlaintextHoldsErasuresUntilItHasTakenEveryMigrationThatItMissed() {
+    quayside.machine(3).kill();
+    withhold("migration.read-file");
+    skipTo(Stage.RETIRED, Orders.POLICY, Orders.STRICTER);
+    quayside.world.runFor(Duration.ofSeconds(2));
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertThat(quayside.erasure("7").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(5));
+    quayside.world.network().heal();
+    quayside.awaitErasure("7", ErasureState.ERASED);
+
+    assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+    assertThat(Orders.without(quayside.read("app", 0, 0)).toString())
+        .contains(Orders.secretOf(8), "city-8-")
+        .doesNotContain(Orders.secretOf(7), "city-7-");
+  }
+
+  @Test
+  void noCutoverIsTakenUntilItIsVerified() {
+    quayside.readers(Orders.POLICY).writers();
+    withhold("migration.read-file");
+    skipTo(Stage.VERIFIED, Orders.POLICY);
+
+    assertThat(quayside.status().state()).isEqualTo(State.RUNNING);
+    assertThat(quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving())).contains("gone back");
+
+    quayside.world.network().heal();
+    quayside.await(Step.BACKFILL);
+    assertThat(Orders.without(quayside.cutover().read("app", 0, 0)))
+        .isEqualTo(Orders.without(events));
+  }
+
+  @Test
+  void itServesNobodyUntilItHasThePolicy() {
+    int leader = quayside.leader(0);
+    var partition = (LocalPartition) quayside.partitions(leader).hosted().getFirst();
+    var metadata = quayside.cluster.context(leader).metadata();
+    var servedWithout = new boolean[1];
+    metadata.watch(
+        quayside.cluster.context(leader).env().threads().sharedLoop(),
+        image ->
+            servedWithout[0] |=
+                image.sizeOf(OrderedPolicy.TABLE) > 0
+                    && partition.state().policy() == null
+                    && partition.serves());
+
+    quayside.readers(Orders.POLICY);
+
+    assertThat(servedWithout).containsExactly(false);
+    assertThat(partition.serves()).isTrue();
+  }
+}
