@@ -29,13 +29,14 @@ final class LeasedKeys {
   private final Clock clock;
   private final int capacity;
   private final LinkedHashMap<KeyId, byte[]> held = new LinkedHashMap<>(16, 0.75f, true);
-  private final Set<KeyId> withheld = new HashSet<>();
+
   private long position = Lending.NO_POSITION;
   private long renewedAtNanos;
 
   // The call in progress, if any, has a batch of its own. These say what has happened since it
   // began.
   private final Set<KeyId> erasedDuringCall = new HashSet<>();
+  private final Set<KeyId> withheldDuringCall = new HashSet<>();
   private boolean callIsTracked;
   private long callPosition;
 
@@ -78,10 +79,12 @@ final class LeasedKeys {
   }
 
   private void withhold(byte @Nullable [] packed) {
-    withheld.clear();
+
     for (var ids = ByteBuffer.wrap(packed == null ? new byte[0] : packed); ids.hasRemaining(); ) {
       KeyId id = KeyId.read(ids);
-      withheld.add(id);
+      if (callIsTracked) {
+        withheldDuringCall.add(id);
+      }
       byte[] dropped = held.remove(id);
       if (dropped != null) {
         Arrays.fill(dropped, (byte) 0);
@@ -114,13 +117,12 @@ final class LeasedKeys {
   synchronized void beginCall(KeyBatch batch, boolean afresh) {
     batch.setKeysWereLost(false);
     erasedDuringCall.clear();
+    withheldDuringCall.clear();
     callIsTracked = true;
     callPosition = position;
     for (int entry = 0; entry < batch.size(); entry++) {
       byte[] key = afresh ? null : held.get(batch.id(entry));
-      if (withheld.contains(batch.id(entry))) {
-        batch.setNotErased(entry);
-      } else if (key == null) {
+      if (key == null) {
         batch.setPending(entry);
       } else if (key.length == 0) {
         batch.setErased(entry, position);
@@ -142,14 +144,20 @@ final class LeasedKeys {
     byte[] firstKeys = reply.firstKeys();
     for (int i = 0; current && i < entries.size(); i++) {
       int entry = entries.get(i);
-      switch (asOfNow(batch.id(entry), OUTCOMES[reply.outcomes()[i]])) {
+      switch (erasedDuringCall.contains(batch.id(entry))
+          ? Outcome.ERASED
+          : OUTCOMES[reply.outcomes()[i]]) {
         case LIVE -> {
           int start = i * KeyBatch.KEY_SIZE;
           batch.setLive(entry, reply.keys(), start);
           if (firstKeys != null && firstKeys[i] != 0) {
             batch.setFirstKey(entry);
           }
-          hold(batch.id(entry), Arrays.copyOfRange(reply.keys(), start, start + KeyBatch.KEY_SIZE));
+          if (!withheldDuringCall.contains(batch.id(entry))) {
+            hold(
+                batch.id(entry),
+                Arrays.copyOfRange(reply.keys(), start, start + KeyBatch.KEY_SIZE));
+          }
         }
         case ERASED -> {
           batch.setErased(entry, reply.position());
@@ -163,20 +171,12 @@ final class LeasedKeys {
     return current;
   }
 
-  /** A renewal may have overtaken the reply. */
-  private Outcome asOfNow(KeyId id, Outcome replied) {
-    if (withheld.contains(id)) {
-      return Outcome.NOT_ERASED;
-    }
-    return erasedDuringCall.contains(id) ? Outcome.ERASED : replied;
-  }
-
   /** Whether what the call opened with its batch may be handed out now. */
   synchronized boolean stillHolds(KeyBatch batch) {
     return callIsTracked
         && leased()
         && !usesAny(batch, erasedDuringCall)
-        && !usesAny(batch, withheld);
+        && !usesAny(batch, withheldDuringCall);
   }
 
   private static boolean usesAny(KeyBatch batch, Set<KeyId> ids) {

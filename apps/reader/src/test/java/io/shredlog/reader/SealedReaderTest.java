@@ -178,6 +178,7 @@ class SealedReaderTest {
     var id = ByteBuffer.allocate(KeyId.SIZE);
     RULES.quarantineKey().write(id);
     cluster.withheld = id.array();
+    cluster.lendsQuarantineKey = false;
     reader.renewer().renew();
 
     assertThat(open(junk).valueText()).isNull();

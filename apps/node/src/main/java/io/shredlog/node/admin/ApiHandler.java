@@ -70,7 +70,7 @@ public final class ApiHandler implements HttpHandler {
         LOG.error("An admin request failed", failure);
       }
       Tokens.refuse(exchange, failure);
-      if (!(cause instanceof Tokens.Unknown)) {
+      if (!(cause instanceof Tokens.Unknown) && declaredLength(exchange) > LARGEST_BODY) {
         // A client that is still sending would see a broken connection, and never the reason.
         exchange.getResponseBody().flush();
         exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
@@ -140,10 +140,9 @@ public final class ApiHandler implements HttpHandler {
   private <Q> Q request(HttpExchange exchange, Route<Q, ?> route) throws IOException {
     Class<Q> type = route.request();
     int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST_BODY;
-    // The server has already refused a length that isn't a number.
-    String declared = exchange.getRequestHeaders().getFirst("Content-Length");
+
     boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
-    long length = chunked ? largest : declared == null ? 0 : Long.parseLong(declared);
+    long length = chunked ? largest : declaredLength(exchange);
     requireSmall(length, largest);
     int needed = (int) Math.min(length, ROOM);
     room.acquireUninterruptibly(needed);
@@ -156,6 +155,12 @@ public final class ApiHandler implements HttpHandler {
     } finally {
       room.release(needed);
     }
+  }
+
+  private static long declaredLength(HttpExchange exchange) {
+    // The server has already refused a length that isn't a number.
+    String declared = exchange.getRequestHeaders().getFirst("Content-Length");
+    return declared == null ? 0 : Long.parseLong(declared);
   }
 
   private static Encoding encodingOf(HttpExchange exchange) {

@@ -360,12 +360,15 @@ class AccessTest {
   /** Fetches from every node, with an open reader's client id, as a consumer and as a replica. */
   @Test
   void aRequestWhoseBodyComesAfterItsUserIsRemovedIsRefused() throws Exception {
-    String token = call("user/add", Map.of("user", "leaver")).path("token").asString();
-    call("grant", Map.of("user", "leaver", "grants", List.of("admin")));
+    String token = call("user/add", Map.of("user", "latecomer")).path("token").asString();
+    call("grant", Map.of("user", "latecomer", "grants", List.of("admin")));
 
     String status =
         http.postSlowly(
-            token, "/v1/user/list", "{}", () -> cluster.shredlog().run("user", "remove", "leaver"));
+            token,
+            "/v1/user/list",
+            "{}",
+            () -> cluster.shredlog().run("user", "remove", "latecomer"));
 
     assertThat(status).contains(" 401 ");
   }
