@@ -1,5 +1,7 @@
 package io.shredlog.node;
 
+import io.shredlog.cluster.streams.PolicyReader;
+import java.util.List;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
@@ -47,7 +49,19 @@ public record Node(
         administrator,
         memoryBytes,
         self.has(Role.KEEPER) ? SegmentLog::open : new JournaledLogs(),
-        text -> Policy.parse(text).requireSettled().types());
+        new Policies());
+  }
+
+  private record Policies() implements PolicyReader {
+    @Override
+    public List<String> entityTypes(String policy) {
+      return Policy.parse(policy).requireSettled().types();
+    }
+
+    @Override
+    public void checkNew(String policy) {
+      Policy.parse(policy).requireSettled().requireSafeDefaults();
+    }
   }
 
   /**

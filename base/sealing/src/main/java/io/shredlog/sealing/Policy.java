@@ -105,6 +105,21 @@ public final class Policy {
     return this;
   }
 
+  /**
+   * Refuses a policy under which one person's erasure would take another's values, only because its
+   * version was left out. One that is already attached is not checked.
+   */
+  public void requireSafeDefaults() {
+    boolean severalPeople =
+        compiled.declared().stream()
+            .map(Entity::roles)
+            .anyMatch(roles -> roles.size() > 1 || roles.stream().anyMatch(role -> role.wildcards() > 0));
+    if (!compiled.statesVersion() && quarantines() && severalPeople) {
+      throw Refusal.invalid(
+          "With no `version`, this policy would seal an undeclared field under all of an event's people, so that erasing one destroys it for the others. Add `version: 2`, or `version: 1` if you accept that.");
+    }
+  }
+
   /** Whether ids that differ only in letter case are one person. */
   public boolean ignoresCase() {
     return compiled.ignoresCase();

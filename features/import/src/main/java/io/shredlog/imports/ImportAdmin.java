@@ -68,6 +68,9 @@ final class ImportAdmin {
     }
     Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
     Import begun = Import.of(metadata.latest().join(), start.name());
+    if (begun == null && start.policy() != null) {
+      Policy.parse(start.policy()).requireSafeDefaults();
+    }
     if (begun != null) {
       requireResumable(begun);
     }

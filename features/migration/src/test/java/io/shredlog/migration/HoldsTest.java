@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.api.MigrationRoutes;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -284,12 +285,14 @@ class HoldsTest {
     var quayside = quarantining(9);
     hold(quayside, 999, "CASE-1");
     quayside.append(0, Orders.history(0, 100, 50));
-    List<Event> nameless = quayside.append(0, List.of(Orders.event(100, "junk")));
-    quayside.append(0, Orders.history(101, 100, 50));
+    List<Event> nameless = quayside.append(0, List.of(Orders.event(100, "junk"), Orders.event(101, "more")));
+    quayside.append(0, Orders.history(102, 100, 50));
     retainForASecond(quayside);
 
     awaitOnly(quayside, nameless);
     assertTrue(alarms(quayside).contains("retention-held"));
+    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 100, List.of("7")));
+    awaitOnly(quayside, nameless.subList(1, 2));
 
     release(quayside, 999);
     awaitOnly(quayside, List.of());
@@ -393,6 +396,19 @@ class HoldsTest {
 
     assertEquals(events, quayside.read("app", 0, 0));
     assertTrue(alarms(quayside).contains("clock-skew"));
+  }
+
+  @Test
+  void aPolicyThatWouldShareFieldsAmongPeopleMustSayItsVersion() {
+    var quayside = new Quayside(16, 1);
+    String sharing = Orders.POLICY + "unattributed: quarantine\n";
+    var readers = new MigrationRoutes.Readers(STREAM, sharing, null);
+    assertTrue(quayside.refusal(MigrationRoutes.READERS, readers).contains("version: 2"));
+
+    quayside.readers(Orders.POLICY);
+    var amendment = new MigrationRoutes.Amend(STREAM, sharing);
+    assertTrue(quayside.refusal(MigrationRoutes.AMEND, amendment).contains("version: 2"));
+    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, sharing + "version: 1"));
   }
 
   private static Quayside quarantining(long seed) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** An operator goes through the events that hold every erasure up. */
 class QuarantineTest {
-  private static final String QUARANTINING = "unattributed: quarantine\n";
+  private static final String QUARANTINING = "version: 1\nunattributed: quarantine\n";
   private static final String JUNK = "a note about secret-7-";
 
   private final Quayside quayside = new Quayside(71, 1);

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** A new generation is sealed from the stored events, and changes nobody's identity. */
 class SecondMigrationTest {
-  private static final String QUARANTINING = "unattributed: quarantine\n";
+  private static final String QUARANTINING = "version: 1\nunattributed: quarantine\n";
   private static final String SHOPS =
 """
 type: $.type

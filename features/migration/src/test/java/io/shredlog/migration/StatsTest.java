@@ -13,7 +13,7 @@ class StatsTest {
     var quayside = new Quayside(95, 1);
     quayside.append(0, Orders.history(0, 1000, 50));
     quayside.append(0, List.of(Orders.event(0, "not JSON"), Orders.event(1, "nor this")));
-    quayside.readers(Orders.POLICY + "unattributed: quarantine\n").writers();
+    quayside.readers(Orders.POLICY + "version: 1\nunattributed: quarantine\n").writers();
     quayside.append(0, List.of(Orders.event(2, "live, and not JSON")));
     quayside.backfill().cutover().retire();
 

@@ -81,7 +81,7 @@ public final class StreamRoutes {
         (_, stream) -> {
           StreamInfo.requireUsers(stream.name());
           if (stream.policy() != null) {
-            policies.entityTypes(stream.policy());
+            policies.checkNew(stream.policy());
           }
           return streams.create(stream).thenApply(StreamView::of);
         });

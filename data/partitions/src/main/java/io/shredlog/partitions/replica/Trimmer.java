@@ -38,7 +38,8 @@ final class Trimmer {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Whose events stay: these people's, and from an offset on those that may be anyone's. */
-  private record Keeping(Map<KeyId, List<String>> people, long namelessFrom) {}
+  private record Keeping(
+      Map<KeyId, List<String>> people, long namelessFrom, @Nullable KeyId quarantineKey, long assignments) {}
 
   private final NodeContext node;
   private final Env env;
@@ -141,7 +142,7 @@ final class Trimmer {
     boolean keepsUnknown = anyHeld && !overridden;
     var pass =
         new Pass(
-            new Keeping(held.people(), keepsUnknown ? 0 : NEVER),
+            keeping(held, keepsUnknown ? 0 : NEVER),
             state,
             due.isEmpty() && !overridden ? Futures::done : () -> confirm(stream, overridden));
     if (state.policy() != null) {
@@ -149,6 +150,13 @@ final class Trimmer {
     }
     warnIf(keepsUnknown, stream);
     return keepsUnknown ? Futures.done() : pass.propose(due.orElseThrow());
+  }
+
+  /** An event is no longer just anyone's once it is assigned, or its quarantine key is destroyed. */
+  private Keeping keeping(LegalHolds.Held held, long namelessFrom) {
+    PartitionState.AttachedPolicy policy = partition.state().policy();
+    KeyId key = policy == null || namelessFrom == NEVER ? null : partition.rules(policy).quarantineKey();
+    return new Keeping(held.people(), namelessFrom, key, partition.assignmentChanges());
   }
 
   private void warnIf(boolean keepsUnknown, StreamInfo stream) {
@@ -185,7 +193,7 @@ final class Trimmer {
           : sequencer.propose(trim.get()).thenAccept(after -> requireSame(after, 0));
     }
     // Whoever asked has had the events below the offset checked, or has overridden the holds.
-    var keeping = new Keeping(held.people(), held.people().isEmpty() ? NEVER : offset);
+    Keeping keeping = keeping(held, held.people().isEmpty() ? NEVER : offset);
     return new Pass(keeping, state, Futures::done).run(trim);
   }
 

@@ -68,6 +68,7 @@ final class Steps {
     if (last != null && last.stage() != Stage.RETIRED) {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
+    policy.requireSafeDefaults();
     consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
     if (present != null) {
@@ -223,6 +224,9 @@ final class Steps {
     }
     Policy present = Policy.parse(last.policy().text());
     amended.checkAmends(present);
+    if (!present.quarantines() && Restoring.find(tx) == null) {
+      amended.requireSafeDefaults();
+    }
     amended.checkKeepsIdentities(parsed(last.earlier()));
     String began = last.beganWith() != null ? last.beganWith() : stream.foundingPolicy();
     boolean quarantined =
