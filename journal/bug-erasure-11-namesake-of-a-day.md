@@ -10,4 +10,6 @@
 
 **Test.** `ErasureTopicTest.aCustomerWhoIsNamedLikeADayTakesNoNoticeWithThem`.
 
-**Cost.** One comparison of a length for each id. What an earlier release sealed for such a customer stays under the day's key: it goes when that day's notices expire, if it has any, and their erasure no longer reaches it.
+**Cost.** One comparison of a length for each id.
+
+**Still open.** What an earlier release sealed for such a customer stays under the day's key: it goes when that day's notices expire, if it has any, and their erasure no longer reaches it.

@@ -10,4 +10,6 @@
 
 **Test.** `HeldPeopleTest.aReleaseThatComesLateLiftsNoLaterHoldEvenOfItsReference`.
 
-**Cost.** One more call for each release. A hold whose request timed out can still be placed late. It shows in `hold list`, and destroys nothing.
+**Cost.** One more call for each release. 
+
+**Still open.** A hold or a ledger's note whose request timed out can still be committed late. Such a hold shows in `hold list`, and destroys nothing.

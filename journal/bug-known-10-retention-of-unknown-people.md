@@ -6,8 +6,13 @@
 
 **Cause.** Retention kept only what it could attribute.
 
-**Fix.** While anyone is held, it keeps quarantined events as it does held people's, and deletes nothing from a stream with no policy. `retention-held` says so. `stream alter --override-holds` lets them go until the next hold.
+**Fix.** While anyone is held, it keeps quarantined events as it does held people's, and deletes nothing from a stream with no policy. `retention-held` says so. `stream alter --override-holds` lets them go until the next hold. A first version went on keeping an event after its quarantine key was destroyed.
 
-**Test.** `HoldsTest.retentionWithNoPolicyWaitsForEveryHoldButThoseThatAreOverridden` and `eventsThatNameNobodyOutliveRetentionWhileAnyoneIsHeld`.
+A policy with no `version` sealed an undeclared field under all of an event's people, so one erasure took it from the others. A new one that could do so is refused, unless it says `version: 1`. Attached policies keep their meaning.
+The third point, that backups dropped assignments, is operations-4.
+
+**Test.** `HoldsTest.retentionWithNoPolicyWaitsForEveryHoldButThoseThatAreOverridden` and `eventsThatNameNobodyOutliveRetentionWhileAnyoneIsHeld`; `aPolicyThatWouldShareFieldsAmongPeopleMustSayItsVersion`.
 
 **Cost.** Such a stream grows under any hold, and its retention needs the keepers.
+
+**Still open.** A policy that is attached already, or says `version: 1`, still shares such a field. Migrating to `version: 2` ends that for new events.

@@ -6,8 +6,10 @@
 
 **Cause.** Only the keepers' room was checked.
 
-**Fix.** A node that is near its limit records it in the metadata, where it counts while the node is down. Each request carries the least, and the ledger's leader refuses by it.
+**Fix.** A node that is near its limit records it in the metadata, where it counts while the node is down. Each request carries the least, and the ledger's leader refuses by it. A shard makes no new key while one of its nodes is full.
 
-**Test.** `ErasureTopicTest.erasuresThatANodeHasNoRoomForAreRefusedAfterAnAlarm`.
+**Test.** `ErasureTopicTest.erasuresThatANodeHasNoRoomForAreRefusedAfterAnAlarm`; `KeysTest.aNodeThatIsFullIsGivenNoNewKeysAndStillServesItsOwn`.
 
-**Cost.** Erasures are refused at three quarters of a node's memory. New people's keys are still not refused, and known-11's three uncharged buffers remain.
+**Cost.** Erasures and new people are refused at three quarters of a node's memory. On three default nodes that is 30 million erasures, where they used to stop at about 40.
+
+**Still open.** The second half of known-11: a stored batch that is read whole, and plaintext that is scrubbed for a peer, are not charged to a budget.

@@ -1,7 +1,5 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.streams.PolicyReader;
-import java.util.List;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
@@ -10,6 +8,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.UserAdmin;
+import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.erasuretopic.NoticeService;
 import io.shredlog.grantlease.GrantLease;
@@ -25,6 +24,7 @@ import io.shredlog.policytools.PolicyService;
 import io.shredlog.sealing.Policy;
 import io.shredlog.segmentlog.JournaledLogs;
 import io.shredlog.segmentlog.SegmentLog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -113,7 +113,8 @@ public final class Policy {
     boolean severalPeople =
         compiled.declared().stream()
             .map(Entity::roles)
-            .anyMatch(roles -> roles.size() > 1 || roles.stream().anyMatch(role -> role.wildcards() > 0));
+            .anyMatch(
+                roles -> roles.size() > 1 || roles.stream().anyMatch(role -> role.wildcards() > 0));
     if (!compiled.statesVersion() && quarantines() && severalPeople) {
       throw Refusal.invalid(
           "With no `version`, this policy would seal an undeclared field under all of an event's people, so that erasing one destroys it for the others. Add `version: 2`, or `version: 1` if you accept that.");

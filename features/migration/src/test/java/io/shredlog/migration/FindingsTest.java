@@ -83,7 +83,8 @@ class FindingsTest {
 
     quayside.call(
         MigrationRoutes.AMEND,
-        new MigrationRoutes.Amend(STREAM, Orders.POLICY + "version: 1\nunattributed: quarantine\n"));
+        new MigrationRoutes.Amend(
+            STREAM, Orders.POLICY + "version: 1\nunattributed: quarantine\n"));
     assertEquals(1, quayside.await(Step.BACKFILL).quarantined());
     quayside.cutover().retire();
 

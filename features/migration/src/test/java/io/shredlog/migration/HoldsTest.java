@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.api.MigrationRoutes;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -18,6 +17,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.LegalHolds;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;
@@ -285,13 +285,15 @@ class HoldsTest {
     var quayside = quarantining(9);
     hold(quayside, 999, "CASE-1");
     quayside.append(0, Orders.history(0, 100, 50));
-    List<Event> nameless = quayside.append(0, List.of(Orders.event(100, "junk"), Orders.event(101, "more")));
+    List<Event> nameless =
+        quayside.append(0, List.of(Orders.event(100, "junk"), Orders.event(101, "more")));
     quayside.append(0, Orders.history(102, 100, 50));
     retainForASecond(quayside);
 
     awaitOnly(quayside, nameless);
     assertTrue(alarms(quayside).contains("retention-held"));
-    quayside.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 100, List.of("7")));
+    quayside.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 100, List.of("7")));
     awaitOnly(quayside, nameless.subList(1, 2));
 
     release(quayside, 999);

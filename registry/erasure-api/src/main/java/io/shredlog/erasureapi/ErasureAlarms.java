@@ -42,7 +42,7 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
             room -> {
               String name = NodeInfo.nameOf(image, room.node());
               String message =
-                  "The ledger has %,d tombstones, and %s has room for %,d. Past that, erasures are refused. Raise its memory_mb."
+                  "The ledger has %,d tombstones, and %s has room for %,d. Past that, erasures are refused, and so are new people of its key shards. Raise its memory_mb."
                       .formatted(tombstones, name, room.most());
               node.alarms().raise(Alarm.of("ledger-large", message).about(name), ALARM_LASTS);
             });

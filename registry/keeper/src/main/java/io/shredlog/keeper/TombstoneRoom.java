@@ -11,8 +11,10 @@ import java.util.Optional;
 /**
  * How long a ledger fits in a node's memory. Every log node and key shard holds all of it, and one
  * that ran out would stop again at each start. A node has a row only while it is near its limit.
+ *
+ * @param full it has no room left, for a tombstone or for a key
  */
-public record TombstoneRoom(NodeId node, long most) {
+public record TombstoneRoom(NodeId node, long most, boolean full) {
   private static final Table<TombstoneRoom> TABLE =
       new Table<>("tombstone-room", TombstoneRoom.class);
   private static final long NEAR = 8_000_000;
@@ -25,16 +27,24 @@ public record TombstoneRoom(NodeId node, long most) {
         .min(Comparator.comparingLong(TombstoneRoom::most));
   }
 
+  public static boolean isFull(Rows rows, NodeId node) {
+    TombstoneRoom room = rows.get(TABLE, node.toString());
+    return room != null && room.full;
+  }
+
   /** Records this node's, unless the row is about right. */
   public static void report(NodeContext node, long held, long most) {
     NodeId self = node.self().id();
     TombstoneRoom row = node.metadata().image().get(TABLE, self.toString());
+    var room = new TombstoneRoom(self, most, most <= held);
     if (most - held > NEAR) {
       if (row != null) {
         node.metadata().update(tx -> tx.delete(TABLE, self.toString()));
       }
-    } else if (row == null || Math.abs(row.most - most) * 100 > most * STEP_PERCENT) {
-      node.metadata().update(tx -> tx.put(TABLE, self.toString(), new TombstoneRoom(self, most)));
+    } else if (row == null
+        || row.full != room.full
+        || Math.abs(row.most - most) * 100 > most * STEP_PERCENT) {
+      node.metadata().update(tx -> tx.put(TABLE, self.toString(), room));
     }
   }
 }

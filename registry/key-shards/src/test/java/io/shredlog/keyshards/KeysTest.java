@@ -313,4 +313,22 @@ class KeysTest {
         .containsExactly(
             "key-shards-large", "key-shards-large", "key-shards-large", "ledger-large");
   }
+
+  @Test
+  void aNodeThatIsFullIsGivenNoNewKeysAndStillServesItsOwn() {
+    var small = new Registry(1, 2 << 20);
+    Keys keys = small.keys(1);
+    small.world.await(
+        keys.resolve(
+            small.batchOf(Registry.people(0, 30_000)), Keys.Need.CREATE, Keys.Urgency.BULK));
+    small.advance(12);
+
+    var stranger =
+        keys.resolve(small.batchOf(Registry.people(30_000, 30_001)), Keys.Need.CREATE, LIVE);
+    small.advance(12);
+
+    assertUnavailable(stranger);
+    small.world.await(
+        small.keys(2).resolve(small.batchOf(Registry.people(0, 10)), Keys.Need.CREATE, LIVE));
+  }
 }

@@ -39,7 +39,10 @@ final class Trimmer {
 
   /** Whose events stay: these people's, and from an offset on those that may be anyone's. */
   private record Keeping(
-      Map<KeyId, List<String>> people, long namelessFrom, @Nullable KeyId quarantineKey, long assignments) {}
+      Map<KeyId, List<String>> people,
+      long namelessFrom,
+      @Nullable KeyId quarantineKey,
+      long assignments) {}
 
   private final NodeContext node;
   private final Env env;
@@ -152,10 +155,13 @@ final class Trimmer {
     return keepsUnknown ? Futures.done() : pass.propose(due.orElseThrow());
   }
 
-  /** An event is no longer just anyone's once it is assigned, or its quarantine key is destroyed. */
+  /**
+   * An event is no longer just anyone's once it is assigned, or its quarantine key is destroyed.
+   */
   private Keeping keeping(LegalHolds.Held held, long namelessFrom) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
-    KeyId key = policy == null || namelessFrom == NEVER ? null : partition.rules(policy).quarantineKey();
+    KeyId key =
+        policy == null || namelessFrom == NEVER ? null : partition.rules(policy).quarantineKey();
     return new Keeping(held.people(), namelessFrom, key, partition.assignmentChanges());
   }
 

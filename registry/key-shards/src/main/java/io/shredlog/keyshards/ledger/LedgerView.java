@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -17,6 +20,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
@@ -267,5 +271,13 @@ public final class LedgerView {
     public void wipe() {
       keyHolders.forEach(LeaseHolder.Sink::wipe);
     }
+  }
+
+  /** Whether every replica of a shard has room for more keys. */
+  public boolean hasRoomIn(int shard) {
+    Image image = metadata.image();
+    Placement placement = Placement.find(image, GroupKind.KEY_SHARD.group(shard));
+    return placement == null
+        || placement.replicas().stream().noneMatch(n -> TombstoneRoom.isFull(image, n));
   }
 }

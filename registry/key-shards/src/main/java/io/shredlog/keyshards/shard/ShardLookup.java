@@ -91,6 +91,9 @@ final class ShardLookup {
           "This cluster is a read-only drill, and makes no keys."
               + " Write to the cluster that owns the keepers.");
     }
+    if (!view.hasRoomIn(shard.number())) {
+      throw Refusal.unavailable("A node has no room for new people's keys. See `shredlog alarms`.");
+    }
     return shard
         .requireWhole()
         .thenCompose(_ -> shard.propose(ShardFormat.create(view.identity(), ids, env.entropy())));
