@@ -112,7 +112,8 @@ final class Eraser {
                         () -> "an erasure went back from " + was + " to " + now);
                 site.violations()
                     .require(
-                        !(now.hasKey() && was.reached(ErasureState.KEY_DESTROYED)),
+                        !(Boolean.TRUE.equals(now.hasKey())
+                            && was.reached(ErasureState.KEY_DESTROYED)),
                         () -> "P3: an erased person has a key: " + now);
                 truth.tombstoned(people.get(i), now.position());
                 reported(people.get(i), now.state());
