@@ -17,6 +17,9 @@ public final class KeyService {
   private static final int TOMBSTONE_BYTES = 33;
   private static final int ROW_BYTES = 73;
 
+  /** No real node has less. Below it the empty tables outweigh what is put in them. */
+  private static final long LEAST_MEMORY_BYTES = 8 << 20;
+
   private KeyService() {}
 
   /** Returns at once. Look-ups are refused until the keepers have granted a lease. */
@@ -40,7 +43,8 @@ public final class KeyService {
 
   /** A quarter of what the node may take off the heap is left for caches and sockets. */
   private static void reportRoom(NodeContext node, long held, HostedShards hosted) {
-    long free = node.memoryBytes() * 3 / 4 - hosted.tableBytes() - held * TOMBSTONE_BYTES;
+    long memory = Math.max(node.memoryBytes(), LEAST_MEMORY_BYTES);
+    long free = memory * 3 / 4 - hosted.tableBytes() - held * TOMBSTONE_BYTES;
     long more = (long) (Math.max(0, free) / (TOMBSTONE_BYTES + ROW_BYTES * hosted.share()));
     TombstoneRoom.report(node, held, held + more);
   }

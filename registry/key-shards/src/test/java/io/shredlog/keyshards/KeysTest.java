@@ -310,21 +310,20 @@ class KeysTest {
 
     assertThat(small.world.await(small.cluster.context(1).alarms().list()))
         .extracting(Alarm::kind)
-        .containsExactly(
-            "key-shards-large", "key-shards-large", "key-shards-large", "ledger-large");
+        .containsExactly("key-shards-large", "key-shards-large", "key-shards-large");
   }
 
   @Test
   void aNodeThatIsFullIsGivenNoNewKeysAndStillServesItsOwn() {
-    var small = new Registry(1, 2 << 20);
+    var small = new Registry(1, 8 << 20);
     Keys keys = small.keys(1);
     small.world.await(
         keys.resolve(
-            small.batchOf(Registry.people(0, 30_000)), Keys.Need.CREATE, Keys.Urgency.BULK));
+            small.batchOf(Registry.people(0, 100_000)), Keys.Need.CREATE, Keys.Urgency.BULK));
     small.advance(12);
 
     var stranger =
-        keys.resolve(small.batchOf(Registry.people(30_000, 30_001)), Keys.Need.CREATE, LIVE);
+        keys.resolve(small.batchOf(Registry.people(100_000, 100_001)), Keys.Need.CREATE, LIVE);
     small.advance(12);
 
     assertUnavailable(stranger);
