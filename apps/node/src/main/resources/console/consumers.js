@@ -4,10 +4,16 @@ import { MOST_ROWS, count, duration, element, matches, stream, table, tile } fro
 
 /** How one consumer stands with one entity type, and any alarm about the two or about the whole type.
  * @param {any} consumer @param {string} type @param {any} lag @param {import("./alarms.js").Alarm | undefined} alarm
- * @param {boolean} partial whether some partitions gave no answer */
-function standing(consumer, type, lag, alarm, partial) {
+ * @param {boolean} partial whether some partitions gave no answer
+ * @param {number} uncounted the consumer's offsets behind, if not all of those events have been counted by type */
+function standing(consumer, type, lag, alarm, partial, uncounted) {
   if (consumer.types.length > 0 && !consumer.types.includes(type)) return { style: "", text: "", detail: "filtered out" };
   if (partial) return { style: alarm ? "bad" : "quiet", text: "unknown", detail: alarm?.message ?? "unknown" };
+  if (uncounted > 0) {
+    const least = lag?.waiting > 0 ? `at least ${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : "unknown";
+    const detail = alarm?.message ?? `${count(uncounted)} offsets behind, not all of them counted by type`;
+    return { style: alarm ? "bad" : "warn", text: alarm ? `${alarm.kind}: ${least}` : least, detail };
+  }
   const behind = lag?.waiting > 0 ? `${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : lag ? "0" : "-";
   const style = alarm ? "bad" : !lag ? "quiet" : lag.waiting > 0 && lag.lag_seconds > 5 ? "warn" : "good";
   const detail = alarm?.message ?? `${count(lag?.waiting ?? 0)} waiting, ${count(lag?.delivered ?? 0)} delivered`;
@@ -23,6 +29,7 @@ export async function consumers() {
   if (known.length === 0) return [element("p", "quiet", "No consumers.")];
   /** @type {Map<string, any[]>} */
   const lagsOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag.types]));
+  const uncountedOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag.counted ? 0 : lag.offsets_behind]));
   const seen = [...lagsOf.values()].flat().map((lag) => lag.entity_type);
   const types = [...new Set([...seen, ...known.flatMap((c) => c.types)])].sort();
   const partial = lags.unreachable.length > 0;
@@ -32,12 +39,13 @@ export async function consumers() {
   const alarmAt = new Map(felt.map((a) => [place(a.consumer, a.entity_type), a]));
   const all = known
     .map((consumer) => {
+      const uncounted = uncountedOf.get(consumer.name) ?? 0;
       const cells = types.map((type) => {
         const lag = lagsOf.get(consumer.name)?.find((l) => l.entity_type === type);
-        return standing(consumer, type, lag, alarmAt.get(place(consumer.name, type)) ?? alarmAt.get(place(null, type)), partial);
+        return standing(consumer, type, lag, alarmAt.get(place(consumer.name, type)) ?? alarmAt.get(place(null, type)), partial, uncounted);
       });
       const having = (/** @type {string} */ style) => cells.filter((cell) => cell.style === style).length;
-      return { consumer, cells, trouble: having("bad") * (types.length + 1) + having("warn") };
+      return { consumer, cells, uncounted, trouble: having("bad") * (types.length + 1) + Math.max(having("warn"), Math.sign(uncounted)) };
     })
     .sort((a, b) => b.trouble - a.trouble || a.consumer.name.localeCompare(b.consumer.name, "en", { numeric: true }));
   const map = types.flatMap((type, t) => {
@@ -46,8 +54,8 @@ export async function consumers() {
   });
   const rows = all
     .filter(({ consumer }) => matches("consumers", consumer.name))
-    .map(({ consumer, cells }) => [
-      consumer.name,
+    .map(({ consumer, cells, uncounted }) => [
+      uncounted > 0 ? element("td", "warn", `${consumer.name} (${count(uncounted)} offsets behind)`) : consumer.name,
       consumer.declared ? consumer.reads : element("td", "warn", "undeclared"),
       consumer.moved ? "yes" : "no",
       ...cells.map((cell) => Object.assign(element("td", cell.style, cell.text), { title: cell.detail })),
