@@ -8,7 +8,6 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.UserAdmin;
-import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.erasuretopic.NoticeService;
 import io.shredlog.grantlease.GrantLease;
@@ -21,10 +20,8 @@ import io.shredlog.migration.MigrationService;
 import io.shredlog.partitions.LogService;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.policytools.PolicyService;
-import io.shredlog.sealing.Policy;
 import io.shredlog.segmentlog.JournaledLogs;
 import io.shredlog.segmentlog.SegmentLog;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +47,6 @@ public record Node(
         memoryBytes,
         self.has(Role.KEEPER) ? SegmentLog::open : new JournaledLogs(),
         new Policies());
-  }
-
-  private record Policies() implements PolicyReader {
-    @Override
-    public List<String> entityTypes(String policy) {
-      return Policy.parse(policy).requireSettled().types();
-    }
-
-    @Override
-    public void checkNew(String policy) {
-      Policy.parse(policy).requireSettled().requireSafeDefaults();
-    }
   }
 
   /**

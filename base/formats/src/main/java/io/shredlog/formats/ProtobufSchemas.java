@@ -13,6 +13,7 @@ import io.shredlog.sealing.schema.Type.Meaning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns Protobuf's descriptors into a schema. */
 final class ProtobufSchemas {
@@ -50,10 +51,24 @@ final class ProtobufSchemas {
     for (FieldDescriptor field : descriptor.getFields()) {
       if (field.getType() != FieldDescriptor.Type.GROUP) {
         message.add(
-            new Type.Member(field.getName(), type(field), field.getNumber(), absence(field)));
+            new Type.Member(
+                field.getName(),
+                type(field),
+                field.getNumber(),
+                absence(field),
+                lastChoice(field)));
       }
     }
     return message;
+  }
+
+  private static int lastChoice(FieldDescriptor field) {
+    return Stream.ofNullable(field.getRealContainingOneof())
+        .flatMap(oneof -> oneof.getFields().stream())
+        .filter(choice -> choice.getType() != FieldDescriptor.Type.GROUP)
+        .mapToInt(FieldDescriptor::getNumber)
+        .max()
+        .orElse(0);
   }
 
   private static Absence absence(FieldDescriptor field) {

@@ -459,4 +459,16 @@ class FramedEventsTest {
     stream.scan(List.of(event(hex(9, "000a0408010802" + "12041202426f"))), Form.PRODUCED);
     assertThat(stream.plan.mayHideSomeone(0)).isTrue();
   }
+
+  @Test
+  void aKeyThatIsReadAsBytesIsNeverTakenForAFramedOne() {
+    FramedStream stream =
+        stream(
+            "{version: 2, type: schema, entities: {shop.Order: {people: [{id: key, as: bytes, owns: $}]}}}");
+    for (byte[] key : List.of(hex(4, "0231"), hex(4, "ffff"), hex(77, "00"))) {
+      stream.seal(keyed(key, hex(1, AVRO_ORDER)));
+      assertThat(stream.plan.named(0))
+          .containsExactly(FramedStream.id("0x" + HexFormat.of().formatHex(key)));
+    }
+  }
 }

@@ -7,6 +7,7 @@ import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,12 @@ final class Attribution {
 
   /** Whether the last event may hold values of someone whose id could not be read. */
   boolean mayHideSomeone;
+
+  /**
+   * Whether all that is wrong with the last event is values with no id, beside someone who has one.
+   * No amendment need be able to attribute those.
+   */
+  boolean lacksOnlyIds;
 
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
@@ -74,7 +81,15 @@ final class Attribution {
     return cast.formerIds;
   }
 
-  /** Appends the event's holes, each owned by an entry in {@link #people} or by everyone. */
+  /** The ids that some of them were once sealed under. */
+  List<KeyId> aliases() {
+    return cast.aliases;
+  }
+
+  /**
+   * Appends the event's holes, each owned by an entry in {@link #people}, by everyone or, if the
+   * event has a {@link #reason}, by someone unnamed.
+   */
   void attribute(EventBatch events, int event, Form form, PersonalSpans holes) {
     int first = holes.size();
     for (boolean again = true; again; ) {
@@ -104,12 +119,16 @@ final class Attribution {
 
     drifted = false;
     mayHideSomeone = false;
+    lacksOnlyIds = false;
     unknownSchema =
         classifier.unknownSchema != null ? classifier.unknownSchema : walk.unknownSchema;
     reason = flaw(entity);
     if (reason == null) {
       int first = holes.size();
       assignOwners(holes);
+      if (walk.found.isReordered) {
+        holes.sortPaths(first);
+      }
       if (walk.found.hasBinaryName) {
         holes.sortBinary(first);
       }
@@ -153,6 +172,7 @@ final class Attribution {
 
   private void assignOwners(PersonalSpans holes) {
     int people = cast.people.size();
+    boolean undeclared = false;
     for (int hole = 0; hole < found.size(); hole++) {
       if (found.isLength(hole)) {
         holes.addCopy(found, hole, PersonalSpans.NOBODY);
@@ -167,6 +187,7 @@ final class Attribution {
       boolean stranger =
           part <= FoundHoles.EXPANDED_ID && cast.person(FoundHoles.EXPANDED_ID - part) < 0;
       mayHideSomeone |= stranger;
+      undeclared |= part < 0 && part != FoundHoles.COPIED_MARK;
       if (part == FoundHoles.COPIED_MARK) {
         if (people > 0) {
           holes.addCopy(found, hole, PersonalSpans.EVERYONE);
@@ -179,16 +200,18 @@ final class Attribution {
           reason = part < 0 ? Reason.UNDECLARED_FIELD : Reason.NO_ID;
           reasonPath = walk.found.paths == null ? "" : walk.found.paths.get(hole);
         }
-        holes.addCopy(found, hole, PersonalSpans.EVERYONE);
+        holes.addCopy(found, hole, PersonalSpans.UNNAMED);
       } else if (walk.found.idsInHoles.get(cast.role(part))) {
         // Once that hole is erased, the role passes for an erased person's, and this would go then.
-        holes.addCopy(found, hole, PersonalSpans.EVERYONE);
+        holes.addCopy(found, hole, PersonalSpans.UNNAMED);
       }
     }
+    lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */
   private void assignAllToEveryone(EventBatch events, int event, PersonalSpans holes) {
+    walk.found.pathBytes = 0;
     if (found.size() > 0 && found.kind(0).isInKey()) {
       holes.add(
           Kind.KEY, events.keyStart(event), events.keyLength(event), 0, PersonalSpans.EVERYONE);

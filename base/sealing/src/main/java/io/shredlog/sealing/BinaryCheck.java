@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link SealCheck} that is about holes in Avro and Protobuf. The stored key and
- * value must be the blank ones, and each sealed byte must have the right path and keys. Pairing the
- * holes one to one usually shows that. But an erasure may join two runs of one Protobuf list, or
- * move a field that takes no bytes, and then the blank ones are written out.
+ * value must be the blank ones, and each sealed byte must have the right keys, in an envelope that
+ * lists its path. Pairing the holes one to one usually shows that. But an erasure may join two runs
+ * of one Protobuf list, or move a field that takes no bytes, and then the blank ones are written
+ * out.
  */
 final class BinaryCheck {
   /** Says whether an envelope has the keys of a hole's owner. */
@@ -108,7 +109,7 @@ final class BinaryCheck {
           return Flaw.IN_THE_CLEAR;
         }
         wrongKey |= !keys.are(due.owner(hole), found.owner(filled));
-        wrongPath |= !opening.hasPath(filled, due.note(hole).path());
+        wrongPath |= !opening.envelopeHasPath(filled, due.note(hole).path());
         int taken = Math.min(wanted, left);
         wanted -= taken;
         left -= taken;

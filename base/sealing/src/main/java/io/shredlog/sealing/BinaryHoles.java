@@ -74,7 +74,12 @@ final class BinaryHoles {
     if (isName) {
       path.put('~');
     }
-    return new Site(new PersonalSpans.Note(path.toArray(), blank), isName, around(depth));
+    int value = trail[depth];
+    var note =
+        blank.length == 0 && tapes[depth] instanceof BinaryTape tape && tape.number(value) > 0
+            ? new PersonalSpans.Note(path.toArray(), blank, tape.parent(value), tape.number(value))
+            : new PersonalSpans.Note(path.toArray(), blank);
+    return new Site(note, isName, around(depth));
   }
 
   private void putStep(int depth) {

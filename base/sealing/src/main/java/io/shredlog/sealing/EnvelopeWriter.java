@@ -116,6 +116,11 @@ final class EnvelopeWriter {
     return envelope;
   }
 
+  /** Makes an owner's envelope the first. It must get a hole. */
+  void putFirst(int owner) {
+    envelopeOf(owner);
+  }
+
   private int envelopeOf(int owner) {
     int row = owner - PersonalSpans.EVERYONE;
     if (envelopeOfOwner.get(row, 0) < 0) {

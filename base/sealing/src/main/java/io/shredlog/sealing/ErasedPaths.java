@@ -105,7 +105,7 @@ final class ErasedPaths {
     }
   }
 
-  private boolean startsAny(String prefix) {
+  boolean startsAny(String prefix) {
     String next = paths.ceiling(prefix);
     return next != null && next.startsWith(prefix);
   }

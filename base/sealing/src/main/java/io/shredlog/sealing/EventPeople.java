@@ -1,8 +1,10 @@
 package io.shredlog.sealing;
 
 import io.shredlog.sealing.json.Tape;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,6 +27,9 @@ final class EventPeople {
 
   /** For those who have one, the other id that erasures and holds may know them by. */
   final Map<KeyId, KeyId> formerIds = new HashMap<>();
+
+  /** Ids that nothing is sealed under any more, and that holds may still know these people by. */
+  final List<KeyId> aliases = new ArrayList<>();
 
   private final IntRows parts = new IntRows(3);
   private final Map<String, Integer> namedBindings = new HashMap<>();
@@ -52,6 +57,7 @@ final class EventPeople {
     if (!formerIds.isEmpty()) {
       formerIds.clear();
     }
+    aliases.clear();
     this.roles = roles;
     ambiguous = false;
   }
@@ -138,6 +144,10 @@ final class EventPeople {
     for (int part = 0; part < parts.size(); part++) {
       boolean named = parts.get(part, RANK) != NO_RANK;
       parts.set(part, PERSON, named ? people.add(ids[2 * part], ids[2 * part + 1]) : -1);
+    }
+    if (!formerIds.isEmpty()) {
+      // An id that was outranked may be erased later, and the event's keys must not change then.
+      formerIds.keySet().removeIf(id -> people.indexOf(id.hi(), id.lo()) < 0);
     }
   }
 

@@ -7,6 +7,7 @@ import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.schema.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -291,17 +292,22 @@ final class EventRewriter {
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
   private String paths(int earlier, BitSet marked) {
     var paths = new ErasedPaths(events, event, earlier, spare.tape);
-    int endHole = firstHole + edits.size();
-    HolePaths.name(
-        holes,
-        firstHole,
-        endHole,
-        hole -> marked.get(hole - firstHole),
-        events,
-        event,
-        spare,
-        paths::add);
-    spare.release();
+    addPaths(firstHole + edits.size(), hole -> marked.get(hole - firstHole), paths);
     return paths.toJson();
+  }
+
+  /** The paths of all the event's holes, which end there, and of what it has lost already. */
+  ErasedPaths pathsOfAll(int endHole) {
+    var paths =
+        new ErasedPaths(
+            events, event, OwnHeaders.find(events, event, headers, OwnHeaders.ERASED), spare.tape);
+    paths.read(events, event, OwnHeaders.find(events, event, headers, OwnHeaders.LOST), spare.tape);
+    addPaths(endHole, hole -> !holes.isLength(hole), paths);
+    return paths;
+  }
+
+  private void addPaths(int endHole, IntPredicate wanted, ErasedPaths paths) {
+    HolePaths.name(holes, firstHole, endHole, wanted, events, event, spare, paths::add);
+    spare.release();
   }
 }

@@ -50,6 +50,9 @@ final class FoundHoles {
   /** Whether a hole in Avro or Protobuf is a name, so that the holes may be out of order. */
   boolean hasBinaryName;
 
+  /** Whether a hole is in Protobuf whose fields did not come in the order of their numbers. */
+  boolean isReordered;
+
   /** The size of the paths of the holes in Avro or Protobuf. */
   int pathBytes;
 
@@ -87,6 +90,7 @@ final class FoundHoles {
     innerHoles = 0;
     tooMany = false;
     hasBinaryName = false;
+    isReordered = false;
     pathBytes = 0;
     long earned = FREE_PATH_BYTES + (long) MOST_PATH_BYTES_A_BYTE * eventBytes;
     mostPathBytes = isMasked ? MOST_PATH_BYTES : Math.min(MOST_PATH_BYTES, earned);
@@ -195,6 +199,7 @@ final class FoundHoles {
       return false;
     }
     pathBytes += path;
+    isReordered |= tape.isReordered();
     int level = binary.enclose(tape, site, inKey);
     while (paths != null && paths.size() < holes.size()) {
       paths.add("");

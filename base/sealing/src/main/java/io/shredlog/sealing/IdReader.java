@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonText;
@@ -26,10 +27,16 @@ final class IdReader {
   /** The id that release 0.1.0 gave the person last hashed, if it differs and is theirs alone. */
   @Nullable KeyId former;
 
+  /**
+   * The id that earlier releases gave the person last hashed, if theirs was read with its quotes.
+   */
+  @Nullable KeyId alias;
+
   private final Bytes text = new Bytes();
   private final Bytes person = new Bytes();
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
+  private final boolean unquotes;
   private final StreamRules.Tombstones tombstones;
 
   // The text, if it has half a surrogate pair, which its bytes can't be decoded to.
@@ -38,7 +45,11 @@ final class IdReader {
   // The name that a binary id has under a policy that doesn't say how to read it.
   private @Nullable String hexadecimal;
 
+  // A key or header that is a JSON string, with its quotes.
+  private @Nullable String quoted;
+
   IdReader(StreamRules rules) {
+    this.unquotes = rules.release().covers(Release.V0_3);
     this.hasher = rules.hasher();
     this.tombstones = rules.tombstones();
     this.policy = rules.policy().compiled();
@@ -82,10 +93,22 @@ final class IdReader {
     return set(tape.name(member));
   }
 
-  /** A key or header that is not text is named in hexadecimal, so that it can still be typed. */
+  /**
+   * A key or header that is not text is named in hexadecimal, so that it can still be typed. One
+   * that is a JSON string is named by the text that it holds, as it would be in a value.
+   */
   boolean readBytes(byte[] bytes, int start, int length, PersonRule.@Nullable Binary as) {
     boolean isText = Utf8.isText(bytes, start, start + length);
-    if (as == null || length == 0) {
+    boolean asText = as == null || as == PersonRule.Binary.BYTES;
+    if (unquotes
+        && isText
+        && (asText || (as == PersonRule.Binary.UUID && length > UUID_LENGTH))
+        && JsonText.isString(bytes, start, length)) {
+      set(JsonText.of(bytes, start, length));
+      quoted = new String(bytes, start, length, StandardCharsets.UTF_8);
+      return asText || PersonId.isUuid(decoded());
+    }
+    if (as == null || asText || length == 0) {
       return isText ? set(bytes, start, length) : set(hex(bytes, start, length));
     }
     boolean read = readBinary(ByteBuffer.wrap(bytes, start, length), as);
@@ -103,6 +126,7 @@ final class IdReader {
     return switch (as) {
       case INT32 -> length == Integer.BYTES && set(Integer.toString(id.getInt()));
       case INT64 -> length == Long.BYTES && set(Long.toString(id.getLong()));
+      case BYTES -> throw new IllegalArgumentException("Bytes are read as text");
       case UUID ->
           length == 2 * Long.BYTES
               ? set(new UUID(id.getLong(), id.getLong()).toString())
@@ -113,16 +137,30 @@ final class IdReader {
   /** Whether the text read is empty or a placeholder. */
   boolean namesNobody() {
     return text.size() == 0
+        || (quoted != null
+            && policy.notIds().get(policy.ignoresCase() ? CaseFolding.fold(quoted) : quoted)
+                != null)
         || (policy.ignoresCase()
                 ? policy.notIds().get(CaseFolding.fold(decoded()))
                 : policy.notIds().get(text.array(), 0, text.size()))
             != null;
   }
 
-  /** Leaves the key id in {@link #hash}. */
-  void hash(byte[] prefix) {
+  /**
+   * Leaves the key id in {@link #hash}.
+   *
+   * @param wasHexadecimal whether an earlier policy of the stream read that place with no {@code
+   *     as}
+   */
+  void hash(byte[] prefix, boolean wasHexadecimal) {
     former = null;
-    if (policy.ignoresCase() || halved != null || hexadecimal != null || mayBeUpperCaseUuid()) {
+    alias = null;
+    hexadecimal = wasHexadecimal ? hexadecimal : null;
+    if (policy.ignoresCase()
+        || halved != null
+        || hexadecimal != null
+        || quoted != null
+        || mayBeUpperCaseUuid()) {
       KeyId id = idOf(new String(prefix, StandardCharsets.UTF_8));
       hash.hi = id.hi();
       hash.lo = id.lo();
@@ -140,14 +178,20 @@ final class IdReader {
   private KeyId idOf(String prefix) {
     var named = new PersonId(prefix + decoded());
     if (hexadecimal != null) {
-      KeyId unread = earlierId(new PersonId(prefix + hexadecimal));
-      if (isErased(unread)) {
-        return unread;
+      var unread = new PersonId(prefix + hexadecimal);
+      if (wasErasedAsAnyone(unread)) {
+        return earlierId(unread);
+      }
+    }
+    if (quoted != null) {
+      alias = earlierId(new PersonId(prefix + quoted));
+      if (isErased(alias)) {
+        return alias;
       }
     }
     if (halved != null) {
       PersonId misread = named.withQuestionMarks();
-      if (isErased(earlierId(misread)) && !isErased(hasher.questionMarksMeant(misread))) {
+      if (wasErasedAsAnyone(misread)) {
         return earlierId(misread);
       }
     }
@@ -162,6 +206,13 @@ final class IdReader {
     // Nor may the erasure of one of the two ids leave a key to be made for the other.
     former = isErased(id) ? null : lower;
     return id;
+  }
+
+  /**
+   * Whether an id was erased while it could still be the name of someone who is now read otherwise.
+   */
+  private boolean wasErasedAsAnyone(PersonId id) {
+    return isErased(earlierId(id)) && !isErased(hasher.meantExactly(id));
   }
 
   private KeyId earlierId(PersonId named) {
@@ -198,6 +249,7 @@ final class IdReader {
   private boolean set(byte[] bytes, int start, int length) {
     halved = null;
     hexadecimal = null;
+    quoted = null;
     text.clear();
     text.put(bytes, start, length);
     return true;

@@ -7,14 +7,18 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.cipher.Gcm;
 import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.schema.Wire;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,7 @@ public final class Opening {
   private final IntRows envelopes = new IntRows(4);
   private final IntRows keyEntries = new IntRows(1);
   private final IntRows paths = new IntRows(2);
+  private final Set<Map.Entry<Integer, ByteBuffer>> enclosedPaths = new HashSet<>();
   private final List<String> types = new ArrayList<>();
   private final BitSet quarantined = new BitSet();
 
@@ -217,6 +222,22 @@ public final class Opening {
     return headers > 1 && sealed.headerIs(event, headers - 2, OwnHeaders.QUARANTINED);
   }
 
+  /**
+   * Whether a quarantined event has only its first envelope under the quarantine key, and alone.
+   */
+  public static boolean isPartlyQuarantined(EventBatch sealed, int event) {
+    int header = sealed.headerCount(event) - 2;
+    if (!isQuarantined(sealed, event)) {
+      return false;
+    }
+    int start = sealed.headerValueStart(event, header);
+    return Utf8Names.startsWith(
+        sealed.bytes(),
+        start,
+        sealed.headerValueLength(event, header),
+        OwnHeaders.PARTLY.getBytes(StandardCharsets.UTF_8));
+  }
+
   private String remember(String type) {
     if (typesSeen.size() < MOST_TYPES_REMEMBERED) {
       typesSeen.put(type, type);
@@ -270,6 +291,9 @@ public final class Opening {
     holes.clear();
     notes.reset(events.bytes(), 0, 0);
     paths.truncate(0);
+    if (!enclosedPaths.isEmpty()) {
+      enclosedPaths.clear();
+    }
     editor.begin(events, event, Form.SEALED, 0);
     int first = starts.get(event, FIRST_ENVELOPE);
     int count = starts.get(event + 1, FIRST_ENVELOPE) - first;
@@ -294,7 +318,11 @@ public final class Opening {
 
   /** Writes the body of the event just unsealed. */
   void write(int event, boolean withhold, Bytes body) {
-    boolean withheld = withhold && !editor.erasedAny();
+    boolean withheld =
+        withhold
+            && (isPartlyQuarantined(events, event)
+                ? envelopes.get(starts.get(event, FIRST_ENVELOPE), NEXT_FILL) == WITHHELD
+                : !editor.erasedAny());
     editor.write(type(event), withheld ? 1 : 0, body);
     if (withheld) {
       EventRewriter.putHeader(OwnHeaders.QUARANTINED, "true", body);
@@ -395,6 +423,23 @@ public final class Opening {
         path.length);
   }
 
+  /** Whether that hole has the path, or another in its envelope, which is erased with it. */
+  boolean envelopeHasPath(int hole, byte[] path) {
+    if (hasPath(hole, path)) {
+      return true;
+    }
+    if (enclosedPaths.isEmpty()) {
+      for (int each = 0; each < holes.size(); each++) {
+        int start = paths.get(each, PATH_START);
+        enclosedPaths.add(
+            Map.entry(
+                holes.owner(each),
+                ByteBuffer.wrap(events.bytes(), start, paths.get(each, PATH_END) - start)));
+      }
+    }
+    return enclosedPaths.contains(Map.entry(holes.owner(hole), ByteBuffer.wrap(path)));
+  }
+
   /** Gives the editor the paths of the binary holes that stay blank. */
   private void notePaths() {
     findPaths();
@@ -424,7 +469,8 @@ public final class Opening {
     return Math.min(at + 1, end);
   }
 
-  private void decrypt(int event, int first, int count, boolean withhold) {
+  private void decrypt(int event, int first, int count, boolean withholdAny) {
+    boolean onlyFirst = withholdAny && isPartlyQuarantined(events, event);
     int keyEnd = events.keyStart(event) + Math.max(0, events.keyLength(event));
     cipher.bind(events.bytes(), keyEnd, cursor.position() - keyEnd, count);
     Bytes fills = editor.fills;
@@ -432,6 +478,7 @@ public final class Opening {
     for (int envelope = first; envelope < first + count; envelope++) {
       int length = envelopes.get(envelope, LENGTH);
       int start = cursor.skip(length + Gcm.TAG_SIZE);
+      boolean withhold = withholdAny && (!onlyFirst || envelope == first);
       boolean erased = isErased(event, envelope, withhold);
       if (erased || withhold) {
         envelopes.set(envelope, NEXT_FILL, erased ? ERASED : WITHHELD);

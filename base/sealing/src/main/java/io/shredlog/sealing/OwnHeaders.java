@@ -18,6 +18,9 @@ final class OwnHeaders {
   static final byte[] LOST = reserved("lost");
   static final byte[] QUARANTINED = reserved("quarantined");
 
+  /** The stored value of that header, in place of "true", where people have their own envelopes. */
+  static final String PARTLY = "part";
+
   /** Keeps the entity type of an event whose whole value is gone. */
   static final byte[] TYPE = reserved("type");
 

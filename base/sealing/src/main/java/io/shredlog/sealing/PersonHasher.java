@@ -16,7 +16,7 @@ public final class PersonHasher {
   // No UTF-8 text starts with any of these bytes, so no person can share an id that is made with
   // one.
   private static final byte QUARANTINE_MARK = (byte) 0xff;
-  private static final byte QUESTION_MARKS_MARK = (byte) 0xfe;
+  private static final byte MEANT_EXACTLY_MARK = (byte) 0xfe;
 
   private static final byte NAMESAKE_MARK = (byte) 0xfd;
 
@@ -26,7 +26,9 @@ public final class PersonHasher {
   private static final byte[] DAY_PREFIX = (DAY_KIND + ":").getBytes(StandardCharsets.UTF_8);
   private static final int DAY_BYTES = DAY_PREFIX.length + "2027-01-05".length();
 
-  private static final Pattern MAY_HAVE_FURTHER_IDS = Pattern.compile("[sS][sS]|\\?");
+  private static final Pattern MAY_HAVE_FURTHER_IDS = Pattern.compile("[sS][sS]|\\?|0[xX]");
+  private static final Pattern READABLE_WITH_AS =
+      Pattern.compile("(^|:)0[xX](\\p{XDigit}{8}|\\p{XDigit}{16}|\\p{XDigit}{32})\\z");
 
   private final byte[] key;
   private final @Nullable PersonHasher ofDays;
@@ -64,9 +66,7 @@ public final class PersonHasher {
    */
   public KeyId hashIgnoringCase(PersonId person) {
     var folded = new PersonId(CaseFolding.fold(person.text()));
-    return folded.hasCase() || CaseFolding.decomposes(folded.text())
-        ? caseBlind(hash(folded))
-        : hash(folded);
+    return folded.hasCaseBlindKey() ? caseBlind(hash(folded)) : hash(folded);
   }
 
   /** The id that release 0.1.0 gave this spelling where case is ignored: that of its lower case. */
@@ -86,8 +86,8 @@ public final class PersonHasher {
       return List.of();
     }
     var ids = new LinkedHashSet<KeyId>();
-    if (text.indexOf('?') >= 0) {
-      ids.add(questionMarksMeant(person));
+    if (text.indexOf('?') >= 0 || READABLE_WITH_AS.matcher(text).find()) {
+      ids.add(meantExactly(person));
     }
     ids.add(hashIgnoringCase(person));
     CaseFolding.spellings(text).forEach(other -> ids.add(hashInLowerCase(new PersonId(other))));
@@ -96,12 +96,13 @@ public final class PersonHasher {
   }
 
   /**
-   * Release 0.1.0 read half a surrogate pair as a question mark. A tombstone for this id says that
-   * the erasure of an id with question marks came later, and so meant nobody else.
+   * Release 0.1.0 read half a surrogate pair as a question mark, and 0.2.0 let a later policy read
+   * a hexadecimal id as a number. A tombstone for this id says that the erasure of an id with
+   * question marks, or in hexadecimal, came after that, and so meant nobody else.
    */
-  KeyId questionMarksMeant(PersonId person) {
+  KeyId meantExactly(PersonId person) {
     byte[] name = JsonText.bytesOf(" " + CaseFolding.fold(person.text()));
-    name[0] = QUESTION_MARKS_MARK;
+    name[0] = MEANT_EXACTLY_MARK;
     return caseBlind(hash(name));
   }
 

@@ -3,10 +3,13 @@ package io.shredlog.sealing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.sealing.json.JsonText;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A person as an operator names them: {@code 17}, or {@code courier:17} in another id space.
@@ -20,6 +23,8 @@ public record PersonId(String text) {
       Pattern.compile("(?<=^|:)\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\z");
 
   private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
+  private static final Pattern KIND_AND_QUOTED =
+      Pattern.compile("([a-z][a-z0-9_-]*:)?(\".*\")", Pattern.DOTALL);
 
   public PersonId {
     if (text.length() >= 36) {
@@ -37,18 +42,59 @@ public record PersonId(String text) {
 
   /**
    * Whom an operator means by this id. {@code 17.0} is that text and also, as a JSON number, person
-   * 17. The last form is the one that every way of naming them reaches.
+   * 17, and {@code "a"} is also person a. The last form is the one that every way of naming them
+   * reaches.
    */
   public List<PersonId> forms() {
     Matcher whole = WHOLE_NUMBER.matcher(text);
     return text.endsWith("0") && whole.matches()
         ? List.of(this, new PersonId(whole.group(1)))
-        : List.of(this);
+        : Stream.of(this, unquoted()).distinct().toList();
   }
 
   /** The id with a question mark for each half of a surrogate pair, as release 0.1.0 read it. */
   public PersonId withQuestionMarks() {
     return new PersonId(new String(text.getBytes(UTF_8), UTF_8));
+  }
+
+  /**
+   * The ids that earlier releases gave this person where a record key or header was a JSON string.
+   */
+  public List<PersonId> inQuotes() {
+    int kindEnd = text.lastIndexOf(':') + 1;
+    return IntStream.of(0, kindEnd)
+        .distinct()
+        .mapToObj(
+            start -> {
+              var quoted = new StringBuilder(text.substring(0, start));
+              JsonText.quote(text.substring(start), quoted);
+              return new PersonId(quoted.toString());
+            })
+        .filter(quoted -> quoted.unquoted().equals(this))
+        .toList();
+  }
+
+  /** The person whom a record key of this text names: if it is a JSON string, what that holds. */
+  private PersonId unquoted() {
+    Matcher parts = KIND_AND_QUOTED.matcher(text);
+    byte[] string = parts.matches() ? JsonText.bytesOf(parts.group(2)) : new byte[0];
+    return string.length > 2 && JsonText.isString(string, 0, string.length)
+        ? new PersonId(text.substring(0, parts.start(2)) + JsonText.of(string, 0, string.length))
+        : this;
+  }
+
+  /**
+   * The spelling whose own key is this person's where case is ignored, or else this one. Text with
+   * no letter case and only one canonical form has no separate key there.
+   */
+  public PersonId sharingItsKey() {
+    var folded = new PersonId(CaseFolding.fold(text));
+    return folded.hasCaseBlindKey() ? this : folded;
+  }
+
+  /** For a folded id. */
+  boolean hasCaseBlindKey() {
+    return hasCase() || CaseFolding.decomposes(text);
   }
 
   static boolean isUuid(String text) {

@@ -1,7 +1,12 @@
 package io.shredlog.sealing;
 
 import io.shredlog.sealing.json.Utf8Names;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 
 /**
  * The personal spans of some events, in the order of each event's body. A hole's span is its
@@ -79,11 +84,23 @@ final class PersonalSpans {
   /** The owner of a length. */
   static final int NOBODY = -2;
 
+  /** The owner of a value whose id is missing, until a plan says what it is sealed under. */
+  static final int UNNAMED = -3;
+
   /** More lengths than can be around one hole: two for each step of a path. */
   static final int MOST_LEVELS = 256;
 
-  /** A binary hole's path, in UTF-8, and its placeholder, which is known only in plaintext. */
-  record Note(byte[] path, byte[] blank) {}
+  /**
+   * A binary hole's path, in UTF-8. The rest is known only in plaintext.
+   *
+   * @param message if it is a Protobuf field that leaves no bytes, its message on the tape; else -1
+   * @param number that field's
+   */
+  record Note(byte[] path, byte[] blank, int message, int number) {
+    Note(byte[] path, byte[] blank) {
+      this(path, blank, -1, 0);
+    }
+  }
 
   private static final int KIND = 0;
   private static final int START = 1;
@@ -153,6 +170,33 @@ final class PersonalSpans {
 
   Note note(int hole) {
     return notes[hole];
+  }
+
+  /**
+   * Lists one owner's fields of each Protobuf message by number, whichever order they came in,
+   * since that order tells which were set. They are erased together, so it doesn't matter which has
+   * which path.
+   */
+  void sortPaths(int first) {
+    record Group(Kind kind, int message, int owner) {}
+    var groups = new HashMap<Group, List<Integer>>();
+    for (int hole = first; hole < size; hole++) {
+      if (isBinaryPart(hole) && note(hole).message() >= 0) {
+        groups
+            .computeIfAbsent(
+                new Group(kind(hole), note(hole).message(), owner(hole)), _ -> new ArrayList<>())
+            .add(hole);
+      }
+    }
+    for (List<Integer> group : groups.values()) {
+      Iterator<Note> sorted =
+          group.stream()
+              .map(this::note)
+              .sorted(Comparator.comparingInt(Note::number))
+              .toList()
+              .iterator();
+      group.forEach(hole -> setNote(hole, sorted.next()));
+    }
   }
 
   /** Puts each key of a Protobuf map after its value, if that is where the record has it. */
@@ -252,6 +296,15 @@ final class PersonalSpans {
     for (int hole = first; hole < size; hole++) {
       if (owner(hole) != NOBODY) {
         cells[hole * COLUMNS + OWNER] = EVERYONE;
+      }
+    }
+  }
+
+  /** Gives an owner to every hole from this one on that is someone unnamed's. */
+  void nameFrom(int first, int owner) {
+    for (int hole = first; hole < size; hole++) {
+      if (owner(hole) == UNNAMED) {
+        cells[hole * COLUMNS + OWNER] = owner;
       }
     }
   }

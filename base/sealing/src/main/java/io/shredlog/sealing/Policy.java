@@ -1,11 +1,13 @@
 package io.shredlog.sealing;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
@@ -33,11 +35,15 @@ public final class Policy {
   private final BinaryShape.Cache binaryShapes = new BinaryShape.Cache();
 
   private final Set<Succession.IdPlace> doubtfulIds;
+  private final Set<Succession.IdPlace> clearIds;
+  private final Set<Succession.IdPlace> formerlyHexadecimalIds;
 
   private Policy(String text, List<Policy> earlier) {
     this.text = text;
     this.compiled = PolicyParser.parse(text);
     this.doubtfulIds = Succession.doubtfulIds(compiledOf(earlier), compiled);
+    this.clearIds = Succession.clearIds(compiledOf(earlier), compiled);
+    this.formerlyHexadecimalIds = Succession.formerlyHexadecimalIds(compiledOf(earlier), compiled);
     this.shapes =
         types().stream().distinct().collect(Collectors.toMap(type -> type, _ -> new Skeletons<>()));
   }
@@ -121,6 +127,15 @@ public final class Policy {
     }
   }
 
+  /** The first release that can read it. */
+  public Release firstRelease() {
+    boolean readsBytes =
+        Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
+            .flatMap(entity -> entity.roles().stream())
+            .anyMatch(role -> role.as() == PersonRule.Binary.BYTES);
+    return readsBytes ? Release.V0_3 : Release.V0_2;
+  }
+
   /** Whether ids that differ only in letter case are one person. */
   public boolean ignoresCase() {
     return compiled.ignoresCase();
@@ -158,8 +173,22 @@ public final class Policy {
 
   /** Whether an id that was erased at that place can only have gone with the person it named. */
   boolean isErasedWithItsPerson(Entity entity, Place.IdSource id) {
-    return doubtfulIds.isEmpty()
-        || !doubtfulIds.contains(new Succession.IdPlace(entity.name(), id.role(), id.rank()));
+    return !isIn(doubtfulIds, entity, id);
+  }
+
+  /** Whether an id at that place was never sealed, so that what was erased there was no id. */
+  boolean isAlwaysClear(Entity entity, Place.IdSource id) {
+    return isIn(clearIds, entity, id);
+  }
+
+  /** Whether the stream once named the people at that place in hexadecimal. */
+  boolean wasHexadecimal(Entity entity, Place.IdSource id) {
+    return isIn(formerlyHexadecimalIds, entity, id);
+  }
+
+  private static boolean isIn(Set<Succession.IdPlace> places, Entity entity, Place.IdSource id) {
+    return !places.isEmpty()
+        && places.contains(new Succession.IdPlace(entity.name(), id.role(), id.rank()));
   }
 
   /** The shapes seen in events known to be of an entity, which may be the unknown one. */

@@ -1,16 +1,20 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.StreamRules.Assigned;
+import io.shredlog.sealing.cipher.Gcm;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -36,6 +40,15 @@ public final class SealPlan {
   private static final int BINARY_BYTES_KEPT = 4 << 20;
   private static final int BYTES_A_BINARY_HOLE = 64;
 
+  // A hole's tag, its place, and its length in its envelope.
+  private static final int LEAST_BYTES_A_HOLE = 3;
+
+  // Someone who is named and owns nothing adds no output, but takes memory here.
+  private static final int WEIGHT_AN_IDLE_ROW = 8;
+
+  /** What the events of one window may grow by, for those who can go on from where it ends. */
+  public static final long WINDOW_GROWTH_BYTES = 8 << 20;
+
   // One row an event, and a last one that ends them.
   private final IntRows starts = new IntRows(2);
   private final List<String> types = new ArrayList<>();
@@ -47,6 +60,13 @@ public final class SealPlan {
   private final BitSet underQuarantineKey = new BitSet();
   private final BitSet nameless = new BitSet();
   private final BitSet damaged = new BitSet();
+
+  // In these, the last of the people is the quarantine key, and it alone has the values with no id.
+  private final BitSet partlyQuarantined = new BitSet();
+
+  // By event, who alone has the values with no id, where they aren't everyone's.
+  private final Map<Integer, Integer> ownerOfUnnamed = new HashMap<>();
+  private final Map<Integer, List<KeyId>> aliases = new HashMap<>();
 
   // Whatever the policy finds in an assigned event, all that is personal in it is everyone's.
   private final BitSet assigned = new BitSet();
@@ -68,29 +88,70 @@ public final class SealPlan {
   private Form form = Form.PRODUCED;
   private long binaryBytes;
   private Outcome goneOutcome = Outcome.ERASED;
+  private long growthBytes;
+  private long idleRows;
+  private long mostGrowthBytes = Long.MAX_VALUE;
+  private long mostWeightBytes = Long.MAX_VALUE;
+  private long cutAt;
 
   // The holes of the event last visited.
   int editedFrom;
   int editedTo;
 
+  /**
+   * A plan for reading history a window at a time. A few bytes of an event can seal or mask to
+   * thousands, so its scans drop the events past a limit: go on from {@link #endOffset}.
+   */
+  public static SealPlan forWindows() {
+    return new SealPlan().within(WINDOW_GROWTH_BYTES, Long.MAX_VALUE);
+  }
+
+  /**
+   * From now on, a scan drops the rest of its events from their batch, once those before have
+   * passed a limit on {@link #growthBytes} or {@link #weightBytes}. Their offsets must rise.
+   */
+  public SealPlan within(long mostGrowthBytes, long mostWeightBytes) {
+    this.mostGrowthBytes = mostGrowthBytes;
+    this.mostWeightBytes = mostWeightBytes;
+    return this;
+  }
+
+  /** Where the last scan's events end, given where they did before it. */
+  public long endOffset(long before) {
+    return Math.min(before, cutAt);
+  }
+
+  /** Whether the last scan dropped any events. */
+  public boolean isCut() {
+    return cutAt != Long.MAX_VALUE;
+  }
+
+  /**
+   * The least that sealing adds to the events scanned, if everyone lives. Masking adds about as
+   * much.
+   */
+  public long growthBytes() {
+    return growthBytes;
+  }
+
+  /** As {@link #growthBytes}, with a share for the memory that the plan needs beyond that. */
+  public long weightBytes() {
+    return growthBytes + WEIGHT_AN_IDLE_ROW * idleRows;
+  }
+
   /** Reads history, and adds the people it needs to the keys. Both must stay until done. */
   public void scan(StreamRules rules, EventBatch events, Form form, KeyBatch keys) {
-    scan(rules, events, form, keys, rules.policy().quarantines());
+    scan(rules, events, form, keys, true);
   }
 
   /** As {@link #scan}, for events that a producer is sending, and that can still be refused. */
   public void scanLive(StreamRules rules, EventBatch events, KeyBatch keys) {
     // They have no offsets yet.
-    scan(
-        rules.assigning(Assigned.NONE),
-        events,
-        Form.PRODUCED,
-        keys,
-        rules.policy().quarantinesLive());
+    scan(rules.assigning(Assigned.NONE), events, Form.PRODUCED, keys, false);
   }
 
   private void scan(
-      StreamRules rules, EventBatch events, Form form, KeyBatch keys, boolean quarantines) {
+      StreamRules rules, EventBatch events, Form form, KeyBatch keys, boolean isHistory) {
     if (form == Form.SEALED) {
       throw new IllegalArgumentException("Sealed events must be opened before they are planned");
     }
@@ -116,10 +177,21 @@ public final class SealPlan {
     nameless.clear();
     damaged.clear();
     assigned.clear();
+    partlyQuarantined.clear();
+    aliases.clear();
+    ownerOfUnnamed.clear();
+    growthBytes = 0;
+    idleRows = 0;
+    cutAt = Long.MAX_VALUE;
     paired.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
-      scanEvent(attribution, event, quarantines);
+      if (growthBytes > mostGrowthBytes || weightBytes() > mostWeightBytes) {
+        cutAt = events.offset(event);
+        events.keep(Long.MIN_VALUE, cutAt);
+        break;
+      }
+      scanEvent(attribution, event, isHistory);
       addStarts();
     }
     attribution.release();
@@ -137,22 +209,27 @@ public final class SealPlan {
     starts.set(row, FIRST_PERSON, keyEntries.size());
   }
 
-  private void scanEvent(Attribution found, int event, boolean quarantines) {
+  private void scanEvent(Attribution found, int event, boolean isHistory) {
     found.attribute(events, event, form, holes);
     String type = found.type();
     types.add(type);
     KeyBatch named = found.people();
     List<KeyId> owners = rules().assigned().ownersAt(events.offset(event));
     if (!owners.isEmpty()) {
-      owners.forEach(named::add);
-      assigned.set(event);
-      holes.shareFrom(firstHole(event));
+      assign(found, event, owners);
     } else if (found.drifted) {
       drifted.set(event);
     }
     // Nobody can say what is personal in an event whose schema is missing, whoever's it is.
-    if (found.reason != null && (owners.isEmpty() || found.unknownSchema != null)) {
-      addFinding(found, found.reason, event, quarantines);
+    boolean settled = assigned.get(event) || ownerOfUnnamed.containsKey(event);
+    if (found.reason != null && (!settled || found.unknownSchema != null)) {
+      addFinding(found, found.reason, event, isHistory);
+    }
+    if (found.reason != null || assigned.get(event)) {
+      settleOwners(event, firstHole(event));
+    }
+    if (!found.aliases().isEmpty()) {
+      aliases.put(event, List.copyOf(found.aliases()));
     }
     int first = keyEntries.size();
     int rows = found.formerIds().isEmpty() ? 1 : 2;
@@ -178,9 +255,18 @@ public final class SealPlan {
         }
       }
     }
-    for (int row = first; needsAll && row < keyEntries.size(); row++) {
-      needKey(row);
+    for (int row = first; row < keyEntries.size(); row++) {
+      if (keyEntries.get(row, 0) != NO_ENTRY) {
+        growthBytes += KeyId.SIZE + Gcm.TAG_SIZE / rows;
+      } else if (needsAll) {
+        needKey(row);
+        growthBytes += KeyId.SIZE;
+      } else {
+        idleRows++;
+      }
     }
+    growthBytes +=
+        found.pathBytes() + (long) LEAST_BYTES_A_HOLE * (holes.size() - firstHole(event));
     // The schema may have come by the time that the holes were found again.
     if (found.unknownSchema == null && !hasRoomForHoles(found, event)) {
       holes.truncate(firstHole(event));
@@ -188,14 +274,38 @@ public final class SealPlan {
     }
   }
 
-  private void addFinding(
-      Attribution found, Finding.Reason reason, int event, boolean quarantines) {
+  private void assign(Attribution found, int event, List<KeyId> owners) {
+    KeyId first = owners.getFirst();
+    boolean onlyUnnamed = owners.getLast().equals(Assigned.ONLY_UNNAMED);
+    if (onlyUnnamed && found.lacksOnlyIds) {
+      ownerOfUnnamed.put(event, found.people().add(first));
+    } else if (!onlyUnnamed) {
+      owners.forEach(found.people()::add);
+      assigned.set(event);
+    } else if (rules().tombstones().erasedAt(first.hi(), first.lo()) == 0) {
+      // A later policy has given those values to someone, and nothing says which they were.
+      found.people().add(first);
+      assigned.set(event);
+    }
+  }
+
+  private void addFinding(Attribution found, Finding.Reason reason, int event, boolean isHistory) {
     KeyBatch named = found.people();
+    Policy policy = rules().policy();
+    boolean quarantines = isHistory ? policy.quarantines() : policy.quarantinesLive();
+    // A producer can still be told to give the id. History can't, and must not hold its range up.
+    boolean partly =
+        quarantines
+            && isHistory
+            && found.lacksOnlyIds
+            && policy.version() > 1
+            && rules().release().covers(Release.V0_3);
+    partlyQuarantined.set(event, partly);
     // From version 2, nobody's values in a sound event may go with another's erasure.
     boolean kept =
         quarantines
             && found.unknownSchema == null
-            && (rules().policy().version() == 1 || reason.isDamage() || named.size() == 0);
+            && (partly || policy.version() == 1 || reason.isDamage() || named.size() == 0);
     findings.add(
         new Finding(event, events.offset(event), type(event), reason, found.reasonPath, kept));
     refused.set(event, !kept);
@@ -204,9 +314,21 @@ public final class SealPlan {
     }
     nameless.set(event, named.size() == 0);
     damaged.set(event, reason.isDamage() || found.mayHideSomeone);
-    if (kept && (named.size() == 0 || found.mayHideSomeone)) {
-      named.add(rules().quarantineKey());
+    if (kept && (partly || named.size() == 0 || found.mayHideSomeone)) {
+      int entry = named.add(rules().quarantineKey());
+      if (partly) {
+        ownerOfUnnamed.put(event, entry);
+      }
       underQuarantineKey.set(event);
+    }
+  }
+
+  /** Gives a finding's or an assigned event's holes, from the first on, their owners. */
+  private void settleOwners(int event, int first) {
+    if (assigned.get(event)) {
+      holes.shareFrom(first);
+    } else {
+      holes.nameFrom(first, ownerOfUnnamed.getOrDefault(event, PersonalSpans.EVERYONE));
     }
   }
 
@@ -233,9 +355,7 @@ public final class SealPlan {
       holes.truncate(editedFrom);
       Objects.requireNonNull(attribution).attribute(events, event, form, holes);
       attribution.release();
-      if (assigned.get(event)) {
-        holes.shareFrom(editedFrom);
-      }
+      settleOwners(event, editedFrom);
       editedTo = holes.size();
     }
   }
@@ -299,6 +419,11 @@ public final class SealPlan {
     return underQuarantineKey.get(event) && !nameless.get(event);
   }
 
+  /** Whether the quarantine key would have only the event's values with no id. */
+  public boolean isPartlyQuarantined(int event) {
+    return partlyQuarantined.get(event);
+  }
+
   /** Whether any event would be sealed under the quarantine key, alone or with others. */
   public boolean usesQuarantineKey() {
     return !underQuarantineKey.isEmpty();
@@ -309,13 +434,25 @@ public final class SealPlan {
     return drifted.get(event);
   }
 
-  /** Everyone whom the event names, whether or not they own anything in it. */
+  /**
+   * Everyone whom the event names, whether or not they own anything in it, by every id that they
+   * have had.
+   */
   public List<KeyId> named(int event) {
-    var named = new ArrayList<KeyId>();
+    var named = new ArrayList<>(aliases.getOrDefault(event, List.of()));
     for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
       named.add(new KeyId(people[2 * row], people[2 * row + 1]));
     }
     return named;
+  }
+
+  /** Which of the event's places it would seal, for tools that explain a policy. */
+  public SealedPlaces places(int event) {
+    if (refused.get(event) || damaged.get(event)) {
+      return SealedPlaces.UNKNOWN;
+    }
+    beginEditing(event);
+    return new SealedPlaces(editor.pathsOfAll(editedTo), List.of());
   }
 
   /** Whether the event names the person. */
@@ -366,14 +503,16 @@ public final class SealPlan {
         editor.markErased();
       }
     }
-    boolean quarantined = underQuarantineKey.get(event) && !anyErased;
+    boolean marksPart =
+        partlyQuarantined.get(event) && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
+    boolean quarantined = marksPart || (underQuarantineKey.get(event) && !anyErased);
     Bytes body = out.beginEvent();
 
     editor.write(type(event), quarantined ? 2 : 1, body);
     if (quarantined) {
-      EventRewriter.putHeader(OwnHeaders.QUARANTINED, "true", body);
+      EventRewriter.putHeader(OwnHeaders.QUARANTINED, marksPart ? OwnHeaders.PARTLY : "true", body);
     }
-    fillEnvelopes(event, anyErased);
+    fillEnvelopes(event, anyErased, marksPart);
     int ciphertext =
         envelopes.write(
             type(event), events.bytes(), keys, keyEntries, body, editor.valueFieldStart());
@@ -382,10 +521,12 @@ public final class SealPlan {
   }
 
   /** For an event that the editor has written, so that the sizes of its lengths are known. */
-  private void fillEnvelopes(int event, boolean anyErased) {
+  private void fillEnvelopes(int event, boolean anyErased, boolean marksPart) {
     int rows = rowsAPerson(event);
-    int people = (firstPerson(event + 1) - firstPerson(event)) / rows;
-    envelopes.begin(firstPerson(event), people, rows, format());
+    envelopes.begin(firstPerson(event), peopleIn(event), rows, format());
+    if (marksPart) {
+      envelopes.putFirst(peopleIn(event) - 1);
+    }
     int keyShift = -events.keyStart(event);
     int shift = -events.valueStart(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
@@ -438,7 +579,11 @@ public final class SealPlan {
   public void withhold(int event, EventBatch out) {
     beginEditing(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
-      editor.blank();
+      if (!partlyQuarantined.get(event) || holes.owner(hole) == peopleIn(event) - 1) {
+        editor.blank();
+      } else {
+        editor.keep();
+      }
     }
     Bytes body = out.beginEvent();
     editor.write(type(event), 1, body);
@@ -631,6 +776,10 @@ public final class SealPlan {
     return owner == PersonalSpans.EVERYONE
         || outcome(row) == Outcome.ERASED
         || outcome(row + rows - 1) == Outcome.ERASED;
+  }
+
+  private int peopleIn(int event) {
+    return (firstPerson(event + 1) - firstPerson(event)) / rowsAPerson(event);
   }
 
   private int rowsAPerson(int event) {

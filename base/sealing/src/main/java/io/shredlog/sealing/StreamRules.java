@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Release;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.Schemas;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.List;
  * @param tombstones asked only about the id that a person had under an earlier spelling
  * @param schemas asked only if the policy {@linkplain Policy#readsFraming reads framing}
  * @param assigned of one partition, so the events planned must have their offsets in it
+ * @param release the one that the cluster has switched to. Until then, every node must name people
+ *     as the oldest does.
  */
 public record StreamRules(
     Policy policy,
@@ -18,11 +21,18 @@ public record StreamRules(
     KeyId quarantineKey,
     Tombstones tombstones,
     Schemas schemas,
-    Assigned assigned) {
+    Assigned assigned,
+    Release release) {
 
   /** The people whom an operator has named as the owners of quarantined events. */
   public interface Assigned {
     Assigned NONE = _ -> List.of();
+
+    /**
+     * Follows the one owner of an event that was quarantined only for its values with no id. Those
+     * are theirs, and the rest stays with the people whom it names. No hash is ever this.
+     */
+    KeyId ONLY_UNNAMED = new KeyId(0, 1);
 
     /** Those of the event at an offset; usually none. */
     List<KeyId> ownersAt(long offset);
@@ -41,20 +51,10 @@ public record StreamRules(
     this(policy, hasher, quarantineKey, NONE);
   }
 
-  /** With no schemas. */
+  /** With no schemas and no assignments. */
   public StreamRules(
       Policy policy, PersonHasher hasher, KeyId quarantineKey, Tombstones tombstones) {
-    this(policy, hasher, quarantineKey, tombstones, Schemas.NONE);
-  }
-
-  /** With no assignments. */
-  public StreamRules(
-      Policy policy,
-      PersonHasher hasher,
-      KeyId quarantineKey,
-      Tombstones tombstones,
-      Schemas schemas) {
-    this(policy, hasher, quarantineKey, tombstones, schemas, Assigned.NONE);
+    this(policy, hasher, quarantineKey, tombstones, Schemas.NONE, Assigned.NONE, Release.CURRENT);
   }
 
   /** A new reader of keys or of values, which sees framing only if the policy does. */
@@ -64,11 +64,16 @@ public record StreamRules(
 
   /** The same rules, with these schemas. */
   public StreamRules with(Schemas schemas) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned);
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+  }
+
+  /** The same rules, with another quarantine key. */
+  public StreamRules quarantiningUnder(KeyId quarantineKey) {
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
   }
 
   /** The same rules, for a partition with these assignments. */
   public StreamRules assigning(Assigned assigned) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned);
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
   }
 }

@@ -640,8 +640,11 @@ final class Walk {
     if (cast.outranks(part, source.rank())) {
       return;
     }
-    ids.hash(entity.idPrefixes().get(source.role()));
+    ids.hash(entity.idPrefixes().get(source.role()), policy.wasHexadecimal(entity, source));
     cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
+    if (ids.alias != null) {
+      cast.aliases.add(ids.alias);
+    }
     if (ids.former != null) {
       cast.formerIds.putIfAbsent(new KeyId(ids.hash.hi, ids.hash.lo), ids.former);
     }
@@ -651,7 +654,9 @@ final class Walk {
   private void offerGone(IdSource[] sources) {
     for (IdSource source : sources) {
       if (policy.isErasedWithItsPerson(entity, source)) {
-        cast.offerGone(cast.part(slotOf(source)), source.rank());
+        // What was erased at a clear place was an object, which may have been anyone's.
+        boolean clear = policy.isAlwaysClear(entity, source);
+        cast.offerGone(cast.part(slotOf(source)), clear ? EventPeople.LAST_RANK : source.rank());
       }
     }
   }

@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import static io.shredlog.sealing.Workbench.HASHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.util.List;
@@ -80,11 +81,60 @@ class SpellingTest {
     assertThat(bench.open(bench.seal(about(stored))).valueText()).doesNotContain("\"N\"");
   }
 
+  private static final String BY_KEY = "entities: {e: {people: [{id: key, owns: $}]}}";
+  private static final String BY_NUMBER = BY_KEY.replace("key,", "key, as: int32,");
+  private static final Event SEVENTEEN =
+      new Event(0, 0, new byte[] {0, 0, 0, 17}, new byte[] {'1'}, List.of());
+
+  private static Workbench onceHexadecimal() {
+    return new Workbench(Policy.succeeding(List.of(Policy.parse(BY_KEY)), BY_NUMBER));
+  }
+
   @Test
   void personErasedByHexadecimalGetsNoFreshKeyAsAnInteger() {
-    var bench = new Workbench("entities: {e: {people: [{id: key, as: int32, owns: $}]}}");
-    var event = new Event(0, 0, new byte[] {0, 0, 0, 17}, new byte[] {'1'}, List.of());
-    assertThat(bench.erase("0x00000011").open(bench.seal(event)).valueText()).isEqualTo("null");
+    Workbench bench = onceHexadecimal().erase("0x00000011");
+    assertThat(bench.open(bench.seal(SEVENTEEN)).valueText()).isEqualTo("null");
+  }
+
+  @Test
+  void aHexadecimalIdOfAnotherStreamOrOfALaterTimeIsSomeoneElse() {
+    for (Workbench bench :
+        List.of(
+            new Workbench(BY_NUMBER).erase("0x00000011"), erase(onceHexadecimal(), "0x00000011"))) {
+      assertThat(bench.open(bench.seal(SEVENTEEN))).isEqualTo(SEVENTEEN);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u-17", "\"u\\u002d17\""})
+  void aKeyOrHeaderThatIsAJsonStringNamesItsTextAndAnEarlierErasureStands(String erased) {
+    String quoted = "\"u\\u002d17\"";
+    String policy = BY_KEY.replace("id: key", "id: [key, 'header:by']");
+    for (Event event :
+        List.of(Event.of(0, quoted, "1"), Event.of(0, null, "1").withHeader("by", quoted))) {
+      var bench = new Workbench(policy);
+      assertThat(bench.scan(event).named(0)).as("for holds").contains(Workbench.id(erased));
+      assertThat(bench.erase(erased).open(bench.seal(event)).valueText()).isEqualTo("null");
+    }
+  }
+
+  @Test
+  void untilEveryNodeIsUpgradedAKeyKeepsItsQuotes() {
+    StreamRules rules = new Workbench(BY_KEY).rules;
+    var plan = new SealPlan();
+    plan.scan(
+        new StreamRules(
+            rules.policy(),
+            HASHER,
+            rules.quarantineKey(),
+            rules.tombstones(),
+            rules.schemas(),
+            rules.assigned(),
+            Release.V0_2),
+        EventBatch.of(List.of(Event.of(0, "\"u\"", "1"))),
+        Form.PRODUCED,
+        new KeyBatch());
+    assertThat(plan.named(0)).containsExactly(Workbench.id("\"u\""));
   }
 
   @ParameterizedTest

@@ -29,12 +29,13 @@ final class Workbench {
   List<KeyId> assigned = List.of();
 
   Workbench(String policy) {
+    this(Policy.parse(policy));
+  }
+
+  Workbench(Policy policy) {
     rules =
         new StreamRules(
-            Policy.parse(policy),
-            HASHER,
-            QUARANTINE,
-            (hi, lo) -> erased.contains(new KeyId(hi, lo)) ? 1 : 0);
+            policy, HASHER, QUARANTINE, (hi, lo) -> erased.contains(new KeyId(hi, lo)) ? 1 : 0);
   }
 
   static KeyId id(String person) {

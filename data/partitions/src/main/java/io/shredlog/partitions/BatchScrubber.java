@@ -20,7 +20,7 @@ public final class BatchScrubber {
   private final EventBatch events = new EventBatch();
   private final EventBatch scrubbed = new EventBatch();
   private final KeyBatch people = new KeyBatch();
-  private final SealPlan plan = new SealPlan();
+  private final SealPlan plan = SealPlan.forWindows();
   private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
   private final int largestEventBytes;
   private final Consumer<KeyBatch> lookedUp;
@@ -90,6 +90,7 @@ public final class BatchScrubber {
     for (long next = Math.max(batch.baseOffset(), startOffset); next < batch.endOffset(); ) {
       next = events.clear().readWindow(batch.bytes(), next, Long.MAX_VALUE, largestEventBytes);
       scan(rules, batch.form());
+      next = plan.endOffset(next);
       boolean asTheyAre = plan.masksNothing();
       // A window in which nobody is erased may still have reserved headers to rename.
       changed |=

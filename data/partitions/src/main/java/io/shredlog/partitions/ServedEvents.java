@@ -53,10 +53,7 @@ public final class ServedEvents {
       StreamRules rules = partition.rules(policy);
       KeyId first = keys.hasher().quarantine(partition.streamId(), 0);
       if (!first.equals(rules.quarantineKey())) {
-        all.add(
-            new StreamRules(rules.policy(), rules.hasher(), first)
-                .with(rules.schemas())
-                .assigning(rules.assigned()));
+        all.add(rules.quarantiningUnder(first));
       }
       all.add(rules);
     }

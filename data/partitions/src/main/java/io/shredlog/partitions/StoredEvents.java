@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealPlan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
  */
 public final class StoredEvents {
   private final Deque<StoredBatch> batches = new ArrayDeque<>();
+  private final Deque<StoredBatch> lastDecoded = new ArrayDeque<>();
   private final long end;
   private final int largestEventBytes;
   private Predicate<String> types = _ -> true;
@@ -52,17 +54,26 @@ public final class StoredEvents {
   public Form decode(EventBatch into, long bytes) {
     Form form = batches.element().form();
     long from = next;
+    lastDecoded.clear();
     do {
       StoredBatch batch = batches.element();
       next = batch.readWindow(into, next, end, largestEventBytes, types);
       if (next < Math.min(end, batch.endOffset())) {
         break;
       }
-      batches.remove();
+      lastDecoded.push(batches.remove());
     } while (hasMore()
         && into.heldBytes() < bytes
         && batches.element().form() == form
         && batches.element().endOffset() - from <= Integer.MAX_VALUE);
     return form;
+  }
+
+  /** Takes back the events that a plan has dropped from those last decoded. */
+  public void resumeAfter(SealPlan plan) {
+    next = plan.endOffset(next);
+    while (plan.isCut() && !lastDecoded.isEmpty() && lastDecoded.element().endOffset() > next) {
+      batches.push(lastDecoded.remove());
+    }
   }
 }

@@ -64,7 +64,10 @@ final class ImportAdmin {
   private Status start(Start start) {
     requireUpgraded();
     if (start.policy() != null) {
-      Policy.parse(start.policy()).requireSettled();
+      Releases.require(
+          metadata.image(),
+          Policy.parse(start.policy()).requireSettled().firstRelease(),
+          "This policy");
     }
     Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
     Import begun = Import.of(metadata.latest().join(), start.name());

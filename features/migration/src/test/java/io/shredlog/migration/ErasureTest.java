@@ -14,6 +14,8 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
@@ -21,6 +23,9 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.PersonId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -139,16 +144,23 @@ class ErasureTest {
   @Test
   void aFileIsNotSkippedForSomeoneWhoIsErasedUnderAnEarlierSpelling() {
     var quayside = new Quayside(32, 1).declare("app", Reads.OPEN);
-    byte[] key = {0, 0, 0, (byte) 0x81};
+    byte[] key = "\"u\"".getBytes(UTF_8);
     byte[] value = "{\"name\":\"canary\"}".getBytes(UTF_8);
     quayside.append(0, List.of(new Event(0, 1, key, value, List.of())));
     quayside
-        .readers("entities: {e: {clear: [key], people: [{id: key, as: int32, owns: [$.name]}]}}")
+        .readers("entities: {e: {clear: [key], people: [{id: key, owns: [$.name]}]}}")
         .writers()
         .erase(ERASED, "7");
     assertEquals(LOG_NODES, quayside.disksShowing("canary"));
 
-    quayside.erase(ERASED, "0x00000081");
+    // As an earlier release erased it: only with its quotes.
+    var ledger = new LedgerClient(quayside.anyNode());
+    var hasher = new PersonHasher(quayside.world.await(ledger.identity()).hashKey());
+    KeyIds quoted = KeyIds.of(List.of(hasher.hash(new PersonId("\"u\""))));
+    quayside.world.await(
+        ledger.submit(
+            new Command.Erase(quoted, null, "officer", new Command.Context(null, false))));
+    quayside.erase(ERASED, "8");
 
     assertFalse(quayside.read("app", 0, 0).getFirst().valueText().contains("canary"));
     assertEquals(List.of(), quayside.disksShowing("canary"));

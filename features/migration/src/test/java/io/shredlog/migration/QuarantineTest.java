@@ -5,6 +5,7 @@ import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Assignment;
@@ -88,14 +89,14 @@ class QuarantineTest {
   }
 
   @Test
-  void aPageThatWasReadBeforeAnAssignmentIsNotServedAfterItsOwnersErasure() {
+  void aPageThatWasReadBeforeAnAssignmentIsNotServedAfterIt() {
     quayside.cutover().retire();
-    assertThat(valueAt(300)).isEqualTo(JUNK);
-
-    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
     quayside.erase(KEY_DESTROYED, "7");
+    assertThat(valueAt(600)).isEqualTo("live junk");
 
-    assertThat(valueAt(300)).isNull();
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(600, "7"));
+
+    assertThat(valueAt(600)).isNull();
   }
 
   @Test
@@ -138,5 +139,24 @@ class QuarantineTest {
     return quayside.call(QuarantineRoutes.LIST, new Search(STREAM, place)).events().stream()
         .map(QuarantineRoutes.Quarantined::offset)
         .toList();
+  }
+
+  @Test
+  void aValueWithNoIdBesideSomeoneWhoHasOneIsQuarantinedAndHoldsNoRangeUp() {
+    var auctions = new Quayside(72, 1).declare("app", Reads.OPEN);
+    auctions.append(
+        0, List.of(Orders.event(0, "{\"seller\":1,\"name\":\"Ada\",\"phone\":\"guest\"}")));
+    String policy =
+        "{version: 2, unattributed: quarantine-history, entities: {e: {clear: [key, $.seller, 'header:*'],"
+            + " people: [{id: $.seller, owns: $.name}, {id: $.by, owns: $.phone}]}}}";
+    auctions.readers(policy).writers().backfill().cutover().retire();
+    auctions.erase(KEY_DESTROYED, "1");
+
+    var place = auctions.call(QuarantineRoutes.LIST, new Search(STREAM, null)).next().getFirst();
+    assertThat(auctions.call(QuarantineRoutes.LIST, new Search(STREAM, place)).events()).hasSize(1);
+    auctions.call(QuarantineRoutes.ASSIGN, assignment(0, "2"));
+    assertThat(auctions.read("app", 0, 0).getFirst().valueText())
+        .contains("guest")
+        .doesNotContain("Ada");
   }
 }

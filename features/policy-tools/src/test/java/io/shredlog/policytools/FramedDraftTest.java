@@ -95,4 +95,41 @@ class FramedDraftTest {
     assertThat(PolicyChecker.check(policy, survey(events, policy, List.of())).failure(false))
         .hasValueSatisfying(why -> assertThat(why).contains("lacks schema 9"));
   }
+
+  /** Keys of which one in ten happens to be the string "abcd" under schema 1. */
+  private static List<Event> binaryKeys() {
+    return Tools.many(
+        400,
+        n -> {
+          byte[] key = framed(1, "abc" + n % 40 / 10);
+          key[0] = (byte) (n % 10);
+          return new Event(0, 0, key, login(2, n).value(), List.of());
+        });
+  }
+
+  @Test
+  void binaryKeysOfWhichSomeSeemFramedAreDraftedAsBytesAndOtherwiseFailTheCheck() {
+    Policy draft = draft(binaryKeys());
+    assertThat(draft.text()).contains("- id: key\n        as: bytes");
+    assertThat(draft.unsure()).anyMatch(line -> line.contains("read as a schema's"));
+
+    String policy =
+        "{version: 2, type: schema, entities: {shop.Login: {people: [{id: key, owns: $}]}}}";
+    assertThat(failure(policy, binaryKeys(), false)).contains("Add `as: bytes`");
+    assertThat(failure(policy.replace("key,", "key, as: bytes,"), binaryKeys(), true)).isEmpty();
+  }
+
+  @Test
+  void framedKeysThatThePolicyDoesNotDecodeFailAStrictCheck() {
+    String policy = "{version: 2, entities: {login: {people: [{id: key, owns: $}]}}}";
+    assertThat(failure(policy, Tools.many(400, n -> login(2, n)), true))
+        .contains("List `schema` under `type`");
+  }
+
+  private static String failure(String text, List<Event> events, boolean strict) {
+    Policy policy = Policy.parse(text);
+    return PolicyChecker.check(policy, survey(events, policy, List.of()))
+        .failure(strict)
+        .orElse("");
+  }
 }

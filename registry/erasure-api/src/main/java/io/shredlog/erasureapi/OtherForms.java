@@ -50,6 +50,7 @@ final class OtherForms {
     forms.add(Normalizer.normalize(id, Normalizer.Form.NFC));
     forms.add(Normalizer.normalize(id, Normalizer.Form.NFD));
     bytesOf(own).flatMap(OtherForms::readings).forEach(other -> forms.add(kind + other));
+    new PersonId(id).inQuotes().forEach(quoted -> forms.add(quoted.text()));
     String halved =
         SURROGATE
             .matcher(id)

@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Workers;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the ids that operators type into the key ids that the registry knows. */
@@ -39,17 +41,24 @@ public final class People {
    * person 17.
    *
    * @param typed each person's id as it was given
+   * @param spelt the same, or as a hold has it
    * @param forms the texts to announce
    * @param starts where each person's key ids start, and then where the last one's end
    * @param further which of them a request made under release 0.1.0 did not cover
    */
-  record Named(List<String> typed, List<String> forms, int[] starts, KeyIds ids, BitSet further) {
+  record Named(
+      List<String> typed,
+      List<String> spelt,
+      List<String> forms,
+      int[] starts,
+      KeyIds ids,
+      BitSet further) {
     PersonIds grouped() {
       return new PersonIds(ids, starts);
     }
 
     List<String> textsOf(int person) {
-      return People.formsOf(typed.get(person)).stream().map(PersonId::text).toList();
+      return People.formsOf(spelt.get(person)).stream().map(PersonId::text).toList();
     }
 
     int count() {
@@ -95,7 +104,37 @@ public final class People {
       throw Refusal.invalid(
           "Give between 1 and " + ErasureRoutes.MOST_IDS + " ids in one request.");
     }
-    return hasher().thenApplyAsync(h -> name(h, ids), node.env().threads().live());
+    Workers live = node.env().threads().live();
+    return hasher()
+        .thenComposeAsync(
+            h -> asHeld(h, ids).thenApplyAsync(spelt -> name(h, ids, spelt), live), live);
+  }
+
+  /**
+   * The ids, each in quotes if that is under a hold. Earlier releases named people so by a record
+   * key that is a JSON string, and their holds must still keep what is now sealed without them.
+   */
+  private CompletableFuture<List<String>> asHeld(PersonHasher hasher, List<String> ids) {
+    record Quoted(int person, PersonId id) {}
+    var quoted = new ArrayList<Quoted>();
+    for (int person = 0; person < ids.size(); person++) {
+      for (PersonId id : parse(ids.get(person)).inQuotes()) {
+        quoted.add(new Quoted(person, id));
+      }
+    }
+    if (quoted.isEmpty()) {
+      return CompletableFuture.completedFuture(ids);
+    }
+    KeyIds keys = KeyIds.of(quoted.stream().map(each -> hasher.hash(each.id)).toList());
+    return find(keys, 0, new long[keys.size()], 0)
+        .thenApply(
+            found -> {
+              var spelt = new ArrayList<>(ids);
+              IntStream.range(0, quoted.size())
+                  .filter(n -> found.positions()[n] < 0)
+                  .forEach(n -> spelt.set(quoted.get(n).person, quoted.get(n).id.text()));
+              return spelt;
+            });
   }
 
   /** A long list is read in parts, and the progress is that of the last. */
@@ -125,7 +164,7 @@ public final class People {
 
   // A case-blind id comes first. It leaves a gap on the erasure topic, and a request that ended in
   // one could not be confirmed by a commit.
-  private static Named name(PersonHasher hasher, List<String> ids) {
+  private static Named name(PersonHasher hasher, List<String> typed, List<String> ids) {
     var forms = new ArrayList<String>(ids.size());
     var keys = new ArrayList<KeyId>(ids.size());
     int[] starts = new int[ids.size() + 1];
@@ -143,10 +182,18 @@ public final class People {
       }
       starts[person + 1] = keys.size();
     }
-    return new Named(ids, forms, starts, KeyIds.of(keys), further);
+    return new Named(typed, ids, forms, starts, KeyIds.of(keys), further);
   }
 
   private static List<PersonId> formsOf(@Nullable String text) {
-    return PersonId.parse(text == null ? "" : text).forms();
+    List<PersonId> forms = parse(text).forms();
+    PersonId sharing = forms.getLast().sharingItsKey();
+    return forms.contains(sharing)
+        ? forms
+        : Stream.concat(Stream.of(sharing), forms.stream()).toList();
+  }
+
+  private static PersonId parse(@Nullable String text) {
+    return PersonId.parse(text == null ? "" : text);
   }
 }

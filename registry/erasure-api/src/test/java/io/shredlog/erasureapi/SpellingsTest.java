@@ -70,4 +70,37 @@ class SpellingsTest {
     KeyId exact = registry.idOf(id);
     return new long[] {blind.hi(), blind.lo(), exact.hi(), exact.lo()};
   }
+
+  @Test
+  void aCompatibilityIdeographIsHeldAndErasedWithItsUsualForm() {
+    registry.enrol(ANY_CASE + "\uf9e1\u660e", ANY_CASE + "\u585a\u672c");
+    registry.call(
+        ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("\uf9e1\u660e"), "case-1"));
+
+    assertThat(registry.erase(ERASED, "\u674e\u660e").state()).isEqualTo(ErasureState.HELD);
+    registry.erase(ERASED, "\ufa10\u672c");
+
+    assertThat(registry.living()).containsExactly(ANY_CASE + "\uf9e1\u660e");
+  }
+
+  @Test
+  void anIdInQuotesCoversTheTextThatItHolds() {
+    registry.enrol("u-17", "\"u-17\"", "courier:9");
+    registry.erase(ERASED, "\"u-17\"", "courier:\"9\"");
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  void anEarlierHoldOnAnIdInQuotesKeepsThePersonUntilItIsReleased() {
+    registry.enrol("u-17");
+    submit(new Command.Hold(new KeyIds(idsIn010("\"u-17\"")), "case-1", "counsel"));
+
+    assertThat(registry.erase(ERASED, "u-17").state()).isEqualTo(ErasureState.HELD);
+    assertThat(registry.living()).containsExactly("u-17");
+
+    registry.call(
+        ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("\"u-17\""), "case-1"));
+    registry.until("they are erased", () -> registry.stateOf("u-17") == ERASED);
+    assertThat(registry.living()).isEmpty();
+  }
 }

@@ -130,4 +130,11 @@ public final class JsonText {
       return number;
     }
   }
+
+  /** Whether the bytes are one JSON string, and nothing else. */
+  public static boolean isString(byte[] bytes, int start, int length) {
+    return length > 1
+        && bytes[start] == '"'
+        && new JsonLexer().string(bytes, start, start + length) == start + length;
+  }
 }

@@ -14,7 +14,9 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
   public enum Binary {
     INT32,
     INT64,
-    UUID
+    UUID,
+    /** Text or hexadecimal, as with no form, but never decoded by a schema. */
+    BYTES
   }
 
   /** How many * each of its ids has. With any, an event can have several people in this role. */
@@ -41,6 +43,8 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
         id.area() == FieldPath.Area.KEY
             || id.area() == FieldPath.Area.HEADER
             || ids.equals(earlier.ids);
-    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || !mayBeBinary);
+    // This changes the names only of keys that were taken for framed ones by mistake.
+    boolean stopsDecoding = as == Binary.BYTES && earlier.as == null;
+    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || stopsDecoding || !mayBeBinary);
   }
 }

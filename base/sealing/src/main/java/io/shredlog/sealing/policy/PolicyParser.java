@@ -174,7 +174,7 @@ public final class PolicyParser {
         && ids.stream().noneMatch(id -> id.area() == Area.KEY || id.area() == Area.HEADER)) {
       throw setting.error("'as' reads a binary id, so the id must be key or header:NAME.");
     }
-    return constant(PersonRule.Binary.class, setting.oneOf("int32", "int64", "uuid"));
+    return constant(PersonRule.Binary.class, setting.oneOf("int32", "int64", "uuid", "bytes"));
   }
 
   private static void checkValueIsReadOneWay(List<Claim> claims) {

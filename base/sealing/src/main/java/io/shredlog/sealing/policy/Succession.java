@@ -96,24 +96,60 @@ public final class Succession {
    * they don't name.
    */
   public static Set<IdPlace> doubtfulIds(List<CompiledPolicy> earlier, CompiledPolicy later) {
-    var doubtful = new HashSet<IdPlace>();
+    return idPlaces(
+        earlier,
+        later,
+        (_, forerunners, role, id) ->
+            forerunners.stream()
+                .anyMatch(
+                    before ->
+                        placesAt(before, id).anyMatch(at -> isAnothers(before, at, role, id))));
+  }
+
+  /** The later policy's places for ids that it and every earlier one have left clear. */
+  public static Set<IdPlace> clearIds(List<CompiledPolicy> earlier, CompiledPolicy later) {
+    return idPlaces(
+        earlier,
+        later,
+        (after, forerunners, _, id) ->
+            Stream.concat(Stream.of(after), forerunners.stream())
+                .flatMap(entity -> placesAt(entity, id))
+                .allMatch(at -> at.rule().isClear()));
+  }
+
+  /** Those that it reads with {@code as}, where an earlier one named people in hexadecimal. */
+  public static Set<IdPlace> formerlyHexadecimalIds(
+      List<CompiledPolicy> earlier, CompiledPolicy later) {
+    return idPlaces(
+        earlier,
+        later,
+        (_, forerunners, role, id) ->
+            role.as() != null
+                && forerunners.stream()
+                    .flatMap(before -> before.roles().stream())
+                    .anyMatch(before -> before.as() == null && before.ids().contains(id)));
+  }
+
+  private interface IdTest {
+    boolean holds(Entity after, List<Entity> forerunners, PersonRule role, FieldPath id);
+  }
+
+  private static Set<IdPlace> idPlaces(
+      List<CompiledPolicy> earlier, CompiledPolicy later, IdTest test) {
+    var places = new HashSet<IdPlace>();
     for (Entity after : entitiesOf(later)) {
       List<Entity> forerunners =
           earlier.stream().flatMap(policy -> forerunners(policy, later, after).stream()).toList();
       for (int number = 0; number < after.roles().size(); number++) {
         PersonRule role = after.roles().get(number);
         for (int rank = 0; rank < role.ids().size(); rank++) {
-          FieldPath id = role.ids().get(rank);
-          if (forerunners.stream()
-              .anyMatch(
-                  before ->
-                      placesAt(before, id).anyMatch(at -> isAnothers(before, at, role, id)))) {
-            doubtful.add(new IdPlace(after.name(), number, rank));
+          if (test.holds(after, forerunners, role, role.ids().get(rank))) {
+            places.add(new IdPlace(after.name(), number, rank));
           }
         }
       }
     }
-    return Set.copyOf(doubtful);
+    return Set.copyOf(places);
   }
 
   @SuppressWarnings("ReferenceEquality")

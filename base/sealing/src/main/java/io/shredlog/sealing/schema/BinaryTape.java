@@ -71,6 +71,7 @@ public final class BinaryTape implements Tape {
   private int outlineHash;
   private boolean outlined;
   private boolean valid;
+  private boolean reordered;
 
   @SuppressWarnings("ReferenceEquality")
   void begin(Schema schema, byte[] bytes) {
@@ -80,6 +81,7 @@ public final class BinaryTape implements Tape {
       this.bytes = bytes;
     }
     count = 0;
+    reordered = false;
     outlineHash = System.identityHashCode(schema);
     outlined = fields.length < MOST_OUTLINED_FIELDS;
   }
@@ -138,6 +140,27 @@ public final class BinaryTape implements Tape {
     int value = add(field, parent, position, outerLength, place, place, place);
     rows[value * COLUMNS + FIELD] |= field.isNullIfAbsent ? ABSENT | NULL : ABSENT;
     return value;
+  }
+
+  /** Makes a field that was left out another one that was. */
+  void replaceAbsent(int value, Field field) {
+    rows[value * COLUMNS + FIELD] = field.row | ABSENT;
+    outline[value] = field.outlineId << (PARENT_BITS + 1) | (parent(value) + 1) << 1;
+    outlineHash = 31 * outlineHash + outline[value];
+  }
+
+  void markReordered() {
+    reordered = true;
+  }
+
+  /** Whether a Protobuf field came after one with a higher number. */
+  public boolean isReordered() {
+    return reordered;
+  }
+
+  /** The number of a Protobuf message's field, or 0 for any other value. */
+  public int number(int value) {
+    return field(value).site == Site.RECORD ? field(value).number : 0;
   }
 
   /** Gives the key of the map's value that is added next. */

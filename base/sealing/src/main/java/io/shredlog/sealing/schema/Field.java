@@ -40,6 +40,10 @@ final class Field {
 
   final int number;
   final Absence absence;
+
+  /** The highest number in its oneof, or 0. */
+  final int lastChoice;
+
   final Type type;
   final Kind kind;
   final byte[] typeName;
@@ -79,6 +83,7 @@ final class Field {
     this.step = JsonText.bytesOf(FieldPath.member("", name));
     this.number = member.number();
     this.absence = member.absence();
+    this.lastChoice = member.lastChoice();
     this.type = member.type();
     this.kind = type.kind;
     this.typeName = JsonText.bytesOf(site == Site.ROOT ? type.name : "");

@@ -7,6 +7,7 @@ import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Reads Protobuf's binary encoding. A value's span starts at its tag, and each unbroken run of a
@@ -29,6 +30,9 @@ final class ProtobufScanner extends Scanner {
   private int[] lastRows = new int[64];
   private int lastRowsUsed;
 
+  /** Those of them that are on the tape as left out, before their turn. */
+  private final BitSet early = new BitSet();
+
   /** How many of the messages being read continue an earlier one of the same field. */
   private int merging;
 
@@ -42,6 +46,7 @@ final class ProtobufScanner extends Scanner {
   @Override
   void scan(Field root, int end) {
     lastRowsUsed = 0;
+    early.clear();
     merging = 0;
     merged = false;
     lacksRequired = false;
@@ -83,9 +88,14 @@ final class ProtobufScanner extends Scanner {
       }
       Field field = fields[index];
       int earlier = index < next ? lastRows[base + index] : NONE;
+      if (index < next) {
+        tape.markReordered();
+      }
       if (index < next && (earlier == NONE || tape.isAbsent(earlier))) {
         required -= field.absence == Absence.INVALID ? 1 : 0;
-        earlier = withdraw(earlier);
+        withdraw(
+            field.number < field.lastChoice ? passOn(earlier, fields, index, base, next) : earlier);
+        earlier = NONE;
       }
       next = Math.max(next, index + 1);
       lastRows[base + index] = tape.count();
@@ -95,6 +105,9 @@ final class ProtobufScanner extends Scanner {
       required += absent(fields[next], row, base + next, end);
     }
     lacksRequired |= required > 0;
+    if (!early.isEmpty()) {
+      early.clear(base, lastRowsUsed);
+    }
     lastRowsUsed = base;
   }
 
@@ -141,6 +154,9 @@ final class ProtobufScanner extends Scanner {
 
   /** Notes a field that has not come in its turn. Returns 1 if it must still come. */
   private int absent(Field field, int row, int slot, int place) {
+    if (early.get(slot)) {
+      return 0;
+    }
     lastRows[slot] = NONE;
     if (field.absence == Absence.INVALID) {
       return 1;
@@ -151,11 +167,28 @@ final class ProtobufScanner extends Scanner {
     return 0;
   }
 
-  private int withdraw(int absent) {
+  /**
+   * Some serializers write a oneof after the other fields. Whichever its choice, the same places
+   * must be left out as for the last one, so that one takes the place of a choice that came late.
+   * Returns the row that is then one too many.
+   */
+  private int passOn(int place, Field[] fields, int choice, int base, int next) {
+    int last = find(fields, fields[choice].lastChoice);
+    boolean noted = last < next || early.get(base + last);
+    int spare = noted ? lastRows[base + last] : NONE;
+    if (place == NONE || (noted && (spare == NONE || !tape.isAbsent(spare)))) {
+      return place;
+    }
+    tape.replaceAbsent(place, fields[last]);
+    lastRows[base + last] = place;
+    early.set(base + last);
+    return spare;
+  }
+
+  private void withdraw(int absent) {
     if (absent != NONE) {
       tape.markNull(absent);
     }
-    return NONE;
   }
 
   private void member(Field field, int row, int earlier, int start, int tag, int end, int depth) {

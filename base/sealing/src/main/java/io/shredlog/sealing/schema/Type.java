@@ -56,8 +56,16 @@ public final class Type {
     INVALID
   }
 
-  /** A record's field. Only Protobuf has numbers, and fields that can be absent. */
-  public record Member(String name, Type type, int number, Absence absence) {
+  /**
+   * A record's field. Only Protobuf has numbers, and fields that can be absent.
+   *
+   * @param lastChoice the highest number in its oneof, or 0
+   */
+  public record Member(String name, Type type, int number, Absence absence, int lastChoice) {
+    public Member(String name, Type type, int number, Absence absence) {
+      this(name, type, number, absence, 0);
+    }
+
     public Member(String name, Type type) {
       this(name, type, 0, Absence.INVALID);
     }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.env.Release;
 import java.util.List;
 
 /** All that the controller needs to know of a policy's text. */
@@ -11,5 +12,10 @@ public interface PolicyReader {
   /** Refuses a policy that a new stream may not have. */
   default void checkNew(String policy) {
     entityTypes(policy);
+  }
+
+  /** The first release that can read it. */
+  default Release firstRelease(String policy) {
+    return Release.V0_2;
   }
 }

@@ -2,6 +2,7 @@ package io.shredlog.cluster.streams;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.Alteration;
@@ -82,6 +83,10 @@ public final class StreamRoutes {
           StreamInfo.requireUsers(stream.name());
           if (stream.policy() != null) {
             policies.checkNew(stream.policy());
+            Releases.require(
+                metadata.image(),
+                policies.firstRelease(stream.policy()),
+                "A new stream with this policy");
           }
           return streams.create(stream).thenApply(StreamView::of);
         });

@@ -54,7 +54,8 @@ public final class AppendPath {
     for (Submission batch : batches) {
       sentBytes += batch.bytes.remaining();
     }
-    return prepare(batches, Math.max(LEAST_ROOM_BYTES, GROWTH * sentBytes))
+    return prepare(
+            batches, Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
         .exceptionally(
             error -> {
               if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -66,10 +67,11 @@ public final class AppendPath {
   }
 
   /**
-   * Nothing says how far a request will decompress, so one that outgrows its room asks for more.
+   * Nothing says how far a request will decompress or grow when sealed, so one that outgrows its
+   * room asks for more.
    */
   private CompletableFuture<Void> prepare(List<Submission> batches, long wantedBytes) {
-    int room = (int) Math.min(wantedBytes, Preparer.MAX_DECODED_BYTES);
+    int room = (int) wantedBytes;
     return memory
         .run(
             room,
@@ -80,6 +82,12 @@ public final class AppendPath {
                   .prepare(batches, room)
                   .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
             })
-        .thenCompose(fitted -> fitted ? Futures.done() : prepare(batches, GROWTH * room));
+        .thenCompose(fitted -> fitted ? Futures.done() : prepare(batches, moreThan(room)));
+  }
+
+  private static long moreThan(int room) {
+    return room < Preparer.MAX_DECODED_BYTES
+        ? Math.min(GROWTH * room, Preparer.MAX_DECODED_BYTES)
+        : Preparer.MAX_ROOM_BYTES;
   }
 }

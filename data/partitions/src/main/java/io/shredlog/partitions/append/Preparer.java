@@ -47,6 +47,9 @@ final class Preparer {
   /** The most that a request may decompress to, and a batch grow to when sealed. */
   static final int MAX_DECODED_BYTES = 48 << 20;
 
+  /** For a request whose events name people millions of times. */
+  static final int MAX_ROOM_BYTES = 4 * MAX_DECODED_BYTES;
+
   /** Each takes over 100 bytes here, though an event can name them in four. */
   private static final int MAX_PEOPLE = 1_000_000;
 
@@ -61,6 +64,8 @@ final class Preparer {
       Result.failed(
           Outcome.INVALID_TIMESTAMP,
           "The stream keeps events for a time, and one is stamped over an hour ahead. Timestamps are in milliseconds.");
+  private static final Result TOO_LARGE_SEALED =
+      Result.failed(Outcome.TOO_LARGE, "Sealed, the batch is too large. Send smaller ones.");
   private static final Result UNTIMED =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -70,6 +75,10 @@ final class Preparer {
   static final class Draft {
     final EventBatch events = new EventBatch();
     final SealPlan plan = new SealPlan();
+
+    long heldBytes() {
+      return Math.max(events.heldBytes(), plan.weightBytes());
+    }
   }
 
   private record Checked(Submission batch, Draft draft, @Nullable AttachedPolicy policy) {}
@@ -85,6 +94,7 @@ final class Preparer {
   private final List<Checked> checked = new ArrayList<>();
 
   private long decodedBytes;
+  private long weightBytes;
   private int roomBytes;
 
   Preparer(Env env, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
@@ -95,7 +105,7 @@ final class Preparer {
   }
 
   long heldBytes() {
-    return decodedBytes;
+    return decodedBytes + weightBytes;
   }
 
   /**
@@ -105,6 +115,7 @@ final class Preparer {
    */
   CompletableFuture<Boolean> prepare(List<Submission> request, int room) {
     decodedBytes = 0;
+    weightBytes = 0;
     roomBytes = room;
     for (Submission batch : request) {
       if (!check(batch)) {
@@ -148,7 +159,7 @@ final class Preparer {
 
   private void release() {
     sealing.clear();
-    checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().events.heldBytes()));
+    checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().heldBytes()));
     checked.clear();
   }
 
@@ -170,7 +181,7 @@ final class Preparer {
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());
         } else {
-          decode(batch, partition);
+          return decode(batch, partition);
         }
       }
     } catch (BadBatchException e) {
@@ -240,10 +251,16 @@ final class Preparer {
     return fault == null ? null : Result.failed(Outcome.INVALID_RECORD, fault);
   }
 
-  private void decode(Submission batch, LocalPartition partition) {
+  /** False if sealing the batch would not fit in the room. */
+  private boolean decode(Submission batch, LocalPartition partition) {
     Draft draft = drafts.take();
 
-    draft.events.clear().read(batch.bytes.duplicate(), (int) Math.max(0, roomBytes - decodedBytes));
+    draft
+        .events
+        .clear()
+        .read(
+            batch.bytes.duplicate(),
+            (int) Math.max(0, Math.min(roomBytes, MAX_DECODED_BYTES) - decodedBytes));
     decodedBytes += draft.events.heldBytes();
     if (partition.expiresByTime() && hasUntimed(draft.events)) {
       batch.reject(UNTIMED);
@@ -259,12 +276,29 @@ final class Preparer {
             Result.failed(
                 Outcome.TOO_LARGE,
                 "A request may name up to " + MAX_PEOPLE + " people. Send smaller batches."));
-        return;
+        return true;
       }
+      long mostGrowth = (long) MAX_DECODED_BYTES - draft.events.sizeBytes();
+      draft.plan.within(mostGrowth, roomBytes - weightBytes);
       if (batch.offer().origin() instanceof Origin.Stretch) {
         sealing.scan(partition, policy, draft.events, Form.PRODUCED, draft.plan);
       } else {
         sealing.scanLive(partition, policy, draft.events, draft.plan);
+      }
+      boolean alone = weightBytes == 0;
+      weightBytes += draft.plan.weightBytes();
+      boolean tooLarge = draft.plan.growthBytes() > mostGrowth;
+      if (tooLarge || weightBytes > roomBytes) {
+        if (!tooLarge && roomBytes < MAX_ROOM_BYTES) {
+          return false;
+        }
+        weightBytes -= draft.plan.weightBytes();
+        if (tooLarge || alone) {
+          batch.reject(TOO_LARGE_SEALED);
+        } else {
+          batch.postpone("Sealed, the request's batches are too large together. Try again.");
+        }
+        return true;
       }
       if (!draft.plan.sealable()) {
         List<RecordError> errors =
@@ -276,14 +310,15 @@ final class Preparer {
                 .toList();
         if (errors.isEmpty()) {
           batch.postpone(MissingSchemas.lacking(MissingSchemas.namesIn(draft.plan)));
-          drafts.giveBack(draft, draft.events.heldBytes());
-          return;
+          drafts.giveBack(draft, draft.heldBytes());
+          return true;
         }
         batch.reject(
             new Result(Outcome.INVALID_RECORD, -1, -1, errors.getFirst().message(), errors));
       }
     }
     checked.add(new Checked(batch, draft, policy));
+    return true;
   }
 
   private boolean hasFuture(EventBatch events) {
@@ -297,11 +332,18 @@ final class Preparer {
       return false;
     }
     var window = new Draft();
+    window.plan.within(SealPlan.WINDOW_GROWTH_BYTES, Long.MAX_VALUE);
     KeyBatch people = sealing.people();
     long next = BatchHeader.baseOffset(batch);
-    while (next <= BatchHeader.lastOffset(batch) && people.size() <= MAX_PEOPLE) {
+    // A batch that grows past the limit is refused for that.
+    long growth = 0;
+    while (next <= BatchHeader.lastOffset(batch)
+        && people.size() <= MAX_PEOPLE
+        && growth <= MAX_DECODED_BYTES) {
       next = window.events.clear().readWindow(batch, next, Long.MAX_VALUE, MAX_DECODED_BYTES);
       window.plan.scanLive(partition.rules(policy), window.events, people);
+      next = window.plan.endOffset(next);
+      growth += window.plan.growthBytes();
     }
     return people.size() > MAX_PEOPLE;
   }
@@ -363,8 +405,7 @@ final class Preparer {
     int lateWrites = sealing.seal(plan, sealed.clear());
     if (sealed.sizeBytes() > MAX_DECODED_BYTES) {
       decodedBytes = sealed.sizeBytes();
-      batch.reject(
-          Result.failed(Outcome.TOO_LARGE, "Sealed, the batch is too large. Send smaller ones."));
+      batch.reject(TOO_LARGE_SEALED);
       return;
     }
     int drifted = 0;

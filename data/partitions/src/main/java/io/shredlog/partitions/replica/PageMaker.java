@@ -64,7 +64,7 @@ final class PageMaker {
   private final RandomGenerator entropy;
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
-  private final SealPlan plan = new SealPlan();
+  private final SealPlan plan = SealPlan.forWindows();
   private final EventPage own = new EventPage();
   private EventPage page = own;
   private Form form = Form.PRODUCED;
@@ -124,6 +124,7 @@ final class PageMaker {
           .thenCompose(
               ticket -> {
                 page.swap();
+                endOffset = Math.min(endOffset, resealing.endOffset());
                 return finish(resealing::type, ticket);
               });
     }
@@ -196,6 +197,7 @@ final class PageMaker {
       return finish(_ -> Policy.UNKNOWN_TYPE, null);
     }
     plan.scan(rules, page.events(), plaintext, people.clear());
+    endOffset = plan.endOffset(endOffset);
     UnaryOperator<ErasureGuard> guard =
         serving ? UnknownSchemaTicket.guarding(plan, keys) : UnaryOperator.identity();
     return withKeys(

@@ -1,6 +1,8 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
@@ -18,6 +20,7 @@ final class PolicyCache {
   private static final int LIMIT = 1024;
 
   private final Keys keys;
+  private final Metadata metadata;
   private final MissingSchemas schemas;
   private final Quarantines quarantines;
   private final StreamRules.Tombstones tombstones;
@@ -29,6 +32,7 @@ final class PolicyCache {
   PolicyCache(NodeContext node, Keys keys) {
     schemas = new MissingSchemas(node);
     this.keys = keys;
+    metadata = node.metadata();
     tombstones = keys::erasedAt;
     quarantines = new Quarantines(node.metadata(), keys);
   }
@@ -50,7 +54,9 @@ final class PolicyCache {
         own ? keys.hasher().ofDays() : keys.hasher(),
         quarantines.currentKey(streamId),
         tombstones,
-        schemas.of(streamId));
+        schemas.of(streamId),
+        StreamRules.Assigned.NONE,
+        Releases.inUse(metadata.image()));
   }
 
   private static Policy parse(List<String> lineage) {

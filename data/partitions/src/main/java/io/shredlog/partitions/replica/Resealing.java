@@ -32,6 +32,7 @@ final class Resealing {
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
   private final List<String> types = new ArrayList<>();
+  private long endOffset;
 
   Resealing(
       Keys keys,
@@ -56,6 +57,11 @@ final class Resealing {
         .whenComplete((_, _) -> people.clear());
   }
 
+  /** The offset from which it has left events out, since they would have grown too much. */
+  long endOffset() {
+    return endOffset;
+  }
+
   /** The type that the newer policy gives an event that was appended. */
   String type(int event) {
     return types.get(event);
@@ -66,7 +72,10 @@ final class Resealing {
   }
 
   private CompletableFuture<ErasureGuard> resealErased(EventBatch out) {
-    plan.scan(rules, opened, Form.MASKED, people.clear());
+    plan.within(SealPlan.WINDOW_GROWTH_BYTES, Long.MAX_VALUE)
+        .scan(rules, opened, Form.MASKED, people.clear());
+    endOffset = plan.endOffset(Long.MAX_VALUE);
+    stored.keep(Long.MIN_VALUE, endOffset);
     UnaryOperator<ErasureGuard> guard = UnknownSchemaTicket.guarding(plan, keys);
     return resolve(Keys.Need.ERASED_OR_NOT)
         .thenComposeAsync(ticket -> reseal(ticket, out), order.workers())
@@ -82,7 +91,7 @@ final class Resealing {
         changed.add(masked, event);
       }
     }
-    plan.scan(rules, changed, Form.MASKED, people.clear());
+    plan.within(Long.MAX_VALUE, Long.MAX_VALUE).scan(rules, changed, Form.MASKED, people.clear());
 
     return resolve(Keys.Need.CREATE)
         .thenApplyAsync(

@@ -27,7 +27,6 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.SealPlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -149,11 +148,15 @@ final class ChunkReader {
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
     }
-    List<Part> parts = partsOf(source);
-    long end = source.position();
+    var parts = new ArrayList<Part>();
     var sealing = new Sealing(env, keys, quarantines);
-    for (Part part : parts) {
+    for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
+      var events = new EventBatch();
+      var part = new Part(events, source.decode(events, BATCH_BYTES), SealPlan.forWindows());
+      parts.add(part);
       sealing.scan(partition, policy, part.events, part.form, part.plan);
+      source.resumeAfter(part.plan);
+      bytes += Math.max(events.heldBytes(), part.plan.growthBytes());
       if (!part.plan.unknownSchemas().isEmpty()) {
         throw Refusal.conflict(
             "Stream '%s' has events that can't be sealed yet. %s"
@@ -165,6 +168,7 @@ final class ChunkReader {
                 .formatted(stream.name()));
       }
     }
+    long end = source.position();
     return sealing
         .findKeys(Keys.Urgency.BULK)
         .thenApplyAsync(
@@ -179,15 +183,5 @@ final class ChunkReader {
             },
             env.threads().bulk())
         .whenComplete((_, _) -> sealing.clear());
-  }
-
-  private static List<Part> partsOf(StoredEvents source) {
-    var parts = new ArrayList<Part>();
-    for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
-      var events = new EventBatch();
-      parts.add(new Part(events, source.decode(events, BATCH_BYTES), new SealPlan()));
-      bytes += events.heldBytes();
-    }
-    return parts;
   }
 }

@@ -30,7 +30,7 @@ final class OldSide {
   /** Room for one page. */
   record Scratch(EventPage page, SealPlan plan, KeyBatch people) {
     Scratch(int largestEventBytes) {
-      this(new EventPage(largestEventBytes), new SealPlan(), new KeyBatch());
+      this(new EventPage(largestEventBytes), SealPlan.forWindows(), new KeyBatch());
     }
   }
 
@@ -148,6 +148,8 @@ final class OldSide {
 
   private CompletableFuture<Void> scan(Form form) {
     plan.scan(rules, events(), form, people.clear());
+    plaintext.resumeAfter(plan);
+    next = plan.endOffset(next);
     // The sealer had the schema, so this node is behind, and must not take that for a mismatch.
     MissingSchemas.requireNone(plan);
     return keys.resolve(people, Keys.Need.ERASED_OR_NOT, Keys.Urgency.BULK)

@@ -5,6 +5,7 @@ import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealPlan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,5 +54,10 @@ final class StoredCursor {
   /** Appends about that many bytes of what was read, all of the form that it returns. */
   Form decode(EventBatch into, int bytes) {
     return stored.hasMore() ? stored.decode(into, bytes) : Form.PRODUCED;
+  }
+
+  /** See {@link StoredEvents#resumeAfter}. */
+  void resumeAfter(SealPlan plan) {
+    stored.resumeAfter(plan);
   }
 }

@@ -7,6 +7,7 @@ import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealPlan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -80,5 +81,10 @@ final class OldEvents {
   /** Decodes about that many bytes of events, all of the form that it returns. */
   Form decode(EventBatch into, int bytes) {
     return page.decode(into, bytes);
+  }
+
+  /** See {@link StoredEvents#resumeAfter}. */
+  void resumeAfter(SealPlan plan) {
+    page.resumeAfter(plan);
   }
 }

@@ -80,7 +80,7 @@ final class StretchSealer {
 
     Part part(int number) {
       if (number == parts.size()) {
-        parts.add(new Part(new EventBatch(), new SealPlan()));
+        parts.add(new Part(new EventBatch(), SealPlan.forWindows()));
       }
       return parts.get(number);
     }
@@ -135,6 +135,7 @@ final class StretchSealer {
     // What has been scanned, and waits for its keys.
     private int parts;
     private long bytes;
+    private long growth;
 
     Run(
         Order order,
@@ -175,6 +176,7 @@ final class StretchSealer {
 
     private boolean isFull() {
       return bytes >= STEP_BYTES
+          || growth >= STEP_BYTES
           || parts == MAX_PARTS
           || scratch.sealing.people().size() >= MAX_PEOPLE;
     }
@@ -184,9 +186,11 @@ final class StretchSealer {
       var form = source.decode(part.events.clear(), PART_BYTES);
       scratch.sealing.scan(
           order.streamId(), rules().assigning(assigned::apply), part.events, form, part.plan);
+      source.resumeAfter(part.plan);
       record(part.plan);
       blocked |= !part.plan.sealable();
       bytes += part.events.heldBytes();
+      growth += part.plan.growthBytes();
     }
 
     private CompletableFuture<Boolean> sealScanned() {
@@ -198,6 +202,7 @@ final class StretchSealer {
                 scratch.trim();
                 parts = 0;
                 bytes = 0;
+                growth = 0;
                 if (source.isSpent()) {
                   scratch.blocks.flush();
                 }

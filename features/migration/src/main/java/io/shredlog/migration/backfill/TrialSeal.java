@@ -59,7 +59,7 @@ final class TrialSeal {
     private final EventBatch events = new EventBatch();
     private final EventBatch spare = new EventBatch();
     private final KeyBatch people = new KeyBatch();
-    private final SealPlan plan = new SealPlan();
+    private final SealPlan plan = SealPlan.forWindows();
     private final BlockEncoder blocks = new BlockEncoder();
 
     private long seenBytes;
@@ -99,8 +99,9 @@ final class TrialSeal {
 
     private CompletableFuture<Boolean> seal(OldEvents source, StreamRules rules) {
       Form form = source.decode(events.clear(), StretchSealer.PART_BYTES);
-      seenBytes += events.heldBytes();
       plan.scan(rules, events, form, people.clear());
+      source.resumeAfter(plan);
+      seenBytes += Math.max(events.heldBytes(), plan.growthBytes());
       if (!plan.sealable()) {
         plan.scan(rules, withoutFindings(), form, people.clear());
       }

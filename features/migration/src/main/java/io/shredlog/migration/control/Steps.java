@@ -442,7 +442,8 @@ final class Steps {
   }
 
   private void order(StreamInfo changed, OrderedPolicy ordered) {
-    Releases.require(tx, Release.V0_2, "Attaching a policy");
+    Releases.require(
+        tx, Policy.parse(ordered.policy().text()).firstRelease(), "Attaching this policy");
     tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);
   }

@@ -52,7 +52,7 @@ final class PartitionSearch {
   private final EventPage page;
   private final EventBatch masked = new EventBatch();
   private final KeyBatch people = new KeyBatch();
-  private final SealPlan plan = new SealPlan();
+  private final SealPlan plan = SealPlan.forWindows();
   private final List<Exported> found = new ArrayList<>();
   private final List<ErasureGuard> tickets = new ArrayList<>();
   private long next;
@@ -106,8 +106,8 @@ final class PartitionSearch {
 
   private void take() {
     EventBatch events = page.events();
-    next = page.endOffset();
     plan.scan(rules, events, Form.MASKED, people.clear());
+    next = plan.endOffset(page.endOffset());
     var unclear = new BitSet();
     plan.findings().stream()
         .filter(f -> !f.quarantined())

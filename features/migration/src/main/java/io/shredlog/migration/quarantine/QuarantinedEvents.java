@@ -26,12 +26,14 @@ import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.StreamRules.Assigned;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One request's work on a partition's events under some quarantine keys, on the bulk workers. */
 final class QuarantinedEvents {
@@ -96,7 +98,9 @@ final class QuarantinedEvents {
     return true;
   }
 
-  /** Leaves the event's key ids in {@link #people}. One that names an erased person is gone. */
+  /**
+   * Leaves the event's key ids in {@link #people}. What is sealed with an erased person is gone.
+   */
   private boolean isQuarantined(int event) {
     if (!Opening.isQuarantined(page.events(), event)) {
       return false;
@@ -104,8 +108,15 @@ final class QuarantinedEvents {
     single.clear().add(page.events(), event);
     opening.collect(single, people.clear());
     List<KeyId> ids = IntStream.range(0, people.size()).mapToObj(people::id).toList();
+    if (Opening.isPartlyQuarantined(page.events(), event)) {
+      ids = ids.subList(0, 1);
+    }
     return ids.stream().anyMatch(quarantineKeys::contains)
-        && ids.stream().allMatch(id -> keys.erasedAt(id.hi(), id.lo()) == 0);
+        && ids.stream().noneMatch(this::isErased);
+  }
+
+  private boolean isErased(KeyId id) {
+    return keys.erasedAt(id.hi(), id.lo()) != 0;
   }
 
   CompletableFuture<Exported> show(long offset) {
@@ -126,15 +137,28 @@ final class QuarantinedEvents {
       throw notThere();
     }
     StreamRules rules = partition.rules(state.policy());
-    List<KeyId> owners =
+    List<KeyId> given =
         ids.stream().map(id -> rules.hasher().hashUnder(rules.policy(), id)).distinct().toList();
-    if (owners.equals(partition.assignedTo(offset))) {
+    List<KeyId> earlier = partition.assignedTo(offset);
+    if (earlier.equals(given)
+        || (given.size() == 1
+            && earlier.equals(List.of(given.getFirst(), Assigned.ONLY_UNNAMED)))) {
       return CompletableFuture.completedFuture(Nothing.NOTHING);
     }
     var plan = new SealPlan();
+    var owners = new ArrayList<>(given);
     return open(offset)
         .thenCompose(
             _ -> {
+              plan.scan(rules.assigning(Assigned.NONE), page.events(), Form.MASKED, people.clear());
+              if (plan.isPartlyQuarantined(0) && given.size() == 1) {
+                owners.add(Assigned.ONLY_UNNAMED);
+              } else if (plan.isPartlyQuarantined(0)
+                  && Stream.concat(given.stream(), plan.named(0).stream())
+                      .anyMatch(this::isErased)) {
+                throw Refusal.conflict(
+                    "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
+              }
               plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, people.clear());
               MissingSchemas.requireNone(plan);
               return keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK);

@@ -21,8 +21,12 @@ import java.util.Optional;
 public final class PeopleFilter {
   /** What a filter was made from. If any of it differs, a scrub might ask about other ids. */
   record Source(long fileId, long fileBytes, int policyVersion, String release) {
-    static Source of(Partition.Segment file, int policyVersion) {
-      return new Source(file.fileId(), file.bytes(), policyVersion, Release.CURRENT.version());
+    static Source of(Partition.Segment file, int policyVersion, Release inUse) {
+      return new Source(
+          file.fileId(),
+          file.bytes(),
+          policyVersion,
+          Release.CURRENT.version() + " as " + inUse.version());
     }
   }
 
@@ -57,11 +61,11 @@ public final class PeopleFilter {
 
   /** The saved filter of a file as it is now, if there is one. Blocks on the disk. */
   static Optional<PeopleFilter> read(
-      Disk disk, GroupId group, Partition.Segment file, int policyVersion) {
+      Disk disk, GroupId group, Partition.Segment file, int policyVersion, Release inUse) {
     try {
       return FORMAT
           .read(disk, pathOf(group, file))
-          .filter(stored -> stored.source().equals(Source.of(file, policyVersion)))
+          .filter(stored -> stored.source().equals(Source.of(file, policyVersion, inUse)))
           .map(PeopleFilter::new);
     } catch (StoredFormat.DamagedException _) {
       return Optional.empty();
@@ -69,10 +73,10 @@ public final class PeopleFilter {
   }
 
   /** Saves this as the filter of a file. Blocks on the disk. */
-  void write(Disk disk, GroupId group, Partition.Segment file, int policyVersion) {
+  void write(Disk disk, GroupId group, Partition.Segment file, int policyVersion, Release inUse) {
     var bytes = ByteBuffer.allocate(words.length * Long.BYTES);
     bytes.asLongBuffer().put(words);
-    var stored = new Stored(Source.of(file, policyVersion), namesNobody, bytes.array());
+    var stored = new Stored(Source.of(file, policyVersion, inUse), namesNobody, bytes.array());
     try {
       FORMAT.write(disk, pathOf(group, file), stored);
     } catch (DiskFullException _) {
@@ -129,7 +133,8 @@ public final class PeopleFilter {
           return erasedAt;
         },
         rules.schemas(),
-        rules.assigned());
+        rules.assigned(),
+        rules.release());
   }
 
   /** Whether the file may name anyone erased after one ledger position, up to another. */

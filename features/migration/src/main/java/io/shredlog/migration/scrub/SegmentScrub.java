@@ -75,7 +75,8 @@ final class SegmentScrub {
   /** Blocks on the disk. */
   CompletableFuture<Result> run() {
     requireWanted();
-    PeopleFilter known = PeopleFilter.read(disk, group, segment, policyVersion).orElse(null);
+    PeopleFilter known =
+        PeopleFilter.read(disk, group, segment, policyVersion, rules.release()).orElse(null);
     if (known != null
         && !known.mayNameErased(
             keys, segment.stamp().cleanThrough(stamp.policyVersion()), position)) {
@@ -140,7 +141,7 @@ final class SegmentScrub {
   }
 
   private void save(PeopleFilter filter, Partition.Segment file) {
-    gate.runIfOpen(() -> filter.write(disk, group, file, policyVersion));
+    gate.runIfOpen(() -> filter.write(disk, group, file, policyVersion, rules.release()));
   }
 
   private void requireWanted() {

@@ -26,7 +26,15 @@ public record CheckReport(
     List<String> unsure,
     List<EntityReport> entities,
     List<FindingCount> findings,
-    List<String> unknownSchemas) {
+    List<String> unknownSchemas,
+    List<MisreadKeys> misreadKeys) {
+
+  /**
+   * Record keys that may name other people than they seem to.
+   *
+   * @param certain whether some in history do
+   */
+  public record MisreadKeys(String message, boolean certain) {}
 
   /** What becomes of a field. */
   public enum Fate {
@@ -99,6 +107,11 @@ public record CheckReport(
             .mapToLong(FindingCount::events)
             .sum();
     List<Crowd> crowds = entities.stream().flatMap(entity -> entity.crowds.stream()).toList();
+    Optional<String> misread =
+        misreadKeys.stream()
+            .filter(keys -> strict || keys.certain)
+            .map(MisreadKeys::message)
+            .findFirst();
     if (strict && !unsure.isEmpty()) {
       return Optional.of(
           "The policy is still a draft. Settle each guess under `unsure`, and remove that list.");
@@ -106,7 +119,12 @@ public record CheckReport(
       return Optional.of(
           "An id stands for many people, and erasing one of them would reach nothing. Read it at the offset in the report, and list it in `not_ids`.");
     } else if (!unknownSchemas.isEmpty()) {
-      return Optional.of(MissingSchemas.lacking(unknownSchemas));
+      // A key that is misread may seem to name a schema.
+      return Optional.of(
+          MissingSchemas.lacking(unknownSchemas)
+              + misreadKeys.stream().map(keys -> " " + keys.message).findFirst().orElse(""));
+    } else if (misread.isPresent()) {
+      return misread;
     } else if (refused > 0) {
       return Optional.of(
           "The policy cannot attribute %d of the events. Declare their fields%s."

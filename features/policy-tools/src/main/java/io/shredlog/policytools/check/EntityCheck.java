@@ -18,7 +18,10 @@ import io.shredlog.sealing.policy.Rule;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Follows one entity's rules down the fields that its events have. */
+/**
+ * Follows one entity's rules down the fields that its events have. Where the sealer's own plans did
+ * something else with a field's values, that is what it reports.
+ */
 final class EntityCheck {
   /** A few of these in a field matter. Names are too easily imitated, so most must be. */
   private static final List<Trait> TELLING = List.of(Trait.EMAIL, Trait.PHONE, Trait.IP_ADDRESS);
@@ -107,6 +110,26 @@ final class EntityCheck {
   }
 
   private void add(Field field, Rule rule, long values, List<Field> covered) {
+    // A value that is undeclared and left out of its Protobuf message is no hole.
+    Trait otherwise = rule.isClear() ? Trait.IN_A_HOLE : Trait.LEFT_CLEAR;
+    List<Field> exceptions =
+        rule.isUndeclared()
+            ? List.of()
+            : covered.stream().filter(each -> each.shape().count(otherwise) > 0).toList();
+    long excepted = exceptions.contains(field) ? field.shape().count(otherwise) : 0;
+    if (excepted == 0 || excepted < values) {
+      report(field, rule, values - excepted, covered);
+    }
+    for (Field each : exceptions) {
+      report(
+          each,
+          rule.isClear() ? Rule.UNDECLARED : Rule.CLEAR,
+          each.shape().count(otherwise),
+          List.of());
+    }
+  }
+
+  private void report(Field field, Rule rule, long values, List<Field> covered) {
     FieldSummary shape = field.shape();
     Fate fate = rule.isClear() ? Fate.CLEAR : rule.isUndeclared() ? Fate.UNDECLARED : Fate.SEALED;
     boolean sealed = fate == Fate.SEALED;

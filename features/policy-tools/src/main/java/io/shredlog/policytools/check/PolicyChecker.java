@@ -15,6 +15,7 @@ public final class PolicyChecker {
 
   public static CheckReport check(Policy policy, Survey survey) {
     CompiledPolicy compiled = policy.compiled();
+    var misread = new ArrayList<CheckReport.MisreadKeys>();
     var entities = new ArrayList<EntityReport>();
     survey
         .types()
@@ -22,6 +23,9 @@ public final class PolicyChecker {
             (type, sample) -> {
               Entity entity =
                   type.equals(Policy.NO_VALUE) ? compiled.noValue() : compiled.byName().get(type);
+              if (entity != null) {
+                KeyCheck.of(entity, compiled, sample.key()).ifPresent(misread::add);
+              }
               entities.add(
                   entity == null
                       ? EntityReport.bare(type, false, sample.events())
@@ -46,6 +50,7 @@ public final class PolicyChecker {
         policy.unsure(),
         entities,
         List.copyOf(survey.findings().values()),
-        List.copyOf(survey.unknownSchemas()));
+        List.copyOf(survey.unknownSchemas()),
+        misread);
   }
 }

@@ -11,6 +11,8 @@ enum Doubt {
       "These have some of the same numbers, and erasing one would erase the other. If they are separate series, give one a `kind`"),
   CROWD(
       "An id seems to stand for many people. Read it at the partition and offset given, and list it in `not_ids`"),
+  FRAMED_KEY(
+      "Some of these read as a schema's. If they are, list `schema` under `type` and give no `as`, and otherwise give one"),
   UNREADABLE("We can't see inside this, so it may hold anyone's data"),
   NO_ID("This may be personal, and no id says whose it is"),
   NOT_THEIRS("This does not vary with the id that it is listed under, so it may be another's"),

@@ -6,6 +6,7 @@ import io.shredlog.policytools.survey.Trait;
 import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.json.JsonText;
+import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -49,7 +50,7 @@ final class DraftText {
       text.line("type: " + oneOrList(typePaths));
     }
     text.line("entities:");
-    drafts.forEach(text::entity);
+    drafts.forEach(draft -> text.entity(draft, typePaths.contains(FieldPath.SCHEMA.toString())));
     var notIds = new TreeSet<String>();
     drafts.stream()
         .flatMap(draft -> draft.people.stream())
@@ -84,7 +85,7 @@ final class DraftText {
     lines.forEach(line -> line("  - " + scalar(line)));
   }
 
-  private void entity(EntityDraft draft) {
+  private void entity(EntityDraft draft, boolean typedBySchema) {
     Events events = draft.events;
     boolean counted = !events.type().equals(Policy.NO_VALUE);
     line("  " + scalar(events.type()) + (counted ? ": # " + count(events.sample().events()) : ":"));
@@ -96,7 +97,7 @@ final class DraftText {
     yaml.append(draft.people.isEmpty() ? "" : "    people:\n");
     for (Person person : draft.people) {
       line("      - id: " + oneOrList(person.ids.stream().map(Field::toString).toList()));
-      person.binaryForm().ifPresent(form -> line("        as: " + form));
+      person.binaryForm(typedBySchema).ifPresent(form -> line("        as: " + form));
       if (!person.owns.isEmpty()) {
         line("        owns: " + list(person.owns));
       }

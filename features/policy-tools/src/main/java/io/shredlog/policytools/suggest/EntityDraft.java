@@ -44,6 +44,9 @@ final class EntityDraft {
       doubts.add(Doubt.UNREADABLE, "the values that are not JSON");
     }
     people.forEach(this::lookForCrowds);
+    if (people.stream().anyMatch(Person::hasDoubtfulKeys)) {
+      doubts.add(Doubt.FRAMED_KEY, "key");
+    }
   }
 
   /** The fields that are this person's, besides their id. */

@@ -78,8 +78,25 @@ final class Person {
     return id().withAncestors().filter(object -> object.contains(field));
   }
 
-  /** How to read their id, if it is binary and always of a size that says. */
-  Optional<String> binaryForm() {
+  /** How to read their id, if it is binary and always of a size that says, or could seem framed. */
+  Optional<String> binaryForm(boolean typedBySchema) {
+    return sizedForm()
+        .or(
+            () ->
+                Optional.of("bytes")
+                    .filter(_ -> typedBySchema && ids.stream().anyMatch(Person::isBinaryKey)));
+  }
+
+  private static boolean isBinaryKey(Field id) {
+    return id.step() == Field.Step.KEY && id.shape().count(Trait.BINARY) > 0;
+  }
+
+  /** Whether keys that name them read as a schema's, and some of them would not be decoded. */
+  boolean hasDoubtfulKeys() {
+    return ids.stream().anyMatch(id -> isBinaryKey(id) && id.shape().count(Trait.FRAMED) > 0);
+  }
+
+  private Optional<String> sizedForm() {
     for (Field id : ids) {
       FieldSummary shape = id.shape();
       if (shape.count(Trait.BINARY) > 0) {

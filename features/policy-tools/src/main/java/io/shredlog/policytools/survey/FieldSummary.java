@@ -33,17 +33,23 @@ public record FieldSummary(
   public static final String NAMES = "~";
   public static final String INSIDE = "{}";
 
+  private static final int TRAITS = Trait.values().length;
   private static final int SKETCH_SIZE = 64;
   private static final int MOST_MEMBERS = 256;
   private static final int LEAST_NAMES_OF_A_MAP = 12;
   private static final int MOST_ODD_ONES = 4;
   private static final int MOST_PLACEHOLDERS = 32;
 
+  /** A node of an earlier release counts fewer traits. */
+  public FieldSummary {
+    counts = counts.length < TRAITS ? Arrays.copyOf(counts, TRAITS) : counts;
+  }
+
   static FieldSummary empty() {
     int[] sketch = new int[SKETCH_SIZE];
     Arrays.fill(sketch, Integer.MAX_VALUE);
     return new FieldSummary(
-        new long[Trait.values().length],
+        new long[TRAITS],
         sketch,
         new TreeSet<>(),
         new TreeSet<>(),

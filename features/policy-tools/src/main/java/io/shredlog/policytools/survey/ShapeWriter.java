@@ -3,7 +3,9 @@ package io.shredlog.policytools.survey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.SealedPlaces;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -27,21 +29,42 @@ final class ShapeWriter {
       int lists,
       int depth,
       boolean mayBeId,
-      boolean inRow) {
-    static Spot top(FieldSummary shape, int place) {
-      return new Spot(shape, place, 0, 0, 0, place == Row.KEY, true);
+      boolean inRow,
+      SealedPlaces planned) {
+    static Spot top(FieldSummary shape, int place, SealedPlaces planned) {
+      return new Spot(shape, place, 0, 0, 0, place == Row.KEY, true, planned);
+    }
+
+    Spot in(SealedPlaces other) {
+      return new Spot(shape, place, elements, lists, depth, mayBeId, inRow, other);
     }
 
     Spot below(FieldSummary child, String step, boolean id) {
       boolean wanted = inRow && !(depth == 0 && step.equals("schema"));
-      return new Spot(child, Row.below(place, step), elements, lists, depth + 1, id, wanted);
+      return new Spot(
+          child,
+          Row.below(place, step),
+          elements,
+          lists,
+          depth + 1,
+          id,
+          wanted,
+          SealedPlaces.UNKNOWN);
     }
 
     Spot element(FieldSummary child, String step, int position) {
       boolean wanted = inRow && lists < Integer.BYTES && position < MOST_ELEMENTS_IN_A_ROW;
       int at = elements | (position << (Byte.SIZE * lists));
       boolean id = mayBeId || step.equals(FieldSummary.NAMES);
-      return new Spot(child, Row.below(place, step), at, lists + 1, depth + 1, id, wanted);
+      return new Spot(
+          child,
+          Row.below(place, step),
+          at,
+          lists + 1,
+          depth + 1,
+          id,
+          wanted,
+          SealedPlaces.UNKNOWN);
     }
   }
 
@@ -50,6 +73,9 @@ final class ShapeWriter {
   private final Predicate<String> meansNobody;
   private final JsonTape[] tapes = new JsonTape[MOST_DEPTH + 1];
   private final Map<String, Boolean> idNames = new HashMap<>();
+
+  /** What the policy's plan makes of the event being counted. */
+  SealedPlaces planned = SealedPlaces.UNKNOWN;
 
   /** How many more shapes may be made. */
   int room;
@@ -67,17 +93,21 @@ final class ShapeWriter {
         && policy.notIds().get(policy.ignoresCase() ? text.toLowerCase(Locale.ROOT) : text) != null;
   }
 
-  void key(FieldSummary shape, byte[] bytes, int start, int length) {
-    bytes(Spot.top(shape, Row.KEY), bytes, start, length);
+  /** The bytes may be what the key decodes to, and then differ in length from those sent. */
+  void key(FieldSummary shape, byte[] bytes, int start, int length, int sentLength) {
+    countSize(shape, sentLength);
+    bytes(Spot.top(shape, Row.KEY, planned.key()), bytes, start, length);
   }
 
   void header(
       FieldSummary headers, String name, int position, byte[] bytes, int start, int length) {
-    bytes(member(Spot.top(headers, Row.HEADERS), name, position), bytes, start, length);
+    Spot header = member(Spot.top(headers, Row.HEADERS, planned), name, position);
+    countSize(header.shape, length);
+    bytes(header.in(planned.header(name, position)), bytes, start, length);
   }
 
   void json(FieldSummary shape, JsonTape tape) {
-    value(Spot.top(shape, Row.VALUE), tape, 0);
+    value(Spot.top(shape, Row.VALUE, planned.value()), tape, 0);
     RequiredFields.markCloudEvent(shape, "");
     RequiredFields.markConnect(tape, shape);
   }
@@ -121,9 +151,13 @@ final class ShapeWriter {
         return;
       } else if (!tape.isMember(child)) {
         value(
-            spot.element(counted(spot.shape.makeEach()), FieldSummary.EACH, position), tape, child);
+            spot.element(counted(spot.shape.makeEach()), FieldSummary.EACH, position)
+                .in(spot.planned.element(position)),
+            tape,
+            child);
       } else if (!tape.nameIsPlaceholder(child)) {
-        value(member(spot, tape.name(child), position), tape, child);
+        String name = tape.name(child);
+        value(member(spot, name, position).in(spot.planned.member(name, position)), tape, child);
       }
       position++;
     }
@@ -167,9 +201,15 @@ final class ShapeWriter {
     }
     spot.shape.add(Trait.HOLDS_JSON, 1);
     FieldSummary inside = counted(spot.shape.makeInside());
-    value(spot.below(inside, FieldSummary.INSIDE, false), tape, 0);
+    value(spot.below(inside, FieldSummary.INSIDE, false).in(spot.planned.inside()), tape, 0);
     RequiredFields.markConnect(tape, inside);
     return true;
+  }
+
+  private static void countSize(FieldSummary shape, int length) {
+    shape.add(Trait.FOUR_BYTES, length == 4 ? 1 : 0);
+    shape.add(Trait.EIGHT_BYTES, length == 8 ? 1 : 0);
+    shape.add(Trait.SIXTEEN_BYTES, length == 16 ? 1 : 0);
   }
 
   private void bytes(Spot spot, byte[] bytes, int start, int length) {
@@ -180,9 +220,10 @@ final class ShapeWriter {
       return;
     }
     shape.add(Trait.BYTES, length);
-    shape.add(Trait.FOUR_BYTES, length == 4 ? 1 : 0);
-    shape.add(Trait.EIGHT_BYTES, length == 8 ? 1 : 0);
-    shape.add(Trait.SIXTEEN_BYTES, length == 16 ? 1 : 0);
+    if (JsonText.isString(bytes, start, length)) {
+      text(spot, JsonText.of(bytes, start, length));
+      return;
+    }
     String text = new String(bytes, start, length, UTF_8);
     if (embedded(spot, text)) {
       return;
@@ -216,6 +257,10 @@ final class ShapeWriter {
       shape.addPlaceholder(text);
       return;
     }
+    // Protobuf shows these for a field that has no bytes.
+    boolean unset = text.equals("0") || text.equals("false");
+    shape.add(Trait.LEFT_CLEAR, spot.planned.isClear() && !unset ? 1 : 0);
+    shape.add(Trait.IN_A_HOLE, spot.planned.isSealed() ? 1 : 0);
     if (look != null) {
       shape.add(look, 1);
     }

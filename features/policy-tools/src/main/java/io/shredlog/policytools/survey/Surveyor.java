@@ -11,6 +11,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.SealedPlaces;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;
@@ -105,6 +106,7 @@ public final class Surveyor {
       }
     }
     for (int event = 0; event < events.count(); event++) {
+      shapes.planned = rules == null ? SealedPlaces.UNKNOWN : plan.places(event);
       read(events, event, partition);
       if (rules != null && plan.drifted(event)) {
         survey.drifted().merge(plan.type(event), 1L, Long::sum);
@@ -155,11 +157,16 @@ public final class Surveyor {
   /** A binary key can look framed by chance, so its schema is missed only beside a framed value. */
   private void readKey(FieldSummary shape, EventBatch events, int event, boolean valueIsFramed) {
     View key = framed == null ? PLAIN : framed.key(events, event);
-    byte[] decoded = key.status() == Status.DECODED ? asPolicyReads(key.json()) : null;
+    byte[] decoded = key.status() == Status.DECODED ? asPolicyReads(shape, key.json()) : null;
     if (decoded == null) {
-      shapes.key(shape, events.bytes(), events.keyStart(event), events.keyLength(event));
+      shapes.key(
+          shape,
+          events.bytes(),
+          events.keyStart(event),
+          events.keyLength(event),
+          events.keyLength(event));
     } else {
-      shapes.key(shape, decoded, 0, decoded.length);
+      shapes.key(shape, decoded, 0, decoded.length, events.keyLength(event));
     }
     if (valueIsFramed) {
       noteIfUnknown(key);
@@ -167,10 +174,11 @@ public final class Surveyor {
   }
 
   /** A policy decodes a key that is one string or number only if its types come from schemas. */
-  private byte @Nullable [] asPolicyReads(byte[] json) {
+  private byte @Nullable [] asPolicyReads(FieldSummary shape, byte[] json) {
     if (keyTape.scan(json, 0, json.length) != JsonTape.Result.VALID || keyTape.isContainer(0)) {
       return json;
     }
+    shape.add(Trait.FRAMED, 1);
     return typedBySchema ? keyTape.text(0).getBytes(UTF_8) : null;
   }
 

@@ -42,5 +42,11 @@ public enum Trait {
   /** Text that is a whole number. */
   DIGITS,
   /** A value whose schema has a name, which can be its type. */
-  NAMED_BY_SCHEMA
+  NAMED_BY_SCHEMA,
+  /** A key that decodes to one string or number, under the schema that it seems to name. */
+  FRAMED,
+  /** A scalar that the policy's own plan seals. */
+  IN_A_HOLE,
+  /** One that it leaves as it is, and that is more than a type's empty value. */
+  LEFT_CLEAR
 }

@@ -19,12 +19,14 @@ class ConsoleLagTest {
         order: {clear: [$.user], people: [{id: $.user, owns: [$.name]}]}
         refund: {clear: [$]}
       """;
-  private static final String ORDER = "{\"type\":\"order\",\"user\":1,\"name\":\"" + "n".repeat(1000) + "\"}\n";
+  private static final String ORDER =
+      "{\"type\":\"order\",\"user\":1,\"name\":\"" + "n".repeat(1000) + "\"}\n";
   private static final String REFUND = "{\"type\":\"refund\"}\n";
 
   @Test
   void lagThatIsOnlyPartlyCountedIsNotShownAsExact() throws IOException {
-    try (var cluster = Clusters.start(); var browser = new Browser(cluster.scratch())) {
+    try (var cluster = Clusters.start();
+        var browser = new Browser(cluster.scratch())) {
       Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
       cluster.shredlog().run("stream", "create", "orders", "--partitions", 1, "--policy", policy);
       produce(cluster, ORDER + REFUND);
@@ -34,12 +36,15 @@ class ConsoleLagTest {
       browser.driver.get(cluster.profile().adminUrls().getFirst());
       browser.signIn(cluster.profile().token());
       browser.awaitText("consumers", "(100,001 offsets behind)");
-      assertThat(browser.text("consumers")).contains("1 of 1 are behind").containsPattern("at least [\\d,]+ · .*unknown$");
+      assertThat(browser.text("consumers"))
+          .contains("1 of 1 are behind")
+          .containsPattern("at least [\\d,]+ · .*unknown$");
     }
   }
 
   private static void produce(LocalCluster cluster, String lines) {
     Path file = Folders.write(cluster.scratch().resolve("lines"), lines);
-    Shredlog.execute("kcat", "-b", cluster.bootstrap(), "-t", "orders", "-P", "-l", file.toString()).orThrow();
+    Shredlog.execute("kcat", "-b", cluster.bootstrap(), "-t", "orders", "-P", "-l", file.toString())
+        .orThrow();
   }
 }

@@ -1,0 +1,24 @@
+package io.shredlog.node;
+
+import io.shredlog.cluster.streams.PolicyReader;
+import io.shredlog.env.Release;
+import io.shredlog.sealing.Policy;
+import java.util.List;
+
+/** Reads policies for the controller, which knows nothing of sealing. */
+final class Policies implements PolicyReader {
+  @Override
+  public List<String> entityTypes(String policy) {
+    return Policy.parse(policy).requireSettled().types();
+  }
+
+  @Override
+  public Release firstRelease(String policy) {
+    return Policy.parse(policy).firstRelease();
+  }
+
+  @Override
+  public void checkNew(String policy) {
+    Policy.parse(policy).requireSettled().requireSafeDefaults();
+  }
+}
