@@ -165,7 +165,19 @@ public final class MembershipApi {
         () ->
             kafka
                 .consumerGroupHeartbeat(request, data)
-                .thenCompose(reply -> rejoinIfItsOwnRival(request, reply)));
+                .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
+                .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));
+  }
+
+  /**
+   * The coordinator throws if a member joins a classic group that has yet to choose its protocol.
+   * That passes within a rebalance, and an unknown error would end the consumer.
+   */
+  private static ConsumerGroupHeartbeatResponseData retriable(
+      ConsumerGroupHeartbeatResponseData joined) {
+    return joined.errorCode() == Errors.UNKNOWN_SERVER_ERROR.code()
+        ? joined.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code())
+        : joined;
   }
 
   /**

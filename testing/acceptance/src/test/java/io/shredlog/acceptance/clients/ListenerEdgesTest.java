@@ -13,12 +13,16 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -26,6 +30,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 /** Requests on which a stock client would be left waiting, or told wrongly. */
@@ -93,6 +98,34 @@ class ListenerEdgesTest extends SharedCluster {
     }
     assertThat(ask(join("static", "b").setInstanceId("one"), 1).errorCounts())
         .containsOnlyKeys(Errors.UNRELEASED_INSTANCE_ID);
+  }
+
+  @Test
+  void aMemberThatJoinsWhileAClassicOneFormsTheGroupIsToldToTryAgain() throws Exception {
+    var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("none")));
+    var classic =
+        new JoinGroupRequestData()
+            .setGroupId("forming")
+            .setSessionTimeoutMs(10_000)
+            .setRebalanceTimeoutMs(10_000)
+            .setProtocolType("consumer");
+    classic
+        .protocols()
+        .add(
+            new JoinGroupRequestProtocol()
+                .setName("range")
+                .setMetadata(Utils.toArray(subscription)));
+    ask(new Requests("none", "forming").sample(ApiKeys.OFFSET_FETCH, 7), 7);
+
+    for (int node = 0; node < 3; node++) {
+      try (var first = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "first")) {
+        first.send(first.encode(classic, 3));
+        Thread.sleep(50);
+
+        assertThat(ask(node, "bare", join("forming", "second"), 1).orElseThrow().errorCounts())
+            .doesNotContainKey(Errors.UNKNOWN_SERVER_ERROR);
+      }
+    }
   }
 
   @Test
