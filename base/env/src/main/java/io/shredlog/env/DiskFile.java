@@ -1,5 +1,6 @@
 package io.shredlog.env;
 
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -10,6 +11,15 @@ public interface DiskFile extends AutoCloseable {
 
   /** Fills the rest of the buffer, or throws if the file ends first. */
   void read(long position, ByteBuffer into);
+
+  /** Reads bytes that were stored. A disk that can't give them back has damaged the file. */
+  default void readStored(String name, long position, ByteBuffer into) {
+    try {
+      read(position, into);
+    } catch (UncheckedIOException _) {
+      throw new StoredFormat.DamagedException(name);
+    }
+  }
 
   /** Writes the rest of the buffer. */
   void write(long position, ByteBuffer from);

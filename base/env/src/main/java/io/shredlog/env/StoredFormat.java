@@ -67,7 +67,14 @@ public record StoredFormat<T>(String magic, int version, Codec<T> codec) {
 
   /** A file's value, or nothing if there is no such file. */
   public Optional<T> read(Disk disk, String path) {
-    return disk.exists(path) ? Optional.of(decode(path, disk.read(path))) : Optional.empty();
+    if (!disk.exists(path)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = disk.open(path)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.readStored(path, 0, ByteBuffer.wrap(bytes));
+      return Optional.of(decode(path, bytes));
+    }
   }
 
   /** Throws if a later release wrote the file. Otherwise it reads only the frame's start. */
@@ -75,8 +82,10 @@ public record StoredFormat<T>(String magic, int version, Codec<T> codec) {
     var header = ByteBuffer.allocate(HEADER_BYTES);
     try (DiskFile file = disk.open(path)) {
       if (file.size() >= HEADER_BYTES) {
-        file.read(0, header);
+        file.readStored(path, 0, header);
       }
+    } catch (DamagedException _) {
+      return; // Whoever needs the file will find that.
     }
     if (header.getInt(4) > version) {
       try {

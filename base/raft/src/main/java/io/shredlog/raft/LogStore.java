@@ -2,6 +2,7 @@ package io.shredlog.raft;
 
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Workers;
 import java.util.List;
@@ -27,6 +28,13 @@ public interface LogStore extends AutoCloseable {
   @FunctionalInterface
   interface Factory {
     LogStore open(Env env, String folder);
+  }
+
+  /** The other replicas. */
+  @FunctionalInterface
+  interface Peers {
+    /** A committed entry, and perhaps those after it. */
+    CompletableFuture<List<Entry>> read(long index);
   }
 
   /** The first index held; {@code lastIndex() + 1} if there is none. It is 1 in a new log. */
@@ -108,6 +116,24 @@ public interface LogStore extends AutoCloseable {
    */
   default boolean endsInDoubt() {
     return false;
+  }
+
+  /**
+   * Reads back about that much more of the log, so that damage is found while peers can mend it.
+   * Gives how much, or 0 if a round of the whole log has ended. It blocks.
+   */
+  default long readBack(int maxBytes) {
+    return 0;
+  }
+
+  /** Whether a read has found damage that is not mended yet. Any thread may ask. */
+  default boolean isDamaged() {
+    return false;
+  }
+
+  /** Mends some of the damage. It may {@link #compact} the log to do without damaged entries. */
+  default CompletableFuture<Void> mend(long firstNeeded, Peers peers, Workers workers) {
+    return Futures.done();
   }
 
   @Override

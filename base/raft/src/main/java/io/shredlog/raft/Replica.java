@@ -89,4 +89,15 @@ public interface Replica<R> {
 
   /** Closes the replica and durably deletes {@link GroupId#folder}. */
   CompletableFuture<Void> delete();
+
+  /** The state of a replica's log on its disk. */
+  enum Damage {
+    NONE,
+    MENDING,
+    /** The last try failed. */
+    STUCK
+  }
+
+  /** What has been found wrong with this replica's log. Any thread may ask. */
+  Damage damage();
 }

@@ -101,4 +101,30 @@ class HiddenRunTest {
     group.machine(1).resume();
     IntStream.of(1, 2, 3).forEach(node -> group.awaitLines(node, "old", "acknowledged"));
   }
+
+  @Test
+  void aRestartJustAfterARollbackWasFoundDoesNotHideIt() {
+    var group = new TestGroup(1);
+    group.outsiders.addAll(WITNESS);
+    group.specified = GroupSpec::asOneOfMany;
+    IntStream.rangeClosed(1, 3).forEach(node -> group.start(node, Origin.FOUNDER));
+    group.commit("old");
+    group.runSeconds(10);
+    List<SimDisk> images =
+        IntStream.rangeClosed(1, 3).mapToObj(node -> group.machine(node).disk().copy()).toList();
+    group.commit("acknowledged");
+    group.runSeconds(10);
+    IntStream.rangeClosed(1, 3)
+        .forEach(node -> group.machine(node).replaceDisk(images.get(node - 1)));
+
+    for (int node = 1; node <= 3; node++) {
+      group.startHost(node);
+      group.runSeconds(3);
+      group.machine(node).kill();
+    }
+    IntStream.rangeClosed(1, 3).forEach(node -> group.start(node, Origin.FOUNDER));
+    group.runSeconds(20);
+
+    assertThat(group.leader()).isEmpty();
+  }
 }

@@ -2,6 +2,7 @@ package io.shredlog.segmentlog;
 
 import io.shredlog.env.DiskFile;
 import io.shredlog.raft.Entry;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,7 @@ final class Frames {
     private ByteBuffer block = ByteBuffer.allocate(0);
     private long position;
     private long index;
+    private boolean unreadable;
 
     Reader(DiskFile file, long position, long index, long endPosition, int blockBytes) {
       this.file = file;
@@ -161,7 +163,7 @@ final class Frames {
      * Whether the bytes simply end, before or within the next frame, as an unfinished write does.
      */
     boolean stopsShort() {
-      return !fill(HEADER_BYTES) || (headerIntact() && load() < 0);
+      return (!fill(HEADER_BYTES) || (headerIntact() && load() < 0)) && !unreadable;
     }
 
     private Entry take(int size, Entry.Kind kind) {
@@ -200,15 +202,27 @@ final class Frames {
       if (left < bytes) {
         return false;
       }
-      int size = (int) Math.min(left, Math.max(bytes, blockBytes));
+      // A bad sector further on must not take these bytes with it.
+      unreadable = !read((int) Math.min(left, Math.max(bytes, blockBytes))) && !read(bytes);
+      return !unreadable;
+    }
+
+    /** Makes the block this long, or leaves it as it was. */
+    private boolean read(int size) {
+      int held = block.remaining();
       if (block.capacity() >= size) {
         block.compact().limit(size);
       } else {
         block = ByteBuffer.allocate(size).put(block);
       }
-      file.read(position + block.position(), block);
-      block.flip();
-      return true;
+      try {
+        file.read(position + held, block);
+        block.flip();
+        return true;
+      } catch (UncheckedIOException _) {
+        block.position(0).limit(held);
+        return false;
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import io.shredlog.env.ByteBudget;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -150,6 +151,8 @@ public final class Journal {
         requests.forEach(
             one -> Futures.forward(env.threads().disk().run(one.log()::sync), one.durable()));
         return;
+      } catch (UncheckedIOException e) {
+        throw env.halt().now("A write to the journal failed. Check the disk.", e);
       }
       requests.forEach(request -> patched.add(request.log()));
       // In one task, so that the groups' answers share a packet.

@@ -3,6 +3,7 @@ package io.shredlog.segmentlog;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.raft.Entry;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +53,11 @@ final class JournalFile {
   private long zerosFrom(long least) {
     for (long end = file.size(); end > least; end -= BLOCK_BYTES) {
       var block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, end - least));
-      file.read(end - block.capacity(), block);
+      try {
+        file.read(end - block.capacity(), block);
+      } catch (UncheckedIOException _) {
+        return end;
+      }
       for (int at = block.capacity(); at > 0; at--) {
         if (block.array()[at - 1] != 0) {
           return end - block.capacity() + at;

@@ -38,10 +38,15 @@ final class JournalFolder {
               bytes -> ByteBuffer.wrap(bytes).getLong()));
 
   private static final Start FRESH = new Start(0, 1, true);
+
+  /** An empty file beside the folder says that it has a start, so that their loss is noticed. */
+  private static final String USED = "-used";
+
   private static final long MOST_KEPT_BYTES = 96 << 20;
 
   private final Disk disk;
   private final String startPath;
+  private final String usedPath;
   private final List<JournalFile> files;
   private final DiskFile mark;
   private volatile @Nullable Start saved;
@@ -52,6 +57,7 @@ final class JournalFolder {
     this.disk = disk;
     this.saved = saved;
     startPath = folder + "/start";
+    usedPath = folder + USED;
     wanted = saved == null ? FRESH : new Start(saved.file(), saved.firstIndex(), true);
     nextIndex = wanted.firstIndex();
     files = Stream.of(0, 1).map(n -> new JournalFile(disk.create(pathOf(folder, n)))).toList();
@@ -82,7 +88,8 @@ final class JournalFolder {
   /** Replays what there is, and gives whether that is surely all that was synced. */
   private static boolean isWhole(Disk disk, String folder, @Nullable Start start, Replay replay) {
     if (start == null) {
-      return Stream.of(0, 1).noneMatch(file -> hasBytes(disk, pathOf(folder, file)));
+      return !disk.exists(folder + USED)
+          && Stream.of(0, 1).noneMatch(file -> hasBytes(disk, pathOf(folder, file)));
     }
     long next = start.firstIndex();
     for (int turn = 0; turn < (start.otherIsWiped() ? 2 : 1); turn++) {
@@ -125,7 +132,11 @@ final class JournalFolder {
     files.get(wanted.file() ^ 1).wipe(0);
     files.get(wanted.file()).wipe(0);
     if (saved == null) {
+      disk.delete(usedPath);
+      disk.syncFolder(Disk.folderOf(usedPath));
       disk.delete(startPath);
+    } else {
+      markUsed();
     }
     disk.syncFolder(folder);
   }
@@ -139,6 +150,7 @@ final class JournalFolder {
   void append(List<Patch> patches) {
     if (saved == null) {
       save(wanted);
+      markUsed();
     }
     files.get(wanted.file()).append(nextIndex, patches);
     nextIndex++;
@@ -169,6 +181,11 @@ final class JournalFolder {
     }
     files.get(wanted.file() ^ 1).wipe(MOST_KEPT_BYTES);
     save(wanted);
+  }
+
+  private void markUsed() {
+    disk.create(usedPath).close();
+    disk.syncFolder(Disk.folderOf(usedPath));
   }
 
   private void save(Start start) {

@@ -38,6 +38,7 @@ final class LogFolder {
               bytes ->
                   new Synced(ByteBuffer.wrap(bytes).getLong(), ByteBuffer.wrap(bytes).getLong(8))));
 
+  private static final Start FIRST = new Start(0, 1, 0);
   // Both are empty files, which a full disk has room for.
   private static final String REVISION = "revision-";
   private static final String DOUBT = "/doubt";
@@ -53,7 +54,7 @@ final class LogFolder {
     this.disk = disk;
     this.folder = folder;
     try {
-      start = START.read(disk, folder + "/start").orElse(new Start(0, 1, 0));
+      start = START.read(disk, folder + "/start").orElse(FIRST);
     } catch (DamagedException _) {
       start = new Start(lastEpoch() + 1, 1, 0);
       startDamaged = true;
@@ -71,17 +72,18 @@ final class LogFolder {
   }
 
   /** Durably voids the journal's patches of this log, and gives the revision for later ones. */
-  long revise() {
-    long old = revisionOf(disk, folder);
+  long revise(long known) {
+    long old = Math.max(known, revisionOf(disk, folder));
     disk.create(folder + "/" + REVISION + (old + 1)).close();
     sync();
     disk.delete(folder + "/" + REVISION + old);
     return old + 1;
   }
 
-  /** If the log uses the journal, records that it may have lost synced entries. */
+  /** If the log has been opened, records that it may have lost synced entries. */
   static void castDoubt(Disk disk, String folder) {
-    if (revisionOf(disk, folder) > 0) {
+    if (disk.list(folder).stream()
+        .anyMatch(name -> name.startsWith(REVISION) || name.endsWith(".log"))) {
       disk.create(folder + DOUBT).close();
       disk.syncFolder(folder);
     }
@@ -108,6 +110,18 @@ final class LogFolder {
     START.write(disk, folder + "/start", next);
     start = next;
     startDamaged = false;
+  }
+
+  /** Writes the start again if its file no longer says it. */
+  void mendStart() {
+    try {
+      if (START.read(disk, folder + "/start").orElse(FIRST).equals(start)) {
+        return;
+      }
+    } catch (DamagedException _) {
+      // It is written below.
+    }
+    startAt(start);
   }
 
   String segmentPath(long firstIndex) {
@@ -172,8 +186,11 @@ final class LogFolder {
   /** An index that the log was certainly synced through. */
   long synced() {
     try {
-      Synced mark = SYNCED.decode("synced", disk.read(folder + "/synced"));
-      return mark.epoch() == start.epoch() ? mark.index() : 0;
+      return SYNCED
+          .read(disk, folder + "/synced")
+          .filter(mark -> mark.epoch() == start.epoch())
+          .map(Synced::index)
+          .orElse(0L);
     } catch (DamagedException _) {
       return 0;
     }

@@ -2,9 +2,11 @@ package io.shredlog.segmentlog;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Writes a journal's patches into the segments. A crash in the middle does no harm. */
@@ -14,6 +16,7 @@ final class Replay {
   private final Disk disk;
   private final List<String> logFolders;
   private final Map<String, Optional<Target>> targets = new TreeMap<>();
+  private final Set<String> doubted = new HashSet<>();
 
   Replay(Disk disk, List<String> logFolders) {
     this.disk = disk;
@@ -29,8 +32,17 @@ final class Replay {
     for (Patch patch : Patch.decode(patches)) {
       targets
           .computeIfAbsent(patch.path(), this::target)
-          .filter(found -> found.fileId() == patch.fileId() && found.revision() == patch.revision())
-          .ifPresent(found -> found.file().write(patch.position(), patch.parts().getFirst()));
+          .filter(found -> found.fileId() == patch.fileId())
+          .ifPresent(found -> apply(patch, found));
+    }
+  }
+
+  private void apply(Patch patch, Target target) {
+    if (patch.revision() == target.revision()) {
+      target.file().write(patch.position(), patch.parts().getFirst());
+    } else if (patch.revision() > target.revision() && doubted.add(Disk.folderOf(patch.path()))) {
+      // The revision's file is gone, and with it the word on whether the patch is void.
+      LogFolder.castDoubt(disk, Disk.folderOf(patch.path()));
     }
   }
 

@@ -123,8 +123,8 @@ final class Segment {
 
   private static Optional<Header> headerOf(DiskFile file, String path) {
     var bytes = ByteBuffer.allocate((int) Math.min(HEADER_BYTES, file.size()));
-    file.read(0, bytes);
     try {
+      file.readStored(path, 0, bytes);
       return Optional.of(HEADER.decode(path, bytes.array()));
     } catch (DamagedException _) {
       return Optional.empty();

@@ -7,11 +7,11 @@ import io.shredlog.env.Workers;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.LogStore;
 import io.shredlog.segmentlog.LogFolder.Start;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,7 @@ public final class SegmentLog implements LogStore {
   private final Layout layout;
   private final String folderPath;
   private final LogFolder folder;
+  private final Mending mending = new Mending(this);
   private final @Nullable Journal journal;
   private final Object reshaping = new Object();
   private final Object syncing = new Object();
@@ -44,7 +45,6 @@ public final class SegmentLog implements LogStore {
   private volatile boolean endsInDamage;
   private volatile boolean endsInDoubt;
   private volatile boolean closed;
-  private volatile LongConsumer onDamage = _ -> {};
   private volatile UnaryOperator<List<Entry>> outbound = UnaryOperator.identity();
 
   /** The segments written since the last sync began, oldest first. */
@@ -86,12 +86,13 @@ public final class SegmentLog implements LogStore {
   public static SegmentLog open(Env env, String folder, Layout layout, @Nullable Journal journal) {
     var log = new SegmentLog(env, folder, layout, journal);
     if (journal != null) {
-      log.revision = log.folder.revise();
+      log.revision = log.folder.revise(0);
     }
     log.endsInDamage = log.folder.startDamaged() || log.folder.synced() > log.lastIndex();
     log.endsInDoubt = !log.endsInDamage && log.folder.foundBadBytes();
     if (!log.endsInDamage && !log.endsInDoubt) {
       log.dropFrom(log.lastIndex() + 1);
+      log.folder.noteSynced(log.lastIndex()); // The journal may just have put entries back.
     }
     return log;
   }
@@ -106,9 +107,48 @@ public final class SegmentLog implements LogStore {
     return shape.lastIndex();
   }
 
-  /** Tells the listener, on the reader's thread, each index that a read finds damaged. */
-  public void onDamage(LongConsumer listener) {
-    onDamage = listener;
+  /** Gives a committed entry, and perhaps later ones, from a peer whose file has such a stamp. */
+  @FunctionalInterface
+  public interface StampedPeers {
+    CompletableFuture<List<Entry>> read(long index, long stamp);
+  }
+
+  /** Has {@link #mend} ask these, and not the peers that it is given. */
+  public void mendFrom(StampedPeers peers) {
+    mending.useOnly(peers);
+  }
+
+  @Override
+  public long readBack(int maxBytes) {
+    return mending.readBack(maxBytes);
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return mending.isDue();
+  }
+
+  @Override
+  public CompletableFuture<Void> mend(long firstNeeded, Peers peers, Workers workers) {
+    return mending.mendOne(firstNeeded, peers, workers);
+  }
+
+  /** Whether the next start would find this file. Reads go through a handle, and can't tell. */
+  boolean isInPlace(Span file) {
+    synchronized (reshaping) {
+      Segment segment = shape.holding(file.firstIndex());
+      return closed
+          || segment == null
+          || Segment.fileIdOf(env.disk(), segment.path()).equals(Optional.of(segment.fileId()));
+    }
+  }
+
+  void mendStart() {
+    synchronized (reshaping) {
+      if (!closed) {
+        folder.mendStart();
+      }
+    }
   }
 
   /** Passes all that {@link #readToSend} gives through a filter, on the reader's thread. */
@@ -259,12 +299,17 @@ public final class SegmentLog implements LogStore {
       if (closed || written.isEmpty()) {
         return;
       }
-      written.forEach(Segment::sync);
-      if (newFiles) {
-        folder.sync();
+      try {
+        written.forEach(Segment::sync);
+        if (newFiles) {
+          folder.sync();
+        }
+        folder.noteSynced(through);
+        written.subList(0, written.size() - 1).forEach(Segment::saveIndexFile);
+      } catch (UncheckedIOException e) {
+        // The files now count as synced, so a later checkpoint would drop their only other copy.
+        throw env.halt().now("A write to " + folderPath + " failed. Check the disk.", e);
       }
-      folder.noteSynced(through);
-      written.subList(0, written.size() - 1).forEach(Segment::saveIndexFile);
     }
   }
 
@@ -284,7 +329,7 @@ public final class SegmentLog implements LogStore {
         synchronized (this) {
           if (patched) {
             sync();
-            revision = folder.revise();
+            revision = folder.revise(revision);
             patched = false;
           }
           sinceAsked.requireOwnSync();
@@ -416,7 +461,7 @@ public final class SegmentLog implements LogStore {
         synchronized (this) { // Waits for a truncation that is under way.
           if (shape == before) {
             if (e instanceof DamagedException) {
-              onDamage.accept(from);
+              mending.found(Span.of(segment));
             }
             throw e;
           }
@@ -452,6 +497,11 @@ public final class SegmentLog implements LogStore {
    * @return null if the log no longer holds the entry
    */
   public @Nullable SegmentRewrite rewrite(long index, long stamp) {
+    return rewrite(index, stamp, 0);
+  }
+
+  /** The same, but the log's first file is also compacted, which may leave nothing of it. */
+  @Nullable SegmentRewrite rewrite(long index, long stamp, long firstNeeded) {
     synchronized (reshaping) {
       Segment old;
       synchronized (this) {
@@ -465,7 +515,12 @@ public final class SegmentLog implements LogStore {
         }
       }
       String temporary = old.path() + "." + env.entropy().hex(4) + ".tmp";
-      Segment fresh = Segment.create(env, layout, old.path(), temporary, old.firstIndex(), stamp);
+      long first =
+          old.firstIndex() == firstIndex()
+              ? Math.clamp(firstNeeded, old.firstIndex(), old.nextIndex())
+              : old.firstIndex();
+      Segment fresh =
+          Segment.create(env, layout, folder.segmentPath(first), temporary, first, stamp);
       return new SegmentRewrite(this, env.disk(), old, fresh, temporary);
     }
   }
@@ -484,12 +539,13 @@ public final class SegmentLog implements LogStore {
   boolean swap(Segment old, Segment fresh, String temporary) {
     synchronized (reshaping) {
       long last = fresh.nextIndex() - 1;
+      boolean empty = last < fresh.firstIndex();
       synchronized (this) {
         if (closed
             || !shape.segments().contains(old)
             || old.equals(growing)
             || old.nextIndex() != fresh.nextIndex()
-            || old.index().term(last) != fresh.index().term(last)
+            || (!empty && old.index().term(last) != fresh.index().term(last))
             || !env.disk().exists(temporary)) {
           return false;
         }
@@ -497,16 +553,34 @@ public final class SegmentLog implements LogStore {
       sync();
       noteCut();
       purgeJournal();
-      env.disk().rename(temporary, old.path());
-      folder.sync();
+      if (!empty) {
+        env.disk().rename(temporary, fresh.path());
+        folder.sync();
+      }
+      boolean compacts = fresh.firstIndex() > old.firstIndex();
+      if (compacts) {
+        long first = fresh.firstIndex();
+        folder.startAt(new Start(folder.start().epoch(), first, term(first - 1)));
+      }
       synchronized (syncing) {
         synchronized (this) {
-          shape =
-              shape.with(shape.segments().stream().map(s -> s.equals(old) ? fresh : s).toList());
+          List<Segment> segments = new ArrayList<>(shape.segments());
+          segments.set(segments.indexOf(old), fresh);
+          segments.removeIf(segment -> empty && segment.equals(fresh));
+          shape = new FileSet(folder.start().firstIndex(), folder.start().termBefore(), segments);
+          unsynced.remove(old);
         }
       }
       old.close();
-      fresh.saveIndexFile();
+      if (empty) {
+        fresh.close();
+      } else {
+        fresh.saveIndexFile();
+      }
+      if (compacts) {
+        folder.deleteBeforeStart();
+        deletedBefore = firstIndex();
+      }
       return true;
     }
   }

@@ -2,6 +2,7 @@ package io.shredlog.segmentlog;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.Env;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
   private static final List<String> FOLDERS = List.of("a", "b", "c");
@@ -326,5 +329,47 @@ class JournalTest {
     machine.disk().setCapacity(1 << 20);
 
     assertThat(new Node(machine).read(0)).containsExactly("first", "no room for a copy");
+  }
+
+  @Test
+  void aFailedWriteDuringAnotherLogsCheckpointLosesNothing() {
+    Node node = started();
+    node.append(1, "acknowledged");
+    world.await(node.sync());
+    machine.disk().failNextWriteIn("b");
+
+    node.env.threads().disk().execute(node.journal::checkpoint);
+    assertThatThrownBy(() -> world.runFor(Duration.ofSeconds(1)))
+        .hasMessageContaining("A write to b failed");
+
+    machine.cutPower();
+    assertThat(new Node(machine).read(1)).containsExactly("first", "acknowledged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b/revision-1", "journal"})
+  void aLogWhosePatchesAreOutOfReachIsInDoubt(String deleted) {
+    Node node = started();
+    node.append(1, "acknowledged");
+    world.await(node.sync());
+    machine.kill();
+    machine.disk().remove(deleted);
+
+    assertThat(new Node(machine).logs.get(1).endsInDoubt()).isTrue();
+  }
+
+  @Test
+  void whatAReplayPutBackIsMissedWhenTheFileIsCutShort() {
+    Node node = started();
+    String file = "b/0-00000000000000000001.log";
+    byte[] before = machine.disk().contents().get(file);
+    node.append(1, "acknowledged");
+    world.await(node.sync());
+    machine.kill();
+    assertThat(new Node(machine).read(1)).hasSize(2);
+    machine.kill();
+    machine.disk().overwrite(file, before);
+
+    assertThat(new Node(machine).logs.get(1).endsInDamage()).isTrue();
   }
 }

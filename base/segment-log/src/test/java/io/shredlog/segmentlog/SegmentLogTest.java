@@ -292,13 +292,12 @@ class SegmentLogTest {
     machine.kill();
     machine.disk().flipBit(file(0), 8 * 50_000);
     SegmentLog log = open();
-    List<Long> reported = new ArrayList<>();
-    log.onDamage(reported::add);
 
     assertThat(log.read(1, 100, 1 << 20)).hasSize(5);
+    assertThat(log.isDamaged()).isFalse();
     assertThatThrownBy(() -> log.read(6, 100, 1)).isInstanceOf(StoredFormat.DamagedException.class);
     assertThat(log.read(7, 7, 1)).hasSize(1);
-    assertThat(reported).containsExactly(6L);
+    assertThat(log.isDamaged()).isTrue();
   }
 
   @Test
@@ -407,5 +406,18 @@ class SegmentLogTest {
 
     assertThatThrownBy(this::open).isInstanceOf(StoredFormat.NewerFormatException.class);
     assertThat(machine.disk().contents().get(file(0))).isEqualTo(newer);
+  }
+
+  @Test
+  void aRoundOfReadingBackEndsThoughTheLogKeepsGrowing() {
+    SegmentLog log = open();
+    fill(log, 1, 20);
+
+    int steps = 0;
+    while (log.readBack(1) > 0 && steps++ < 100) {
+      fill(log, log.lastIndex() + 1, log.lastIndex() + 2);
+    }
+
+    assertThat(steps).isEqualTo(20);
   }
 }

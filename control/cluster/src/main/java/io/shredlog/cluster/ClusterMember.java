@@ -81,6 +81,7 @@ public final class ClusterMember {
     this.loop = env.threads().sharedLoop();
     ClusterSettings settings = setup.settings();
     boolean adopted = setup.self().has(Role.KEEPER) && !settings.borrowedKeepers().isEmpty();
+    new FolderOwner(env.self(), settings.clusterId()).claim(env.disk(), adopted);
     var cache = new ImageCache(env, adopted ? settings.clusterId() : null);
     this.groups =
         GroupHost.start(

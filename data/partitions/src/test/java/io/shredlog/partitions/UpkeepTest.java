@@ -17,6 +17,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
@@ -273,5 +274,21 @@ class UpkeepTest {
   private static void retainFor(LogWorld log, int through, long millis) {
     var change = new Streams.Alteration("orders", null, millis, null, null, true);
     log.world.await(log.cluster.context(through).admin().call("admin", StreamRoutes.ALTER, change));
+  }
+
+  @Test
+  void nothingExpiresWhileTheClusterIsRestoredFromABackup() {
+    var log = LogWorld.retaining(5000, 0);
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    log.offer(batchOf(at(0, now, order("ada"))));
+    var metadata = log.cluster.context(1).metadata();
+    var restoring = new Restoring("backup", true);
+    log.world.await(metadata.update(tx -> tx.put(Restoring.TABLE, Restoring.KEY, restoring)));
+
+    log.world.runFor(Duration.ofSeconds(20));
+    assertThat(log.replica(log.leader()).state().startOffset()).isZero();
+
+    log.world.await(metadata.update(tx -> tx.delete(Restoring.TABLE, Restoring.KEY)));
+    log.world.runUntil("it expires", () -> !log.onAnyDisk("Secret"));
   }
 }

@@ -105,13 +105,14 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
         if (position + into.remaining() > size()) {
           throw new UncheckedIOException(new EOFException(path));
         }
+        disk().checkRead(file, position, into.remaining());
         file.read((int) position, into);
       }
     }
 
     @Override
     public void write(long position, ByteBuffer from) {
-      changing(false);
+      changing(false).checkWrite(path);
       if (!fits(position + from.remaining() - file().footprint())) {
         throw new DiskFullException(path);
       }

@@ -1,10 +1,13 @@
 package io.shredlog.envsim;
 
 import io.shredlog.env.Disk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,6 +30,8 @@ public final class SimDisk {
   private long capacityBytes = 1L << 40;
   private int changesUntilPowerCut;
   private boolean nextSyncFails;
+  private @Nullable String folderOfFailingWrite;
+  private final Map<SimFile, Long> unreadable = new HashMap<>();
 
   /** Every file's present bytes, by path. */
   public SortedMap<String, byte[]> contents() {
@@ -91,6 +96,30 @@ public final class SimDisk {
   /** Makes the next sync fail, which stops the node and loses unsynced writes. */
   public void failNextSync() {
     nextSyncFails = true;
+  }
+
+  /** Makes the next write to a file in that folder fail with an I/O error. */
+  public void failNextWriteIn(String folder) {
+    folderOfFailingWrite = folder;
+  }
+
+  /** Makes every read of one byte of a file fail with an I/O error, until the file is replaced. */
+  public void makeUnreadable(String path, long position) {
+    unreadable.put(file(path), position);
+  }
+
+  void checkWrite(String path) {
+    if (Disk.folderOf(path).equals(folderOfFailingWrite)) {
+      folderOfFailingWrite = null;
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
+  }
+
+  void checkRead(SimFile file, long position, int length) {
+    Long bad = unreadable.isEmpty() ? null : unreadable.get(file);
+    if (bad != null && bad >= position && bad < position + length) {
+      throw new UncheckedIOException(new IOException("Input/output error"));
+    }
   }
 
   long capacityBytes() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -74,6 +75,7 @@ final class DiskCounter {
   private final long bootNanos;
   private final Testimony testimony;
   private final Set<NodeId> asking = new HashSet<>();
+  private final Set<NodeId> told = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Long> era = new CompletableFuture<>();
   private final CompletableFuture<Long> partitionEra = new CompletableFuture<>();
   private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
@@ -167,6 +169,17 @@ final class DiskCounter {
   /** The era as far as is known now. */
   long presumedEra(boolean ofPartitions) {
     return era(ofPartitions).getNow(ofPartitions ? partitionEraAtBoot : eraAtBoot);
+  }
+
+  /** Whether the doubt is over, or this run was heard by most witnesses or by all of these. */
+  boolean isKnownToRun(List<NodeId> voters) {
+    if (era.isDone()
+        || voters.stream().allMatch(node -> node.equals(env.self()) || told.contains(node))) {
+      return true;
+    }
+    List<NodeId> witnesses = witnesses();
+    return witnesses.stream().filter(told::contains).count()
+        >= Testimony.answersNeeded(witnesses.size());
   }
 
   /** Whether the outsiders have had their say. If they know better, partitions have a new era. */
@@ -321,6 +334,7 @@ final class DiskCounter {
 
   private void heard(NodeId node, Witness.Answer answer) {
     asking.remove(node);
+    told.add(node);
     rollbacks = Math.max(rollbacks, answer.rollbacks());
     // Counting goes on during the doubt, so an old disk may have passed the count that it lacks.
     boolean overtaken = !judged && answer.trustedCount() > stored.trustedCount();

@@ -16,11 +16,12 @@ import io.shredlog.raft.core.VoteRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's files other than its log, and what to make of them after a crash. Calls block. */
-record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
+final class GroupFiles {
 
   /**
    * Has an empty file for each replica ever held, so that one that has gone can't pass for a
@@ -38,6 +39,23 @@ record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
 
   /** What a replica starts from. The snapshot's index is 0 if there is none. */
   record Found(VoteRecord vote, List<MembershipChange> changes, SnapshotPoint snapshot) {}
+
+  private final Disk disk;
+  private final SharedVotes shared;
+  private final GroupId id;
+
+  /** What the file of members should say, if there should be one. Guarded by this. */
+  private @Nullable Changes members;
+
+  GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
+    this.disk = disk;
+    this.shared = shared;
+    this.id = id;
+  }
+
+  GroupId id() {
+    return id;
+  }
 
   SnapshotFile snapshot() {
     return new SnapshotFile(disk, path("snapshot"));
@@ -60,9 +78,22 @@ record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
     return shared.save(id, vote).thenRunAsync(this::markShared, workers);
   }
 
-  void save(List<MembershipChange> changes) {
-    MEMBERS.write(disk, path("members"), new Changes(changes));
+  synchronized void save(List<MembershipChange> changes) {
+    var next = new Changes(List.copyOf(changes));
+    MEMBERS.write(disk, path("members"), next);
+    members = next;
     leaveTrace(path("had-members"));
+  }
+
+  /** Writes the members again if their file is damaged, which would cost the whole log. */
+  synchronized void mendMembers() {
+    try {
+      loadChanges();
+    } catch (DamagedException _) {
+      if (members != null) {
+        save(members.changes());
+      }
+    }
   }
 
   /** Has the next {@link #load} discard the log and the snapshot. */
@@ -70,7 +101,8 @@ record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
     disk.replace(path("void"), new byte[0]);
   }
 
-  void delete() {
+  synchronized void delete() {
+    members = null;
     disk.replace(held(), new byte[0]);
     if (disk.exists(id.folder())) {
       // Half of a folder must not pass for a replica.
@@ -83,13 +115,18 @@ record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
   }
 
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
-  Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
+  synchronized Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
     var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0);
     // A killed process may have left a rename that a power cut could still undo.
     if (disk.exists(id.folder())) {
       disk.syncFolder(id.folder());
     }
     VoteRecord vote = loadVote(spec, log, diskEra);
+    // The node may have stopped between finding that its disk was old and telling this replica.
+    if (vote.diskEra() != diskEra && vote.standing() != Standing.CONTRADICTED) {
+      vote = vote.withStanding(Standing.BEHIND, diskEra);
+      save(vote);
+    }
     leaveTrace(held());
     disk.delete(nextSnapshot().path());
     if (!disk.exists(path("void"))) {
@@ -104,6 +141,7 @@ record GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
           save(vote);
         }
         log.truncateFrom(log.lastIndex() + 1);
+        members = new Changes(List.copyOf(changes));
         return new Found(vote, changes, snapshot);
       } catch (DamagedException damage) {
         requirePeers(spec, damage);

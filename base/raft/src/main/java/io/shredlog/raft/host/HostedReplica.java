@@ -66,12 +66,14 @@ final class HostedReplica<R> implements Replica<R> {
   private final Applier<R> applier;
   private final Snapshots snapshots;
   private final LogReads reads;
+  private final Upkeep upkeep;
   private final boolean endedInDoubt;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   // The host lists a replica before its first step has run, and a message may be ahead of that
   // step.
   private boolean started;
+  private boolean knownToRun;
   private boolean eraKnown;
   private boolean appendQueued;
   private long handOverAtNanos = Long.MIN_VALUE;
@@ -101,6 +103,7 @@ final class HostedReplica<R> implements Replica<R> {
     applier = new Applier<>(machine, core, this::loadToApply, executor, this::publish);
     snapshots = new Snapshots(env, files, store, core, machine, applier, executor);
     reads = new LogReads(env, spec.id(), store, core, snapshots, executor);
+    upkeep = new Upkeep(env, this, files, store);
     publish();
   }
 
@@ -140,8 +143,18 @@ final class HostedReplica<R> implements Replica<R> {
             core.tick();
             handOverIfUnfit();
             publish();
+            upkeep.tick();
           });
     }
+  }
+
+  Upkeep upkeep() {
+    return upkeep;
+  }
+
+  @Override
+  public Damage damage() {
+    return upkeep.damage();
   }
 
   /** Whether it takes a place of the node's {@link ElectionLimit}. Called on the loop. */
@@ -151,7 +164,7 @@ final class HostedReplica<R> implements Replica<R> {
 
   /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    if (started && (!(message instanceof Message.VoteRequest) || mayVote())) {
+    if (started && isKnownToRun() && (!(message instanceof Message.VoteRequest) || mayVote())) {
       executor.run(() -> core.receive(from, message));
     }
   }
@@ -343,6 +356,15 @@ final class HostedReplica<R> implements Replica<R> {
         || core.standing() != Standing.UNPROVEN
         || eraKnown
         || (counter.isScreened() && !counter.era(true).isDone());
+  }
+
+  /**
+   * The witnesses may have seen the last run end, and would then vouch for an image of it. So this
+   * run does nothing until whoever could be asked about that image has heard of it.
+   */
+  private boolean isKnownToRun() {
+    knownToRun = knownToRun || counter.isKnownToRun(log.membership().voters());
+    return knownToRun;
   }
 
   private boolean givesWay() {

@@ -72,6 +72,7 @@ public final class ReplicaHost implements GroupHost {
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
     transport.listen(this::deliver);
     counter.start();
+    new Patrol(env, replicas).start();
     ticks = env.threads().raftLoop().every(Timing.TICK, this::tick);
   }
 

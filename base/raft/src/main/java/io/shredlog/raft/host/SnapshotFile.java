@@ -27,6 +27,7 @@ record SnapshotFile(Disk disk, String path) {
 
   private static final StoredFormat<Summary> FORMAT =
       new StoredFormat<>("SLSN", 1, Codec.cbor(Summary.class));
+  private static final String NAME = "A snapshot";
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Syncing in steps keeps a large snapshot from holding up the logs' syncs. */
@@ -123,7 +124,7 @@ record SnapshotFile(Disk disk, String path) {
 
   static byte[] read(DiskFile file, long position, long length) {
     byte[] bytes = new byte[Math.toIntExact(length)];
-    file.read(position, ByteBuffer.wrap(bytes));
+    file.readStored(NAME, position, ByteBuffer.wrap(bytes));
     return bytes;
   }
 
@@ -169,7 +170,7 @@ record SnapshotFile(Disk disk, String path) {
           return -1;
         }
         int count = (int) Math.min(length, size - position);
-        file.read(position, ByteBuffer.wrap(into, offset, count));
+        file.readStored(NAME, position, ByteBuffer.wrap(into, offset, count));
         position += count;
         return count;
       }

@@ -123,7 +123,12 @@ public final class AuditTrail {
     if (after >= last) {
       return new Page(List.of(), null);
     }
-    List<Entry> entries = log.read(after + 1, last, PAGE_BYTES);
+    List<Entry> entries;
+    try {
+      entries = log.read(after + 1, last, PAGE_BYTES);
+    } catch (StoredFormat.DamagedException _) {
+      throw Refusal.unavailable("The audit trail's leader is mending a damaged file. Try again.");
+    }
     long end = entries.getLast().index();
     return new Page(
         entries.stream()

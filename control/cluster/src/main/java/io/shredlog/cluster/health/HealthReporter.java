@@ -4,9 +4,12 @@ import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.HealthCalls.Lead;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
@@ -15,6 +18,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupHost;
+import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
 import java.time.Duration;
@@ -123,7 +127,29 @@ public final class HealthReporter implements Alarms {
   private List<Alarm> own() {
     long now = env.clock().nanos();
     raised.values().removeIf(entry -> entry.untilNanos() - now < 0);
-    return raised.values().stream().map(Raised::alarm).toList();
+    Stream<Alarm> damage =
+        groups.replicas().stream()
+            .filter(replica -> replica.damage() == Replica.Damage.STUCK)
+            .limit(MOST_OF_A_KIND)
+            .map(replica -> damagedLog(replica.id()));
+    return Stream.concat(raised.values().stream().map(Raised::alarm), damage).toList();
+  }
+
+  private Alarm damagedLog(GroupId group) {
+    Image image = metadata.image();
+    Placement placed = Placement.find(image, group);
+    StreamInfo stream =
+        placed == null || placed.streamId() == null
+            ? null
+            : StreamInfo.withId(image, placed.streamId());
+    String name =
+        placed == null || stream == null ? group.name() : stream.name() + "-" + placed.number();
+    String where = name + " on " + NodeInfo.nameOf(image, env.self());
+    String message =
+        "A file of %s is damaged, and no peer has a good copy to give. Check the other replicas."
+            .formatted(where);
+    Alarm alarm = Alarm.of("damaged-log", message).about(where);
+    return stream == null ? alarm : alarm.onStream(stream.name());
   }
 
   /** Reports when it is time, and at once when the {@link LeaderTable} needs to know. */
@@ -148,7 +174,10 @@ public final class HealthReporter implements Alarms {
   private void report(List<Lead> led) {
     long lagging =
         groups.replicas().stream()
-            .filter(replica -> replica.status().peers().stream().anyMatch(peer -> !peer.inSync()))
+            .filter(
+                replica ->
+                    replica.damage() != Replica.Damage.NONE
+                        || replica.status().peers().stream().anyMatch(peer -> !peer.inSync()))
             .count();
     var report =
         new Report(

@@ -347,12 +347,12 @@ public final class LocalPartition implements Partition {
   }
 
   Repair.Found serveRepair(Repair.Wanted wanted) {
-    return repair.serve(wanted, appliedIndex());
+    return repair.serve(wanted, settledIndex());
   }
 
-  /** Whether a file is known to be damaged, and has not been mended. */
-  boolean isDamaged() {
-    return repair.isPending();
+  /** How far the log is committed and applied, with Raft's own entries after the last command. */
+  long settledIndex() {
+    return Math.max(replica().status().appliedIndex(), appliedIndex());
   }
 
   long appliedIndex() {
@@ -374,7 +374,6 @@ public final class LocalPartition implements Partition {
 
   /** Upkeep, once a second on the replica's loop. */
   void tick(@Nullable StreamInfo stream) {
-    repair.tick();
     compactIfDue();
     Sequencer leader = sequencer;
     if (stream != null && leader != null && trimmer != null && serves()) {

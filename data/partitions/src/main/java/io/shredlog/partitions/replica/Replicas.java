@@ -98,7 +98,6 @@ public final class Replicas {
         .serve(IS_COMPLETE, (_, asked) -> awaitComplete(require(asked.group()), asked.index()));
     node.hosting()
         .register(GroupKind.PARTITION, (placement, founded) -> host(placement, founded, histories));
-    new LogScanner(node.env(), this::all).start();
   }
 
   /** See {@link io.shredlog.partitions.Partitions#rules}. */
@@ -204,7 +203,7 @@ public final class Replicas {
 
     @Override
     public boolean isWhole() {
-      return history.isWhole() && !partition.isDamaged();
+      return history.isWhole();
     }
 
     @Override

@@ -27,6 +27,7 @@ final class Retention {
   Optional<Control.Trim> due(
       StreamInfo stream,
       Applied applied,
+      long settledIndex,
       List<Span> files,
       PartitionHistory history,
       long epochMillis,
@@ -36,16 +37,29 @@ final class Retention {
     if (stream.retentionMillis() <= 0) {
       return stream.retentionBytes() == 0 && !applied.trimOwed()
           ? Optional.empty()
-          : due(stream, applied, files, history, Expiry.NEVER);
+          : due(stream, applied, settledIndex, files, history, Expiry.NEVER);
     }
     long cutoff = epochMillis - stream.retentionMillis();
     long future = epochMillis + Appender.FURTHEST_AHEAD.toMillis();
     Duration period = Duration.ofMillis(stream.retentionMillis());
     long aged = age.olderThan(period, nanos, state.endOffset());
-    return due(stream, applied, files, history, new Expiry(cutoff, future, aged, Long.MAX_VALUE))
+    return due(
+            stream,
+            applied,
+            settledIndex,
+            files,
+            history,
+            new Expiry(cutoff, future, aged, Long.MAX_VALUE))
         .map(wanted -> undated.datedThrough(Math.max(aged, state.expiredOffset()), wanted.offset()))
         .flatMap(
-            dated -> due(stream, applied, files, history, new Expiry(cutoff, future, aged, dated)));
+            dated ->
+                due(
+                    stream,
+                    applied,
+                    settledIndex,
+                    files,
+                    history,
+                    new Expiry(cutoff, future, aged, dated)));
   }
 
   /**
@@ -63,6 +77,7 @@ final class Retention {
   private static Optional<Control.Trim> due(
       StreamInfo stream,
       Applied applied,
+      long settledIndex,
       List<Span> files,
       PartitionHistory history,
       Expiry expiry) {
@@ -86,7 +101,7 @@ final class Retention {
           file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > offset);
       boolean old = misdated ? file.endOffset() <= expiry.aged : file.maxTime() < expiry.cutoff;
       boolean expired = offset >= marker && old && file.endOffset() <= expiry.limit;
-      if (file.lastIndex() > applied.index() || !(expired || bytes >= limit)) {
+      if (file.lastIndex() > settledIndex || !(expired || bytes >= limit)) {
         break;
       }
       offset = Math.max(offset, file.endOffset());
@@ -98,10 +113,10 @@ final class Retention {
   }
 
   /** The trim that drops the events below a committed offset, and the files that have no others. */
-  static Control.Trim upTo(long offset, Applied applied, List<Span> files) {
+  static Control.Trim upTo(long offset, Applied applied, long settledIndex, List<Span> files) {
     long index =
         files.stream()
-            .takeWhile(file -> file.lastIndex() <= applied.index() && file.endOffset() <= offset)
+            .takeWhile(file -> file.lastIndex() <= settledIndex && file.endOffset() <= offset)
             .mapToLong(file -> file.lastIndex() + 1)
             .reduce(applied.keepFrom(), Math::max);
     return new Control.Trim(offset, index, offset == applied.state().endOffset());

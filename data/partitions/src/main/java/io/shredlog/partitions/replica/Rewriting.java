@@ -1,11 +1,9 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.raft.Entry;
-import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.SegmentRewrite;
 import io.shredlog.segmentlog.Span;
 import java.util.ArrayList;
@@ -16,42 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
-/** Replaces one file of a log, a page at a time, for a scrub or a repair. */
+/** Reads and changes the batches in one file of a log, a page at a time, for a scrub. */
 final class Rewriting {
-  static final int PAGE_BYTES = 512 << 10;
-
-  /** Gives the next entries for the new file: at least one. */
-  @FunctionalInterface
-  interface Source {
-    CompletableFuture<List<Entry>> next(SegmentRewrite rewrite);
-  }
+  static final int PAGE_BYTES = SegmentRewrite.PAGE_BYTES;
 
   private Rewriting() {}
-
-  /** Rewrites the file that holds an entry. Fails as unavailable if it changes meanwhile. */
-  static CompletableFuture<Void> run(
-      Workers workers, SegmentLog log, long index, long stamp, Source source) {
-    return workers.compose(
-        () -> {
-          SegmentRewrite rewrite = log.rewrite(index, stamp);
-          if (rewrite == null) {
-            throw LogReader.lacking();
-          }
-          return Repeat.on(workers, () -> step(workers, rewrite, source))
-              .whenCompleteAsync((_, _) -> rewrite.close(), workers);
-        });
-  }
-
-  private static CompletableFuture<Boolean> step(
-      Workers workers, SegmentRewrite rewrite, Source source) {
-    if (rewrite.nextIndex() <= rewrite.lastIndex()) {
-      return source.next(rewrite).thenAcceptAsync(rewrite::append, workers).thenApply(_ -> true);
-    }
-    if (!rewrite.commit()) {
-      throw Refusal.unavailable("The file changed while it was being rewritten. Try again.");
-    }
-    return Repeat.STOP;
-  }
 
   /** Reads a file's batches while they are wanted, and gives whether all were. */
   static CompletableFuture<Boolean> readWhile(

@@ -7,6 +7,7 @@ import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.segmentlog.Layout;
 import io.shredlog.segmentlog.SegmentLog;
+import io.shredlog.segmentlog.SegmentRewrite;
 import io.shredlog.segmentlog.Span;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,11 +75,9 @@ final class SegmentFiles implements PartitionFiles {
       ScrubStamp stamp,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
     Applied applied = machine.applied();
-    return Rewriting.run(
+    return SegmentRewrite.run(
         env.threads().bulk(),
-        log,
-        segment.firstIndex(),
-        stamp.stored(),
+        () -> log.rewrite(segment.firstIndex(), stamp.stored()),
         file ->
             Rewriting.changeBatches(
                 reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES), change));

@@ -10,6 +10,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.LegalHolds;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.holds.HeldEvents;
 import io.shredlog.sealing.KeyId;
@@ -99,6 +100,7 @@ final class Trimmer {
     if (!lastPass.isDone()
         || began - endedAtNanos < restNanos
         || stream.migrating()
+        || Restoring.find(node.metadata().image()) != null
         || applied.state().migrating()) {
       return;
     }
@@ -110,6 +112,7 @@ final class Trimmer {
         retention.due(
             stream,
             applied,
+            partition.settledIndex(),
             partition.log().spans(),
             partition.history(),
             agreed.getAsLong(),
@@ -191,7 +194,8 @@ final class Trimmer {
     Applied applied = machine.applied();
     PartitionState state = applied.state();
     var trim =
-        Optional.of(Retention.upTo(offset, applied, partition.log().spans()))
+        Optional.of(
+                Retention.upTo(offset, applied, partition.settledIndex(), partition.log().spans()))
             .filter(_ -> offset > state.expiredOffset());
     if (state.policy() == null) {
       return trim.isEmpty()
@@ -210,7 +214,9 @@ final class Trimmer {
         .thenAccept(
             image -> {
               StreamInfo stream = StreamInfo.withId(image, believed.id());
+              // A restored stream may have yet to get the policy by which holds are kept.
               if (stream == null
+                  || Restoring.find(image) != null
                   || stream.migrating()
                   || stream.contents() != believed.contents()
                   || (overridden && !HoldStamp.isOverridden(image, stream.id()))
