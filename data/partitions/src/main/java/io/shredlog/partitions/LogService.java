@@ -54,6 +54,7 @@ public final class LogService implements Partitions {
       ProducerBudget producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
     new HoldSearch(node, service, service.replicas.holds).serve();
+    StartOffsets.serve(node, service);
     var deletionCheck = new DeletionCheck(node, service.replicas.holds);
     node.streams().guardDeletion(deletionCheck);
     new EventDeletion(node, service, deletionCheck).serve();

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.partitions.StartOffsets;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.Grant;
@@ -197,7 +198,7 @@ public final class OffsetsApi {
         () ->
             awaitPositions(request, group)
                 .thenCompose(
-                    _ -> group.topics() == null ? all(request, group) : some(request, group))
+                    _ -> group.topics() == null ? all(request, group) : some(request, group).thenCompose(this::fromFirstNotice))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -223,6 +224,34 @@ public final class OffsetsApi {
         });
     return kafka.fetchOffsets(
         request, group.duplicate().setTopics(topics), request.body().requireStable());
+  }
+
+  /**
+   * A commit on the erasure topic confirms every notice before it. So a group with none is put at
+   * the start, where most clients would by default begin at the end.
+   */
+  private CompletableFuture<OffsetFetchResponseGroup> fromFirstNotice(OffsetFetchResponseGroup found) {
+    var placed = new ArrayList<CompletableFuture<?>>();
+    for (var topic : found.topics()) {
+      StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
+      for (var one : topic.partitions()) {
+        if (stream != null
+            && stream.isOwn()
+            && one.partitionIndex() == 0
+            && one.errorCode() == Errors.NONE.code()
+            && one.committedOffset() == OffsetFetchResponse.INVALID_OFFSET) {
+          placed.add(StartOffsets.of(node, stream.group(0)).thenAccept(one::setCommittedOffset));
+        }
+      }
+    }
+    return CompletableFuture.allOf(placed.toArray(CompletableFuture[]::new))
+        .handle(
+            (_, error) -> {
+              if (error != null) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+              return found;
+            });
   }
 
   /** The coordinator compares streams' ids only for what is asked by name, so it is asked twice. */

@@ -132,7 +132,7 @@ class PrivacyOfficerTest {
     assertThat(consumers("GDPR-20", "consumers_unconfirmed")).contains("search");
 
     var told = new ArrayList<String>();
-    var settings = Map.<String, Object>of("group.id", "search", "auto.offset.reset", "earliest");
+    var settings = Map.<String, Object>of("group.id", "search", "auto.offset.reset", "latest");
     try (var consumer =
         new Connection(cluster.bootstrap(), "shredlog-erasures").consumer("search", settings)) {
       consumer.subscribe(List.of("shredlog-erasures"));
