@@ -8,6 +8,7 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
@@ -34,6 +35,24 @@ class IncrementalTest {
     owner.erase("ada", ErasureState.KEY_DESTROYED);
 
     assertThat(owner.attached().restore(store).read().getLast().valueText()).isNull();
+  }
+
+  @Test
+  void aRestoreKnowsWhoseAnAssignedEventIs() {
+    Site owner = Site.owner(7, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("junk"));
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("bea")));
+    owner.backUp(store);
+    owner.visit("cy").backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    var search = new ExportRoutes.Search("bea", new ExportRoutes.Place(Site.STREAM, 0, 0, null));
+    assertThat(drill.call(ExportRoutes.EXPORT, search).events())
+        .map(ExportRoutes.Exported::value)
+        .containsExactly("junk");
   }
 
   @Test

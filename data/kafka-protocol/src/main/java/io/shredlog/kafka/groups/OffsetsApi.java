@@ -1,6 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import io.shredlog.partitions.StartOffsets;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.Grant;
@@ -14,6 +13,7 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.StartOffsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -198,7 +198,10 @@ public final class OffsetsApi {
         () ->
             awaitPositions(request, group)
                 .thenCompose(
-                    _ -> group.topics() == null ? all(request, group) : some(request, group).thenCompose(this::fromFirstNotice))
+                    _ ->
+                        group.topics() == null
+                            ? all(request, group)
+                            : some(request, group).thenCompose(this::fromFirstNotice))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -230,7 +233,8 @@ public final class OffsetsApi {
    * A commit on the erasure topic confirms every notice before it. So a group with none is put at
    * the start, where most clients would by default begin at the end.
    */
-  private CompletableFuture<OffsetFetchResponseGroup> fromFirstNotice(OffsetFetchResponseGroup found) {
+  private CompletableFuture<OffsetFetchResponseGroup> fromFirstNotice(
+      OffsetFetchResponseGroup found) {
     var placed = new ArrayList<CompletableFuture<?>>();
     for (var topic : found.topics()) {
       StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());

@@ -89,13 +89,18 @@ final class Assignments {
     var batches = new ArrayList<StoredBatch>();
     for (StoredBatch batch : page.batches()) {
       if (byOffset.subMap(batch.baseOffset(), batch.endOffset()).values().stream()
-          .noneMatch(assign -> assign.generation() == generation)) {
+          .noneMatch(assign -> replaces(assign, generation))) {
         batches.add(batch);
       } else {
         rewrite(batch, generation, batches);
       }
     }
     return new StoredPage(batches, page.endOffset());
+  }
+
+  /** One that a restore has loaded has no event, since the stored one is its owners' already. */
+  private static boolean replaces(Control.Assign assign, int generation) {
+    return assign.generation() == generation && assign.batch().length > 0;
   }
 
   private void rewrite(StoredBatch batch, int generation, List<StoredBatch> into) {
@@ -107,7 +112,7 @@ final class Assignments {
       var writer = new BatchWriter(Compression.ZSTD_TEXT);
       for (int event = 0; event < events.count(); event++) {
         Control.Assign assign = byOffset.get(events.offset(event));
-        if (assign == null || assign.generation() != generation) {
+        if (assign == null || !replaces(assign, generation)) {
           writer.add(events, event);
         } else {
           writer.addAll(new EventBatch().read(ByteBuffer.wrap(assign.batch())));

@@ -40,8 +40,10 @@ public final class BackupRoutes {
    *
    * @param past the same for as long as each offset would be saved as the same event. Absent if
    *     that can't be told.
+   * @param assigned the events that an operator has given owners; absent if there are none
    */
-  public record Bounds(long start, long end, @Nullable String past) {}
+  public record Bounds(
+      long start, long end, @Nullable String past, @Nullable List<Manifest.Assigned> assigned) {}
 
   /** Asks for a chunk of the events from an offset, which must be below the partition's end. */
   public record EventsFrom(Place place, long offset) {}

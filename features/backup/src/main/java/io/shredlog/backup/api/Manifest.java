@@ -72,13 +72,24 @@ public record Manifest(
    * begin earlier.
    *
    * @param past as the partition's {@link BackupRoutes.Bounds} gave it before the chunks were read
+   * @param assigned likewise; absent if there are none
    */
-  public record Run(long start, List<Chunk> chunks, @Nullable String past) {
+  public record Run(
+      long start, List<Chunk> chunks, @Nullable String past, @Nullable List<Assigned> assigned) {
+    public Run(long start, List<Chunk> chunks) {
+      this(start, chunks, null, null);
+    }
+
     /** The first offset or row that it lacks. */
     public long end() {
       return chunks.isEmpty() ? start : chunks.getLast().to;
     }
   }
+
+  /**
+   * A quarantined event's owners, by their key ids in hexadecimal. It is saved under their keys.
+   */
+  public record Assigned(long offset, List<String> owners) {}
 
   /** A stored object that covers {@code from} up to but not including {@code to}. */
   public record Chunk(String sha256, int bytes, long from, long to) {}
@@ -91,9 +102,7 @@ public record Manifest(
   public Run eventsOf(BackupRoutes.Place place) {
     List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
     List<Run> runs = partitions.get(ids.indexOf(place.stream().info.id()));
-    return place.partition() < runs.size()
-        ? runs.get(place.partition())
-        : new Run(0, List.of(), null);
+    return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of());
   }
 
   /** Every chunk. */

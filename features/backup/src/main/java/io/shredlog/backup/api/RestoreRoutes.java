@@ -34,6 +34,9 @@ public final class RestoreRoutes {
   /** A chunk of a partition. */
   public record LoadEvents(Place place, Events events) {}
 
+  /** Names the owners of events that are loaded. It can be repeated. */
+  public record LoadAssignments(Place place, List<Manifest.Assigned> assigned) {}
+
   /** Carries over the plaintext that the old cluster still had. */
   public record Fence(List<PlaintextCopy> copies) {}
 
@@ -62,6 +65,14 @@ public final class RestoreRoutes {
           "Load a chunk of events.",
           Grant.ADMIN,
           LoadEvents.class,
+          Nothing.class);
+
+  public static final Route<LoadAssignments, Nothing> ASSIGNMENTS =
+      Route.query(
+          "restore/assignments",
+          "Load the owners of events that were assigned out of quarantine.",
+          Grant.ADMIN,
+          LoadAssignments.class,
           Nothing.class);
 
   public static final Route<Nothing, Nothing> OPEN =

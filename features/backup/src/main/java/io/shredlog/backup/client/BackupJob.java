@@ -175,7 +175,7 @@ public final class BackupJob {
       chunks.add(write(offset, events.to(), events.bytes()));
       host.advance(Math.min(events.to(), end) - offset);
     }
-    return new Run(shared.start(), chunks, shared.past());
+    return new Run(shared.start(), chunks, shared.past(), shared.assigned());
   }
 
   private List<Run> copyKeys(Outline outline) {
@@ -184,7 +184,7 @@ public final class BackupJob {
     for (int shard = 0; shard < outline.keyShards(); shard++) {
       int number = shard;
       int size = admin.call(BackupRoutes.KEYS, new RowsFrom(shard, 0, 0, false)).size();
-      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size, null));
+      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size, null, null));
       missing += size - shared.end();
       tasks.add(() -> copyShard(number, shared, size));
     }
@@ -200,7 +200,7 @@ public final class BackupJob {
       chunks.add(write(row, (long) row + count, rows.bytes()));
       host.advance(count);
     }
-    return new Run(0, chunks, null);
+    return new Run(0, chunks);
   }
 
   private @Nullable List<Chunk> copySchemas() {
@@ -246,7 +246,7 @@ public final class BackupJob {
             .dropWhile(chunk -> chunk.to() <= wanted.start())
             .takeWhile(chunk -> !shrank && intact.contains(chunk.sha256()))
             .toList();
-    return new Run(wanted.start(), kept, wanted.past());
+    return new Run(wanted.start(), kept, wanted.past(), wanted.assigned());
   }
 
   private Chunk write(long from, long to, byte[] bytes) {

@@ -22,10 +22,13 @@ import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Fills a new cluster from a backup, and leaves it a read-only drill. It can be run again. */
 public final class RestoreJob {
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final int ASSIGNMENTS_AT_ONCE = 200;
   private static final int MAX_POLLS = 600;
   private static final int OFFSETS_BYTES = 4 << 20;
 
@@ -127,6 +130,16 @@ public final class RestoreJob {
       load(place, new Events(chunk.from(), chunk.to(), repository.read(chunk)));
       host.advance(chunk.to() - chunk.from());
     }
+    Stream.ofNullable(run.assigned())
+        .flatMap(List::stream)
+        .filter(
+            one ->
+                one.offset() >= run.start() && one.offset() < run.end() && !one.owners().isEmpty())
+        .gather(Gatherers.windowFixed(ASSIGNMENTS_AT_ONCE))
+        .forEach(
+            some ->
+                admin.call(
+                    RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
     if (!run.chunks().isEmpty() && run.chunks().getFirst().from() < run.start()) {
       deleteBefore(place, run.start());
     }

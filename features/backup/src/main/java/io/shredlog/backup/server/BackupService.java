@@ -55,6 +55,7 @@ public final class BackupService {
     admin.serve(RestoreRoutes.BEGIN, (_, begin) -> drills.begin(begin));
     admin.serve(
         RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
+    admin.serve(RestoreRoutes.ASSIGNMENTS, (_, load) -> chunks.assign(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
     admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open().thenApply(_ -> Nothing.NOTHING));
     admin.serve(

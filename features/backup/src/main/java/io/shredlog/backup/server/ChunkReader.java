@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
+import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
@@ -24,9 +25,11 @@ import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -98,11 +101,16 @@ final class ChunkReader {
                 Terms.recoveries(partition.replica().status().term()),
                 partition.assignedOffsets(),
                 policy == null ? "" : policy.version() + policy.text());
+    List<Assigned> assigned =
+        partition.assignedOffsets().stream()
+            .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
+            .toList();
     boolean keepsHeld = state.expiredOffset() > state.startOffset();
     return new Bounds(
         state.startOffset(),
         state.endOffset(),
-        keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)));
+        keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)),
+        assigned.isEmpty() ? null : assigned);
   }
 
   static Refusal changed(StreamInfo stream) {

@@ -4,12 +4,16 @@ import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
@@ -18,6 +22,7 @@ import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +37,9 @@ final class PartitionCalls {
       Method.of("backup.read", Method.Lane.BULK, EventsFrom.class, Events.class);
   private static final Method<LoadEvents, Nothing> LOAD =
       Method.of("backup.load", Method.Lane.BULK, LoadEvents.class, Nothing.class);
+
+  private static final Method<LoadAssignments, Nothing> ASSIGN =
+      Method.of("backup.assign", Method.Lane.BULK, LoadAssignments.class, Nothing.class);
 
   private final NodeContext node;
   private final Partitions partitions;
@@ -55,6 +63,7 @@ final class PartitionCalls {
                 .thenCompose(
                     found -> reader.read(found, read.place().stream().info(), read.offset()))
                 .thenCompose(batches -> cipher.encrypt(read.place(), batches)));
+    rpc.serve(ASSIGN, (_, load) -> leading(load.place()).thenCompose(found -> assign(found, load)));
     rpc.serve(LOAD, (_, load) -> leading(load.place()).thenCompose(found -> load(found, load)));
   }
 
@@ -77,9 +86,7 @@ final class PartitionCalls {
   }
 
   private CompletableFuture<Nothing> load(Partition partition, LoadEvents load) {
-    if (!Restoring.hidesEvents(node.metadata().image())) {
-      throw Refusal.conflict("Events are loaded only into a cluster that is being restored.");
-    }
+    requireRestoring();
     Events events = load.events();
     CompletableFuture<byte[]> batches =
         events.from() == events.to()
@@ -98,6 +105,44 @@ final class PartitionCalls {
                             events.to(),
                             true)))
         .thenApply(PartitionCalls::requireLoaded);
+  }
+
+  CompletableFuture<Nothing> assign(LoadAssignments load) {
+    if (!Releases.allows(node.metadata().image(), Release.V0_3)) {
+      throw Refusal.unavailable(
+          "Assigned events are restored once every node is known to have release 0.3.0.");
+    }
+    return call(load.place(), ASSIGN, load);
+  }
+
+  /** The events are stored under their owners' keys already, so none is read in their place. */
+  private CompletableFuture<Nothing> assign(Partition partition, LoadAssignments load) {
+    requireRestoring();
+    if (!load.assigned().stream()
+        .flatMap(one -> one.owners().stream())
+        .allMatch(hex -> hex.matches("\\p{XDigit}{32}"))) {
+      throw Refusal.invalid("An owner's key id is 32 hexadecimal digits.");
+    }
+    int generation = partition.state().generation();
+    return Futures.all(
+            load.assigned().stream()
+                .map(
+                    one ->
+                        partition
+                            .commands()
+                            .assign(
+                                generation,
+                                one.offset(),
+                                one.owners().stream().map(KeyId::fromHex).toList(),
+                                new byte[0]))
+                .toList())
+        .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  private void requireRestoring() {
+    if (!Restoring.hidesEvents(node.metadata().image())) {
+      throw Refusal.conflict("Events are loaded only into a cluster that is being restored.");
+    }
   }
 
   private static Nothing requireLoaded(Appender.Result result) {
