@@ -1,5 +1,9 @@
 package io.shredlog.cluster;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.shredlog.raft.core.Terms;
+
+
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -82,7 +86,7 @@ public final class ClusterMember {
     ClusterSettings settings = setup.settings();
     boolean adopted = setup.self().has(Role.KEEPER) && !settings.borrowedKeepers().isEmpty();
     new FolderOwner(env.self(), settings.clusterId()).claim(env.disk(), adopted);
-    var cache = new ImageCache(env, adopted ? settings.clusterId() : null);
+    var cache = new ImageCache(env, settings.clusterId(), adopted);
     this.groups =
         GroupHost.start(
             env,
@@ -179,9 +183,8 @@ public final class ClusterMember {
           known.completeExceptionally(error);
           return null;
         });
-    groups
-        .whenDiskFoundOld()
-        .thenRun(() -> persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId())));
+    distrustIfOld();
+    listed.thenRun(this::enrolAfterRestarts);
     return current
         .thenCompose(_ -> known)
         .thenApplyAsync(
@@ -190,6 +193,25 @@ public final class ClusterMember {
               return context();
             },
             loop);
+  }
+
+  private void distrustIfOld() {
+    groups
+        .whenDiskFoundOld()
+        .thenRun(() -> persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId())));
+  }
+
+  /** A controller that has gone on from another image may lack what this node said as it started. */
+  private void enrolAfterRestarts() {
+    var restarts = new AtomicLong(Terms.recoveries(metadata.image().version()));
+    metadata.watch(
+        loop,
+        image -> {
+          long now = Terms.recoveries(image.version());
+          if (restarts.getAndSet(now) != now) {
+            persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId())).thenRun(this::distrustIfOld);
+          }
+        });
   }
 
   private CompletableFuture<Void> persist(Consumer<Transaction> changes) {

@@ -8,11 +8,17 @@ import java.util.function.Function;
 
 /** The controller's replicated tables, as one node sees them. Thread-safe. */
 public interface Metadata {
-  /** This node's copy. It never goes back, but may be stale; it outlives the controller. */
+  /** This node's copy. It may be stale, and goes back only when a fork is given up; it outlives the controller. */
   Image image();
 
   /** An image with every change that was committed before this call. */
   CompletableFuture<Image> latest();
+
+  /**
+   * The same, once half of the keepers have shown that they know of no later metadata. For whatever
+   * can't be undone: a controller that was restored from images may not yet know that it was.
+   */
+  CompletableFuture<Image> witnessed();
 
   /** Calls the watcher on the loop with the present image, and again after changes. */
   Timer watch(Loop loop, Consumer<Image> watcher);

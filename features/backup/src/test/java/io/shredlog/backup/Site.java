@@ -46,7 +46,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.LogService;
-import io.shredlog.partitions.LostOffsets;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;

@@ -18,7 +18,7 @@ import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
 import io.shredlog.imports.ImportRoutes.State;
 import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.partitions.LostOffsets;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import io.shredlog.sealing.Policy;

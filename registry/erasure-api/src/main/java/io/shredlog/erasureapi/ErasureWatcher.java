@@ -95,8 +95,7 @@ public final class ErasureWatcher implements Timer {
       var pause = progress.keyDestroyed() > erased ? loop.sleep(WHILE_BLOCKED) : Futures.done();
       return pause.thenApply(_ -> erased);
     }
-    return node.metadata()
-        .latest()
+    return node.metadata().witnessed()
         .thenCompose(
             image -> {
               long through = Math.max(erased, Copies.erasableThrough(image, progress));

@@ -22,7 +22,7 @@ public final class Terms {
   }
 
   /** The first term after the next recovery, which counts at least that many. */
-  static long afterRecovery(long term, long leastRecoveries) {
+  public static long afterRecovery(long term, long leastRecoveries) {
     return Math.max(recoveries(term) + 1, leastRecoveries) << RECOVERY_SHIFT;
   }
 }

@@ -1,5 +1,14 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.env.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.placement.Restoration;
+import java.util.function.Supplier;
+
+
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
@@ -25,24 +34,33 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A replica that an operator has recovered may lack the last changes, which other nodes have
  * seen and acted on. So it answers nobody until it has taken the newest image that any node has,
- * under a version above all earlier ones: the first term after the recovery.
+ * under a version above all earlier ones. It does the same when a node shows it an image that its own
+ * {@link Lineage} lacks, as the keepers do after the controller was restored from images.
  *
  * <p>Its log may also end in changes that a later leader replaced, and which the recovery commits
  * under versions that other changes had. So its own image is taken whole or not at all.
  */
 public final class Controller {
-  private final Env env;
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+ private final Env env;
+ private final GroupHost groups;
+ private final CompletableFuture<Void> foundOld;
   private final Loop loop;
   private final MetadataMachine machine;
   private final Replica<Boolean> replica;
   private final Watchers watchers;
   private final MetadataClient client;
   private long term;
-  private boolean leading;
+  private long signedTerm;
+ private boolean catchingUp;
+ private boolean leading;
 
   /** Opens the replica, so blocks on the disk. Tells the client when it starts or stops leading. */
   public Controller(Env env, GroupHost groups, List<NodeId> founders, MetadataClient client) {
     this.client = client;
+ this.groups = groups;
+ this.foundOld = groups.whenDiskFoundOld();
     this.env = env;
     this.loop = env.threads().raftLoop();
     this.machine =
@@ -56,9 +74,7 @@ public final class Controller {
 
               @Override
               public void leading(long now) {
-                term = now;
-                review();
-                restartIfRecovered(now);
+                began(now);
               }
             });
     this.watchers = new Watchers(env, client.cluster(), loop, machine.chronicle(), this::nodes);
@@ -69,9 +85,8 @@ public final class Controller {
     this.replica = groups.open(spec.asPrompt());
     var confirmations = new Confirmations(env.clock(), replica);
     serve(
-        ControllerCalls.WATCH,
-        (from, watch) ->
-            watchers.watch(from, watch).thenApply(update -> update.unlessLarge(watch.relayed())));
+        ControllerCalls.WATCH, this::watch);
+ serve(ControllerCalls.OFFER, (_, offer) -> take(offer));
     serve(
         ControllerCalls.LEAVE,
         (from, nothing) -> {
@@ -95,32 +110,117 @@ public final class Controller {
     return replica;
   }
 
+  private void began(long now) {
+    term = now;
+    catchingUp = false;
+    if (now > 0 && Lineage.predatesRecovery(image(), now)) {
+      catchUp(() -> client.newestSeen(image()).thenCompose(seen -> goOnAfterRecovery(seen, now)));
+    } else if (now > 0 && (groups.diskIsInDoubt() || foundOld.isDone())) {
+      catchUp(() -> new KeepersWord(env, client.cluster()).beyond(image()).thenCompose(later -> later.map(found -> goOnFrom(found, now)).orElseGet(Futures::done)));
+    }
+    review();
+  }
+
+  /** Answers nobody until the work has succeeded. */
+  private void catchUp(Supplier<CompletableFuture<Void>> work) {
+    long inTerm = term;
+    catchingUp = true;
+    review();
+    loop.when(
+        work.get(),
+        _ -> {
+          if (term == inTerm) {
+            catchingUp = false;
+            review();
+          }
+        },
+        _ -> loop.after(Watchers.HOLD, () -> { if (term == inTerm) { catchUp(work); } }));
+  }
+
   private void review() {
-    boolean now = term > 0 && machine.chronicle().image().version() >= Terms.lastRecovery(term);
+    boolean now = term > 0 && !catchingUp;
     if (now != leading) {
       leading = now;
       watchers.startAgain();
       client.leadershipChanged(now);
     }
-  }
-
-  private void restartIfRecovered(long inTerm) {
-    if (term > 0 && term == inTerm && !leading) {
-      StoredImage own = machine.chronicle().image();
-      loop.when(
-          client
-              .newestSeen(own)
-              .thenCompose(seen -> restartFrom(own.mayFollow(seen) ? own : seen, inTerm)),
-          _ -> {},
-          _ -> loop.after(Watchers.HOLD, () -> restartIfRecovered(inTerm)));
+    if (leading && Lineage.of(image()) == null) {
+      loop.execute(this::signOnce);
     }
   }
 
-  private CompletableFuture<Boolean> restartFrom(StoredImage image, long inTerm) {
-    var commit =
-        new OpenTransaction.Commit(
-            List.of(), List.of(), image.whole().renumbered(Terms.lastRecovery(inTerm)));
-    return replica.propose(inTerm, MetadataMachine.COMMANDS.encode(commit));
+  /** Proposals keep their order, and none of a term succeeds after this one has failed. */
+  private void signOnce() {
+    if (leading && signedTerm != term && Releases.allows(image(), Release.V0_3)) {
+      signedTerm = term;
+      var commit = new OpenTransaction.Commit(List.of(), List.of(signature(image())), null);
+      replica.propose(term, MetadataMachine.COMMANDS.encode(commit));
+    }
+  }
+
+  private Delta.Change signature(StoredImage base) {
+    return Lineage.extend(base, client.cluster(), env.entropy().hex(8), term);
+  }
+
+  private CompletableFuture<Void> goOnAfterRecovery(StoredImage seen, long inTerm) {
+    return loop.compose(() -> image().mayFollow(seen) ? restartFrom(image(), inTerm) : restartFrom(foundOld.isDone() ? mended(seen) : seen, inTerm));
+  }
+
+  private CompletableFuture<Void> goOnFrom(StoredImage later, long inTerm) {
+    return replica
+        .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              if (Lineage.covers(image(), later.stamp())) {
+                return Futures.done();
+              }
+              LOG.warn("The controller's metadata has gone back. It goes on from the newest that a node has.");
+              return client.newestSince(later, image()).thenComposeAsync(seen -> restartFrom(mended(seen), inTerm), loop);
+            });
+  }
+
+  private StoredImage mended(StoredImage seen) {
+    var draft = new OpenTransaction(seen);
+    Restoration.mend(draft, image());
+    return seen.with(new Delta(seen.version() + 1, draft.commit().changes(), null));
+  }
+
+  /** Under a version that counts more recoveries than any other, so that every node takes it. */
+  private CompletableFuture<Void> restartFrom(StoredImage base, long inTerm) {
+    long version = Math.max(Terms.lastRecovery(inTerm), Terms.afterRecovery(Math.max(base.version(), image().version()), 0));
+    StoredImage signed = base;
+    if (term == inTerm && Releases.allows(base, Release.V0_3)) {
+      signedTerm = inTerm;
+      signed = base.with(new Delta(version, List.of(signature(base)), null));
+    }
+    var commit = new OpenTransaction.Commit(List.of(), List.of(), signed.whole().renumbered(version));
+    return replica.propose(inTerm, MetadataMachine.COMMANDS.encode(commit)).thenAccept(_ -> {});
+  }
+
+  private StoredImage image() {
+    return machine.chronicle().image();
+  }
+
+  /** A leader that has been deposed is behind too, so only one that is confirmed has gone back. */
+  private CompletableFuture<Update> watch(NodeId from, ControllerCalls.Watch watch) {
+    return Lineage.covers(image(), watch.stamp())
+        ? watchers.watch(from, watch).thenApply(update -> update.unlessLarge(watch.relayed()))
+        : replica.confirmLeadership().thenApply(_ -> Lineage.covers(image(), watch.stamp()) ? machine.chronicle().since(watch.stamp()) : new Update(0, List.of(), null, true));
+  }
+
+  private CompletableFuture<Nothing> take(ControllerCalls.Offer offer) {
+    StoredImage later = StoredImage.of(offer.image());
+    long inTerm = term;
+    if (!Lineage.covers(image(), later.stamp())) {
+      catchUp(() -> goOnFrom(later, inTerm));
+    }
+    return CompletableFuture.completedFuture(Nothing.NOTHING);
+  }
+
+  private void requireCovers(Asker asker) {
+    if (!Lineage.covers(image(), asker.stamp())) {
+      throw Refusal.unavailable("The controller has yet to take newer metadata from this node.");
+    }
   }
 
   private <Q, R> void serve(Method<Q, R> method, Rpc.Handler<Q, R> handler) {
@@ -149,10 +249,16 @@ public final class Controller {
   }
 
   private Update updateFor(Asker asker) {
-    return machine.chronicle().since(asker.version()).unlessLarge(asker.relayed());
+    requireCovers(asker);
+ return machine.chronicle().since(asker.stamp()).unlessLarge(asker.relayed());
   }
 
   private CompletableFuture<Outcome> commit(Proposal proposal) {
+    requireCovers(proposal.asker());
+    if (machine.chronicle().mayHaveChanged(proposal.commit().absences(), proposal.asker().version())) {
+      return CompletableFuture.completedFuture(new Outcome(false, updateFor(proposal.asker())));
+    }
+    signOnce();
     return replica
         .propose(MetadataMachine.COMMANDS.encode(proposal.commit()))
         .thenApply(committed -> new Outcome(committed, updateFor(proposal.asker())));

@@ -3,8 +3,12 @@ package io.shredlog.cluster.metadata;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The changes that made one version of the metadata. */
-record Delta(long version, List<Change> changes) {
+/**
+ * The changes that made one version of the metadata.
+ *
+ * @param after the leader in the {@link Stamp} of the image that they were made to
+ */
+record Delta(long version, List<Change> changes, @Nullable String after) {
   /** A row's new value; none deletes it. */
   record Change(String table, String key, byte @Nullable [] value) {}
 }

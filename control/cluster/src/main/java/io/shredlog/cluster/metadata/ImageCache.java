@@ -1,5 +1,11 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.env.Refusal;
+import java.util.stream.Stream;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.access.User;
+
+
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.DiskFullException;
@@ -31,21 +37,27 @@ public final class ImageCache {
   private final ImageHistory chronicle = new ImageHistory();
   private volatile long heardAtNanos;
   private boolean saving;
+ private StoredImage saved = StoredImage.EMPTY;
 
   /**
    * Blocks on the disk.
    *
-   * @param adopter for a keeper that another cluster founded, the id of the one that it now serves
-   */
-  public ImageCache(Env env, @Nullable String adopter) {
+   * @param adopted whether this is a keeper that another cluster founded
+ */
+ public ImageCache(Env env, String cluster, boolean adopted) {
     this.env = env;
     this.files =
-        new ImageFiles(env.disk(), adopter == null ? USUAL_PATH : USUAL_PATH + "-" + adopter);
+        new ImageFiles(env.disk(), adopted ? USUAL_PATH + "-" + cluster : USUAL_PATH);
     this.heardAtNanos = env.clock().nanos() - Duration.ofHours(1).toNanos();
     try {
       files.read().ifPresent(chronicle::replace);
     } catch (StoredFormat.DamagedException e) {
-      LOG.warn("The copy of the metadata is damaged, and will be fetched again.");
+      LOG.warn("The copy of the metadata is damaged, and will be fetched again."); }
+    saved = chronicle.image();
+    Lineage lineage = Lineage.of(saved);
+    if (lineage != null && !lineage.cluster().equals(cluster)) {
+      throw Refusal.conflict(
+          "This data folder belongs to cluster %s, and the node to %s. Give it its own folder, or an empty one.".formatted(lineage.cluster(), cluster));
     }
   }
 
@@ -74,22 +86,37 @@ public final class ImageCache {
     return env.clock().nanos() - heardAtNanos < time.toNanos();
   }
 
-  /** Takes what is new in an update. Updates may come in any order. */
+  /** Takes what is new in an update, unless it is of another fork. They may come in any order. */
   synchronized void apply(Update update) {
-    long before = stored().version();
+    Stamp before = stored().stamp();
     StoredImage.Whole whole = update.whole();
-    if (whole != null && whole.version() > before) {
-      chronicle.replace(StoredImage.of(whole));
+    if (whole != null) {
+      StoredImage sent = StoredImage.of(whole);
+      if (Lineage.supersedes(sent, stored())) {
+        chronicle.replace(sent);
+      }
     }
     for (Delta delta : update.deltas()) {
-      if (delta.version() == stored().version() + 1) {
+      if (stored().stamp().equals(new Stamp(delta.version() - 1, delta.after()))) {
         chronicle.add(delta);
       }
     }
-    if (stored().version() > before) {
-      watchers.forEach(Runnable::run);
-      saveSoon();
+    if (!stored().stamp().equals(before)) {
+      changed();
     }
+  }
+
+  /** Gives up this node's fork for an image that it lacks. */
+  synchronized void adopt(StoredImage image) {
+    if (!Lineage.covers(stored(), image.stamp())) {
+      chronicle.replace(image);
+      changed();
+    }
+  }
+
+  private void changed() {
+    watchers.forEach(Runnable::run);
+    saveSoon();
   }
 
   Timer watch(Loop loop, Consumer<Image> watcher) {
@@ -118,25 +145,40 @@ public final class ImageCache {
   private synchronized void saveSoon() {
     if (!saving) {
       saving = true;
-      Duration delay = SAVE_DELAY_PER_ROW.multipliedBy(ImageFiles.rowsAlwaysWritten(stored()));
-      env.threads()
-          .controlLoop()
-          .after(
-              delay.compareTo(SAVE_DELAY) > 0 ? delay : SAVE_DELAY,
-              () -> env.threads().disk().execute(this::save));
+      saveAfter(SAVE_DELAY_PER_ROW.multipliedBy(ImageFiles.rowsAlwaysWritten(stored())));
     }
   }
 
+  private void saveAfter(Duration delay) {
+    env.threads()
+        .controlLoop()
+        .after(
+            SAVE_DELAY,
+            () -> {
+              if (delay.compareTo(SAVE_DELAY) <= 0 || isUrgent()) {
+                env.threads().disk().execute(this::save);
+              } else {
+                saveAfter(delay.minus(SAVE_DELAY));
+              }
+            });
+  }
+
+  /** A recovery of the controller goes by the nodes' copies, and must lose no revocation or policy. */
+  private synchronized boolean isUrgent() {
+    return Stream.of(User.TABLE, StreamInfo.TABLE).anyMatch(table -> stored().versionOf(table) != saved.versionOf(table));
+  }
+
   private void save() {
-    StoredImage saved = stored();
+    StoredImage image = stored();
     try {
-      files.write(saved);
+      files.write(image);
     } catch (DiskFullException e) {
       LOG.warn("The disk is full, so the copy of the metadata on it stays as it was.");
     }
     synchronized (this) {
       saving = false;
-      if (stored().version() > saved.version()) {
+      saved = image;
+      if (!stored().stamp().equals(image.stamp())) {
         saveSoon();
       }
     }

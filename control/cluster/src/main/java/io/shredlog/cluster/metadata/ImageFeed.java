@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's image current, from the controller or through its place in the {@link RelayTree},
- * and passes it on. Every image is a committed one, so it is safe to take from anyone.
+ * and passes it on. Every image is a committed one, so a later one of the same {@link Lineage} is safe to take from anyone.
  */
 final class ImageFeed {
   private static final Duration WATCH_TRY = Watchers.HOLD.multipliedBy(2);
@@ -72,8 +72,8 @@ final class ImageFeed {
   void start() {
     var rpc = env.rpc();
     rpc.serve(ControllerCalls.HEARSAY, (_, since) -> loop.submit(() -> newerThan(since)));
-    rpc.serve(
-        ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
+    rpc.serve(ControllerCalls.STAMP, (_, asker) -> CompletableFuture.completedFuture(cluster.equals(asker.cluster()) ? cache.stored().stamp() : StoredImage.EMPTY.stamp()));
+    rpc.serve(ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,
         (_, since) -> {
@@ -111,7 +111,7 @@ final class ImageFeed {
     NodeId parent = leading || env.clock().nanos() - shunnedUntilNanos < 0 ? null : place.parent();
     // Now and then it insists, in case no relay has what it lacks.
     boolean relayed = isRelayed() && env.entropy().nextInt(RelayTree.FAN_OUT) > 0;
-    var watch = new Watch(cluster, image.version(), !place.children().isEmpty(), relayed);
+    var watch = new Watch(cluster, image.version(), image.stamp().leader(), !place.children().isEmpty(), relayed);
     if (parent == null) {
       loop.when(
           leaders.call(GROUP, ControllerCalls.WATCH, watch, WATCH_TRY, PATIENCE),
@@ -135,6 +135,11 @@ final class ImageFeed {
    * node.
    */
   private void heard(@Nullable NodeId from, Update update) {
+    if (update.wanted()) {
+      var offer = new ControllerCalls.Offer(cluster, cache.stored().whole());
+      leaders.call(GROUP, ControllerCalls.OFFER, offer, PATIENCE, PATIENCE).whenComplete((_, _) -> loop.after(BORROW_PAUSE, this::follow));
+      return;
+    }
     cache.apply(update);
     if (lastRelay != null && !Objects.equals(lastRelay, from)) {
       env.rpc().send(lastRelay, ControllerCalls.RELAY_LEAVE, Nothing.NOTHING);
@@ -182,14 +187,13 @@ final class ImageFeed {
 
   private Update newerThan(Rumour since) {
     return since.cluster().equals(cluster)
-        ? cache.chronicle().since(since.version())
-        : new Update(0, List.of(), null);
+        ? cache.chronicle().since(since.stamp()) : Update.none(0);
   }
 
   /** Takes whatever another node has that is newer. */
   CompletableFuture<Void> hearFrom(NodeId peer, Duration limit) {
-    return env.rpc()
-        .call(peer, ControllerCalls.HEARSAY, new Rumour(cluster, cache.image().version()), limit)
+    Stamp own = cache.stored().stamp();
+    return env.rpc().call(peer, ControllerCalls.HEARSAY, new Rumour(cluster, own.version(), own.leader()), limit)
         .thenAcceptAsync(cache::apply, loop);
   }
 

@@ -1,5 +1,9 @@
 package io.shredlog.cluster.metadata;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+
+
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,14 +33,29 @@ final class ImageHistory {
     recent.clear();
   }
 
-  /** What brings an image of that version up to this one. */
-  synchronized Update since(long version) {
+  /** What brings the image with that stamp up to this one, if anything can. */
+  synchronized Update since(Stamp theirs) {
+    if (!Lineage.covers(image, theirs)) {
+      return Update.none(image.version());
+    }
+    List<Delta> deltas = deltasSince(theirs.version());
+    // An image with no lineage may be of any fork.
+    return (deltas == null || (theirs.leader() == null && Lineage.of(image) != null))
+        ? new Update(image.version(), List.of(), image.whole(), false)
+        : new Update(image.version(), deltas, null, false);
+  }
+
+  /** Whether any of these rows may have changed after a version. */
+  synchronized boolean mayHaveChanged(Set<OpenTransaction.Read> absent, long version) {
+    List<Delta> deltas = absent.isEmpty() ? List.of() : deltasSince(version);
+    return deltas == null
+        || deltas.stream()
+            .flatMap(delta -> delta.changes().stream())
+            .anyMatch(change -> absent.contains(new OpenTransaction.Read(change.table(), change.key(), 0)));
+  }
+
+  private @Nullable List<Delta> deltasSince(long version) {
     long missing = image.version() - version;
-    return missing > recent.size()
-        ? new Update(image.version(), List.of(), image.whole())
-        : new Update(
-            image.version(),
-            recent.reversed().stream().limit(Math.max(0, missing)).toList().reversed(),
-            null);
+    return missing > recent.size() ? null : recent.reversed().stream().limit(Math.max(0, missing)).toList().reversed();
   }
 }

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.metadata;
 
+import java.util.Collection;
+
+
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -46,7 +49,8 @@ public final class MetadataClient implements Metadata {
   private final List<Shift> shifts = new ArrayList<>();
   private final ImageFeed feed;
   private final AtomicLong commitsSent = new AtomicLong();
-  private boolean leading;
+  private volatile boolean witnessed;
+ private boolean leading;
 
   public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders) {
     this.env = env;
@@ -79,6 +83,12 @@ public final class MetadataClient implements Metadata {
         .thenApply(_ -> cache.stored());
   }
 
+  /** The same, given an image that the controller's own does not cover. */
+  CompletableFuture<StoredImage> newestSince(StoredImage later, Image own) {
+    cache.adopt(later);
+    return newestSeen(own);
+  }
+
   @Override
   public Image image() {
     return cache.image();
@@ -89,7 +99,23 @@ public final class MetadataClient implements Metadata {
     return confirmed().thenApply(image -> image);
   }
 
-  private CompletableFuture<StoredImage> confirmed() {
+  /** Asks only until it has succeeded once, since no disk goes back under a running node. */
+  @Override
+  public CompletableFuture<Image> witnessed() {
+    return witnessed ? latest() : confirmed().thenCompose(image -> new KeepersWord(env, cluster).stamps(image)).thenCompose(stamps -> confirmed().thenApply(image -> requireWitnessed(image, stamps.values())));
+  }
+
+  private Image requireWitnessed(StoredImage image, Collection<Stamp> stamps) {
+    // Keepers of an earlier release give no stamp.
+    boolean enough = 2 * stamps.size() >= KeepersWord.keepersIn(image).size() || !Releases.allows(image, Release.V0_3);
+    if (!enough || !stamps.stream().allMatch(stamp -> Lineage.covers(image, stamp))) {
+      throw Refusal.unavailable("Half of the keepers must confirm that the controller has the newest metadata. Start them, and try again.");
+    }
+    witnessed = true;
+    return image;
+  }
+
+ private CompletableFuture<StoredImage> confirmed() {
     return ask(ControllerCalls.LATEST, asker()).thenComposeAsync(this::catchUp, loop);
   }
 
@@ -196,7 +222,8 @@ public final class MetadataClient implements Metadata {
   }
 
   private Asker asker() {
-    return new Asker(cluster, image().version(), feed.isRelayed());
+    Stamp own = cache.stored().stamp();
+ return new Asker(cluster, own.version(), own.leader(), feed.isRelayed());
   }
 
   private <Q, R> CompletableFuture<R> ask(Method<Q, R> method, Q request) {

@@ -50,7 +50,7 @@ final class MetadataMachine implements StateMachine<Boolean> {
         return false;
       }
     }
-    chronicle.add(new Delta(image.version() + 1, commit.changes()));
+    chronicle.add(new Delta(image.version() + 1, commit.changes(), image.stamp().leader()));
     listener.changed();
     return true;
   }

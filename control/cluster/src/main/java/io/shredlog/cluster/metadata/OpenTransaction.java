@@ -1,5 +1,8 @@
 package io.shredlog.cluster.metadata;
 
+import java.util.stream.Collectors;
+
+
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
@@ -20,7 +23,12 @@ final class OpenTransaction implements Transaction {
    * @param restart in place of those, the image that a recovered controller goes on from
    */
   record Commit(
-      List<Read> reads, List<Delta.Change> changes, StoredImage.@Nullable Whole restart) {}
+      List<Read> reads, List<Delta.Change> changes, StoredImage.@Nullable Whole restart) {
+    /** The reads that found no row. They would find none again if one was made and deleted. */
+    Set<Read> absences() {
+      return reads.stream().filter(read -> read.key() != null && read.version() == 0).collect(Collectors.toSet());
+    }
+  }
 
   /** A row, or with no key a whole table, as of a version. */
   record Read(String table, @Nullable String key, long version) {}
@@ -84,7 +92,7 @@ final class OpenTransaction implements Transaction {
     read(table, key);
     var address = new Address(table.name(), key);
     var change = new Delta.Change(table.name(), key, value);
-    changed = changed.with(new Delta(base.version() + 1, List.of(change)));
+    changed = changed.with(new Delta(base.version() + 1, List.of(change), null));
     if (Arrays.equals(value, base.bytes(table.name(), key))) {
       changes.remove(address);
     } else {

@@ -122,11 +122,19 @@ final class StoredImage implements Image {
     return new StoredImage(version, next);
   }
 
+  Stamp stamp() {
+    Lineage lineage = Lineage.of(this);
+    return new Stamp(version, lineage == null ? null : lineage.leader());
+  }
+
   /**
-   * Whether this image is later than another, and agrees with it on every table and row that it has
-   * not changed since. One from after a later recovery supersedes the other, whatever they hold.
+   * Whether this image is later than another, and descends from it. Until the switch to 0.3.0 that
+   * is guessed, by whether they agree on every table and row that this has not changed since.
    */
   boolean mayFollow(StoredImage other) {
+    if (Lineage.of(this) != null || Lineage.of(other) != null) {
+      return Lineage.supersedes(this, other);
+    }
     return version > other.version
         && (Terms.lastRecovery(version) > other.version
             || Stream.concat(tables.keySet().stream(), other.tables.keySet().stream())

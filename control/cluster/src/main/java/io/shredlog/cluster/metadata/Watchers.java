@@ -41,7 +41,7 @@ final class Watchers {
 
   private record Contact(Watch last, long atNanos) {}
 
-  private record Parked(long version, CompletableFuture<Update> reply) {}
+  private record Parked(long version, Stamp stamp, CompletableFuture<Update> reply) {}
 
   private record Spread(long version, CompletableFuture<Void> done) {}
 
@@ -86,7 +86,7 @@ final class Watchers {
   CompletableFuture<Update> watch(NodeId from, Watch watch) {
     contacts.put(from, new Contact(watch, env.clock().nanos()));
     var reply = new CompletableFuture<Update>();
-    parked.add(new Parked(watch.version(), reply));
+    parked.add(new Parked(watch.version(), watch.stamp(), reply));
     if (watch.version() < hurriedVersion) {
       answerBefore(hurriedVersion);
     } else if (watch.version() < chronicle.image().version()) {
@@ -158,7 +158,7 @@ final class Watchers {
       answeredAtNanos = env.clock().nanos();
     }
     parked.removeIf(watch -> watch.version < version);
-    due.forEach(watch -> watch.reply.complete(chronicle.since(watch.version)));
+    due.forEach(watch -> watch.reply.complete(chronicle.since(watch.stamp)));
   }
 
   private void checkSpreads() {

@@ -188,8 +188,7 @@ public final class ReplicaKeeper implements Hosting {
             stored ->
                 strays(metadata.image(), stored).isEmpty() && gone(metadata.image()).isEmpty()
                     ? Futures.done()
-                    : metadata
-                        .latest()
+                    : metadata.witnessed()
                         .thenComposeAsync(image -> deleteStrays(image, stored), loop));
   }
 

@@ -2,7 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
-import io.shredlog.partitions.LostOffsets;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;

@@ -17,7 +17,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
-import io.shredlog.partitions.LostOffsets;
+import io.shredlog.cluster.LostOffsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

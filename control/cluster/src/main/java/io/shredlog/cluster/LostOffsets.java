@@ -1,8 +1,5 @@
-package io.shredlog.partitions;
+package io.shredlog.cluster;
 
-import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 
 /**
  * Marks a loaded stream whose original may have gone further than the copy. Consumers may stand at

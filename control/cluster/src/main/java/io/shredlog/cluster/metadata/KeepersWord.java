@@ -1,0 +1,60 @@
+package io.shredlog.cluster.metadata;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.time.Duration;
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Image;
+import java.util.List;
+import java.util.Map;
+import io.shredlog.env.NodeId;
+import java.util.Optional;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
+
+
+/**
+ * What the keepers have seen of the metadata. They are never restored from images, so they can tell
+ * when the controller has been.
+ */
+record KeepersWord(Env env, String cluster) {
+  private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
+
+  /** Borrowed keepers are not among them, as they hold another cluster's metadata. */
+  static List<NodeId> keepersIn(Rows rows) {
+    Placement ledger = Placement.find(rows, GroupKind.LEDGER.group(0));
+    return ledger == null ? List.of() : ledger.replicas();
+  }
+
+  /** The stamps of those of an image's keepers that answer. */
+  CompletableFuture<Map<NodeId, Stamp>> stamps(Image image) {
+    var stamps = new ConcurrentSkipListMap<NodeId, Stamp>();
+    var asker = new ControllerCalls.Since(cluster, image.version());
+    return Futures.all(
+            keepersIn(image).stream()
+                .map(keeper -> env.rpc().call(keeper, ControllerCalls.STAMP, asker, ASK_LIMIT).thenAccept(stamp -> stamps.put(keeper, stamp)).exceptionally(_ -> null))
+                .toList())
+        .thenApply(_ -> stamps);
+  }
+
+  /** An image that this one doesn't cover, if a keeper that answers has one. */
+  CompletableFuture<Optional<StoredImage>> beyond(StoredImage image) {
+    return stamps(image)
+        .thenCompose(
+            stamps ->
+                stamps.entrySet().stream()
+                    .filter(said -> !Lineage.covers(image, said.getValue()))
+                    .findFirst()
+                    .map(said -> fetch(said.getKey()))
+                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+  }
+
+  private CompletableFuture<Optional<StoredImage>> fetch(NodeId keeper) {
+    return env.rpc()
+        .call(keeper, ControllerCalls.HEARSAY, new ControllerCalls.Rumour(cluster, 0, null), FETCH_LIMIT)
+        .thenApply(update -> Optional.ofNullable(update.whole()).map(StoredImage::of));
+  }
+}

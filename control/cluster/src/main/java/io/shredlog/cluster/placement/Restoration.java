@@ -1,0 +1,63 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.GroupKind;
+import java.util.List;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.env.NodeId;
+import io.shredlog.cluster.NodeInfo;
+import java.util.Objects;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import java.util.stream.Stream;
+import io.shredlog.cluster.Transaction;
+
+
+/** Fits the newest metadata to nodes that were put back to images, and have less than it says. */
+public final class Restoration {
+  private Restoration() {}
+
+  /** {@code restored} is the metadata as of the images. */
+  public static void mend(Transaction tx, Rows restored) {
+    for (Placement placement : tx.all(Placement.TABLE)) {
+      Placement then = Placement.find(restored, placement.group());
+      String streamId = placement.streamId();
+      if (then == null && streamId != null) {
+        LostOffsets.mark(tx, streamId);
+      } else if (then != null && placement.kind() != GroupKind.LEDGER) {
+        keepHosts(tx, restored, placement, then.hosts());
+      }
+    }
+    relistDisks(tx, restored);
+  }
+
+  /** The nodes that a group has left since may have its only replicas. */
+  private static void keepHosts(Transaction tx, Rows restored, Placement placement, List<NodeId> hosts) {
+    List<NodeId> left = hosts.stream().filter(host -> !placement.hosts().contains(host)).toList();
+    for (NodeId host : left) {
+      NodeInfo removed = NodeInfo.find(restored, host);
+      if (removed != null && NodeInfo.find(tx, host) == null) {
+        tx.put(NodeInfo.TABLE, host.toString(), removed);
+      }
+    }
+    if (!left.isEmpty()) {
+      Placements.put(tx, placement.movedTo(Stream.concat(placement.hosts().stream(), left.stream()).toList()).movedTo(placement.replicas()));
+    }
+  }
+
+  /** What was scrubbed or deleted since the images is there again. */
+  private static void relistDisks(Transaction tx, Rows restored) {
+    for (PlaintextCopy copy : restored.all(PlaintextCopy.TABLE)) {
+      NodeId id = copy.node();
+      NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
+      if (copy.kind().equals(PlaintextCopy.DISK) && node != null && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
+        tx.put(PlaintextCopy.TABLE, copy.id(), Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost());
+      }
+    }
+    for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
+      if (copy.kind().equals(PlaintextCopy.DISK)) {
+        tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+      }
+    }
+  }
+}
