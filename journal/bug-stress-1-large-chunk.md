@@ -6,7 +6,7 @@
 
 **Cause.** A chunk holds at least one whole batch, and a restore sends it as one request. The admin API took 32 MiB, and closed the connection on more without reading it, so the reason never arrived.
 
-**Fix.** `restore/events` takes 128 MiB, which is the most that a chunk can be, having come from its node in one message. So existing backups restore too. A refused request is read to its end after the answer is sent.
+**Fix.** `restore/events` takes 128 MiB, which is the most that a chunk can be, having come from its node in one message. So existing backups restore too. A request that is too large is read and discarded, up to 1 GiB, so that its answer arrives.
 
 **Test.** `AccessTest.aRestoreMaySendAChunkOfMoreThan32MiB`.
 

@@ -45,7 +45,8 @@ public final class ApiHandler implements HttpHandler {
   private static final Set<Route<?, ?>> LARGE =
       Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
 
-  private static final int ROOM = 2 * LARGEST_BODY;
+  private static final long MOST_DISCARDED = 1L << 30;
+ private static final int ROOM = 2 * LARGEST_BODY;
 
   private final NodeContext context;
   private final GrantLease grants;
@@ -70,11 +71,6 @@ public final class ApiHandler implements HttpHandler {
         LOG.error("An admin request failed", failure);
       }
       Tokens.refuse(exchange, failure);
-      if (!(cause instanceof Tokens.Unknown) && declaredLength(exchange) > LARGEST_BODY) {
-        // A client that is still sending would see a broken connection, and never the reason.
-        exchange.getResponseBody().flush();
-        exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-      }
     }
   }
 
@@ -143,6 +139,10 @@ public final class ApiHandler implements HttpHandler {
 
     boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
     long length = chunked ? largest : declaredLength(exchange);
+    if (length > largest && length <= MOST_DISCARDED) {
+      // A client that is still sending would see a broken connection, and never the reason.
+      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    }
     requireSmall(length, largest);
     int needed = (int) Math.min(length, ROOM);
     room.acquireUninterruptibly(needed);
