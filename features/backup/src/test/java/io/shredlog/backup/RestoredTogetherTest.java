@@ -1,5 +1,14 @@
 package io.shredlog.backup;
 
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.migration.api.Step;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.cluster.Streams;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.SimDisk;
@@ -58,6 +67,34 @@ class RestoredTogetherTest {
 
     assertThat(lastOffsetAfter("cat")).isEqualTo(2);
     assertThat(site.hasAlarm("disk-rolled-back")).isFalse();
+  }
+
+  @Test
+  void aMigrationAndAnErasureSinceTheImagesStillHold() {
+    site.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    site.erase("ada", ErasureState.ERASED);
+    site.sleep(Duration.ofSeconds(3));
+    site.putBack(images);
+    expectStop();
+
+    site.recoverPartitions(1);
+
+    assertThat(site.names()).containsExactly("null");
+    assertThat(site.visit("ben").names()).containsExactly("null", "BEN");
+    site.erase("ben", ErasureState.ERASED);
+    assertThat(site.kindsOfCopy()).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatWasAddedSinceGivesOutNoOffsetAgain() {
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, 3, null, null, null, null));
+    site.sleep(Duration.ofSeconds(3));
+    site.putBack(images);
+
+    Image image = site.world.await(site.node().metadata().witnessed());
+
+    assertThat(StreamInfo.require(image, Site.STREAM).partitions()).isEqualTo(3);
+    assertThat(LostOffsets.marked(image, StreamInfo.require(image, Site.STREAM).id())).isTrue();
   }
 
   private void expectStop() {

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.StreamInfo;
+
+
 import io.shredlog.cluster.GroupKind;
 import java.util.List;
 import io.shredlog.cluster.LostOffsets;
@@ -50,7 +53,9 @@ public final class Restoration {
     for (PlaintextCopy copy : restored.all(PlaintextCopy.TABLE)) {
       NodeId id = copy.node();
       NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
-      if (copy.kind().equals(PlaintextCopy.DISK) && node != null && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
+      StreamInfo stream = StreamInfo.withId(tx, String.valueOf(copy.streamId()));
+      boolean harmless = stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA;
+      if (copy.kind().equals(PlaintextCopy.DISK) && node != null && !harmless && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
         tx.put(PlaintextCopy.TABLE, copy.id(), Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost());
       }
     }

@@ -1,5 +1,9 @@
 package io.shredlog.cluster.recovery;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.time.Duration.ofSeconds;
@@ -83,6 +87,18 @@ class RestoredControllerTest {
 
     assertEveryNodeHas("since");
     world.await(cluster.context(1).metadata().witnessed());
+  }
+
+  @Test
+  void metadataWithNoLineageGivesWayToTheKeepers() {
+    List<SimDisk> unfounded = NODES.stream().map(_ -> new SimDisk()).toList();
+    note("since");
+    world.runFor(ofSeconds(3));
+
+    putBack(unfounded);
+
+    assertEveryNodeHas("since");
+    assertThat(Releases.inUse(cluster.context(1).metadata().image())).isEqualTo(Release.CURRENT);
   }
 
   @Test
