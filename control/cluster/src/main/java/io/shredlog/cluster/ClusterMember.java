@@ -1,9 +1,5 @@
 package io.shredlog.cluster;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.shredlog.raft.core.Terms;
-
-
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -46,9 +42,11 @@ import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.LogStore;
+import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -201,7 +199,9 @@ public final class ClusterMember {
         .thenRun(() -> persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId())));
   }
 
-  /** A controller that has gone on from another image may lack what this node said as it started. */
+  /**
+   * A controller that has gone on from another image may lack what this node said as it started.
+   */
   private void enrolAfterRestarts() {
     var restarts = new AtomicLong(Terms.recoveries(metadata.image().version()));
     metadata.watch(
@@ -209,7 +209,8 @@ public final class ClusterMember {
         image -> {
           long now = Terms.recoveries(image.version());
           if (restarts.getAndSet(now) != now) {
-            persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId())).thenRun(this::distrustIfOld);
+            persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId()))
+                .thenRun(this::distrustIfOld);
           }
         });
   }

@@ -1,6 +1,5 @@
 package io.shredlog.cluster;
 
-
 /**
  * Marks a loaded stream whose original may have gone further than the copy. Consumers may stand at
  * offsets that only the original had, so each partition's first append skips far past them.

@@ -8,7 +8,10 @@ import java.util.function.Function;
 
 /** The controller's replicated tables, as one node sees them. Thread-safe. */
 public interface Metadata {
-  /** This node's copy. It may be stale, and goes back only when a fork is given up; it outlives the controller. */
+  /**
+   * This node's copy. It may be stale, and goes back only when a fork is given up; it outlives the
+   * controller.
+   */
   Image image();
 
   /** An image with every change that was committed before this call. */
@@ -47,6 +50,17 @@ public interface Metadata {
 
   /** Completes once every node that is in touch with the controller has this node's image. */
   CompletableFuture<Void> awaitSpread();
+
+  /**
+   * Completes once no node that {@link #isInformed} can lack this node's image, even one that is
+   * cut off from the controller. That takes some seconds while a log node is silent.
+   */
+  CompletableFuture<Void> awaitEnforced();
+
+  /**
+   * Whether this node has lately compared its image with the controller's, or with the keepers'.
+   */
+  boolean isInformed();
 
   /**
    * Starts a duty, on the loop, whenever this node becomes the controller's leader, and cancels it

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,6 +202,28 @@ class MetadataTest {
     world.await(metadata.update(tx -> tx.put(Placement.TABLE, ledger.name(), without)));
     world.runFor(ofSeconds(15));
     assertThat(cluster.context(placed.replicas().getLast().value()).groups().stored()).isEmpty();
+  }
+
+  @Test
+  void nodesThatReachOnlyTheKeepersHaveAnEnforcedChangeOrKnowThatTheyMayNot() {
+    var world = new SimWorld(8);
+    var cluster =
+        new SimCluster<>(world, ClusterSettings.local("sim", 5, 4, 9092, false), Tallies::new);
+    List<NodeId> controllers = Stream.of(1, 2, 3).map(NodeId::new).toList();
+    world.network().partition(List.of(new NodeId(4)), controllers);
+    world.network().isolate(new NodeId(5));
+
+    world.await(
+        enlist(cluster.context(1), "a")
+            .thenCompose(_ -> cluster.context(1).metadata().awaitEnforced()));
+
+    assertThat(cluster.context(4).metadata().image().get(LISTS, "all")).isNotNull();
+    assertThat(cluster.context(4).metadata().isInformed()).isTrue();
+    assertThat(cluster.context(5).metadata().isInformed()).isFalse();
+
+    world.network().partition(Stream.of(101, 102).map(NodeId::new).toList(), controllers);
+    assertThatThrownBy(() -> world.await(cluster.context(1).metadata().awaitEnforced()))
+        .hasMessageContaining("The change is made");
   }
 
   @Test

@@ -1,18 +1,16 @@
 package io.shredlog.backup;
 
-import io.shredlog.keeper.ErasureState;
-import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
-import io.shredlog.migration.api.Step;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.cluster.Streams;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;

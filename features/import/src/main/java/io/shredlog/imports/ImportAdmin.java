@@ -1,6 +1,7 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -18,7 +19,6 @@ import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
 import io.shredlog.imports.ImportRoutes.State;
 import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import io.shredlog.sealing.Policy;

@@ -95,7 +95,8 @@ public final class ErasureWatcher implements Timer {
       var pause = progress.keyDestroyed() > erased ? loop.sleep(WHILE_BLOCKED) : Futures.done();
       return pause.thenApply(_ -> erased);
     }
-    return node.metadata().witnessed()
+    return node.metadata()
+        .witnessed()
         .thenCompose(
             image -> {
               long through = Math.max(erased, Copies.erasableThrough(image, progress));

@@ -46,7 +46,7 @@ public final class ApiHandler implements HttpHandler {
       Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
 
   private static final long MOST_DISCARDED = 1L << 30;
- private static final int ROOM = 2 * LARGEST_BODY;
+  private static final int ROOM = 2 * LARGEST_BODY;
 
   private final NodeContext context;
   private final GrantLease grants;

@@ -1,26 +1,21 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.env.Futures;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.placement.Restoration;
-import java.util.function.Supplier;
-
-
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Outcome;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
+import io.shredlog.cluster.placement.Restoration;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupSpec;
@@ -28,14 +23,17 @@ import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica of the metadata, which answers the other nodes while it leads.
  *
  * <p>A replica that an operator has recovered may lack the last changes, which other nodes have
  * seen and acted on. So it answers nobody until it has taken the newest image that any node has,
- * under a version above all earlier ones. It does the same when a node shows it an image that its own
- * {@link Lineage} lacks, as the keepers do after the controller was restored from images.
+ * under a version above all earlier ones. It does the same when a node shows it an image that its
+ * own {@link Lineage} lacks, as the keepers do after the controller was restored from images.
  *
  * <p>Its log may also end in changes that a later leader replaced, and which the recovery commits
  * under versions that other changes had. So its own image is taken whole or not at all.
@@ -43,9 +41,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
- private final Env env;
- private final GroupHost groups;
- private final CompletableFuture<Void> foundOld;
+  private final Env env;
+  private final GroupHost groups;
+  private final CompletableFuture<Void> foundOld;
   private final Loop loop;
   private final MetadataMachine machine;
   private final Replica<Boolean> replica;
@@ -53,14 +51,14 @@ public final class Controller {
   private final MetadataClient client;
   private long term;
   private long signedTerm;
- private boolean catchingUp;
- private boolean leading;
+  private boolean catchingUp;
+  private boolean leading;
 
   /** Opens the replica, so blocks on the disk. Tells the client when it starts or stops leading. */
   public Controller(Env env, GroupHost groups, List<NodeId> founders, MetadataClient client) {
     this.client = client;
- this.groups = groups;
- this.foundOld = groups.whenDiskFoundOld();
+    this.groups = groups;
+    this.foundOld = groups.whenDiskFoundOld();
     this.env = env;
     this.loop = env.threads().raftLoop();
     this.machine =
@@ -84,9 +82,8 @@ public final class Controller {
             : GroupSpec.of(ControllerCalls.GROUP, founders, false, machine);
     this.replica = groups.open(spec.asPrompt());
     var confirmations = new Confirmations(env.clock(), replica);
-    serve(
-        ControllerCalls.WATCH, this::watch);
- serve(ControllerCalls.OFFER, (_, offer) -> take(offer));
+    serve(ControllerCalls.WATCH, this::watch);
+    serve(ControllerCalls.OFFER, (_, offer) -> take(offer));
     serve(
         ControllerCalls.LEAVE,
         (from, nothing) -> {
@@ -116,7 +113,12 @@ public final class Controller {
     if (now > 0 && Lineage.predatesRecovery(image(), now)) {
       catchUp(() -> client.newestSeen(image()).thenCompose(seen -> goOnAfterRecovery(seen, now)));
     } else if (now > 0 && (groups.diskIsInDoubt() || foundOld.isDone())) {
-      catchUp(() -> new KeepersWord(env, client.cluster()).beyond(image()).thenCompose(later -> later.map(found -> goOnFrom(found, now)).orElseGet(Futures::done)));
+      catchUp(
+          () ->
+              new KeepersWord(env, client.cluster())
+                  .beyond(image())
+                  .thenCompose(
+                      later -> later.map(found -> goOnFrom(found, now)).orElseGet(Futures::done)));
     }
     review();
   }
@@ -134,7 +136,14 @@ public final class Controller {
             review();
           }
         },
-        _ -> loop.after(Watchers.HOLD, () -> { if (term == inTerm) { catchUp(work); } }));
+        _ ->
+            loop.after(
+                Watchers.HOLD,
+                () -> {
+                  if (term == inTerm) {
+                    catchUp(work);
+                  }
+                }));
   }
 
   private void review() {
@@ -163,7 +172,11 @@ public final class Controller {
   }
 
   private CompletableFuture<Void> goOnAfterRecovery(StoredImage seen, long inTerm) {
-    return loop.compose(() -> image().mayFollow(seen) ? restartFrom(image(), inTerm) : restartFrom(foundOld.isDone() ? mended(seen) : seen, inTerm));
+    return loop.compose(
+        () ->
+            image().mayFollow(seen)
+                ? restartFrom(image(), inTerm)
+                : restartFrom(foundOld.isDone() ? mended(seen) : seen, inTerm));
   }
 
   private CompletableFuture<Void> goOnFrom(StoredImage later, long inTerm) {
@@ -174,8 +187,11 @@ public final class Controller {
               if (Lineage.covers(image(), later.stamp())) {
                 return Futures.done();
               }
-              LOG.warn("The controller's metadata has gone back. It goes on from the newest that a node has.");
-              return client.newestSince(later, image()).thenComposeAsync(seen -> restartFrom(mended(seen), inTerm), loop);
+              LOG.warn(
+                  "The controller's metadata has gone back. It goes on from the newest that a node has.");
+              return client
+                  .newestSince(later, image())
+                  .thenComposeAsync(seen -> restartFrom(mended(seen), inTerm), loop);
             });
   }
 
@@ -187,13 +203,17 @@ public final class Controller {
 
   /** Under a version that counts more recoveries than any other, so that every node takes it. */
   private CompletableFuture<Void> restartFrom(StoredImage base, long inTerm) {
-    long version = Math.max(Terms.lastRecovery(inTerm), Terms.afterRecovery(Math.max(base.version(), image().version()), 0));
+    long version =
+        Math.max(
+            Terms.lastRecovery(inTerm),
+            Terms.afterRecovery(Math.max(base.version(), image().version()), 0));
     StoredImage signed = base;
     if (term == inTerm && Releases.allows(base, Release.V0_3)) {
       signedTerm = inTerm;
       signed = base.with(new Delta(version, List.of(signature(base)), null));
     }
-    var commit = new OpenTransaction.Commit(List.of(), List.of(), signed.whole().renumbered(version));
+    var commit =
+        new OpenTransaction.Commit(List.of(), List.of(), signed.whole().renumbered(version));
     return replica.propose(inTerm, MetadataMachine.COMMANDS.encode(commit)).thenAccept(_ -> {});
   }
 
@@ -205,7 +225,13 @@ public final class Controller {
   private CompletableFuture<Update> watch(NodeId from, ControllerCalls.Watch watch) {
     return Lineage.covers(image(), watch.stamp())
         ? watchers.watch(from, watch).thenApply(update -> update.unlessLarge(watch.relayed()))
-        : replica.confirmLeadership().thenApply(_ -> Lineage.covers(image(), watch.stamp()) ? machine.chronicle().since(watch.stamp()) : new Update(0, List.of(), null, true));
+        : replica
+            .confirmLeadership()
+            .thenApply(
+                _ ->
+                    Lineage.covers(image(), watch.stamp())
+                        ? machine.chronicle().since(watch.stamp())
+                        : new Update(0, List.of(), null, true));
   }
 
   private CompletableFuture<Nothing> take(ControllerCalls.Offer offer) {
@@ -250,12 +276,14 @@ public final class Controller {
 
   private Update updateFor(Asker asker) {
     requireCovers(asker);
- return machine.chronicle().since(asker.stamp()).unlessLarge(asker.relayed());
+    return machine.chronicle().since(asker.stamp()).unlessLarge(asker.relayed());
   }
 
   private CompletableFuture<Outcome> commit(Proposal proposal) {
     requireCovers(proposal.asker());
-    if (machine.chronicle().mayHaveChanged(proposal.commit().absences(), proposal.asker().version())) {
+    if (machine
+        .chronicle()
+        .mayHaveChanged(proposal.commit().absences(), proposal.asker().version())) {
       return CompletableFuture.completedFuture(new Outcome(false, updateFor(proposal.asker())));
     }
     signOnce();

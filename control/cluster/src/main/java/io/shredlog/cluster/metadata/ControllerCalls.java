@@ -31,34 +31,53 @@ public final class ControllerCalls {
   /** The version of the caller's image. */
   record Since(@Nullable String cluster, long version) implements Addressed {}
 
-  /** The stamp of the caller's image, to any node. Keepers that are being adopted belong to two clusters. */
+  /**
+   * The stamp of the caller's image, to any node. Keepers that are being adopted belong to two
+   * clusters.
+   */
   record Rumour(String cluster, long version, @Nullable String leader) {
- Stamp stamp() { return new Stamp(version, leader); }
- }
+    Stamp stamp() {
+      return new Stamp(version, leader);
+    }
+  }
 
   /** The same, from a node that may have others watching it in turn, or a relay of its own. */
-  record Watch(@Nullable String cluster, long version, @Nullable String leader, boolean relays, boolean relayed) implements Addressed {
- Stamp stamp() { return new Stamp(version, leader); }
- }
+  record Watch(
+      @Nullable String cluster,
+      long version,
+      @Nullable String leader,
+      boolean relays,
+      boolean relayed)
+      implements Addressed {
+    Stamp stamp() {
+      return new Stamp(version, leader);
+    }
+  }
 
   /** The same, from a node that may have a relay to bring it what it lacks. */
-  record Asker(@Nullable String cluster, long version, @Nullable String leader, boolean relayed) implements Addressed {
- Stamp stamp() { return new Stamp(version, leader); }
- }
+  record Asker(@Nullable String cluster, long version, @Nullable String leader, boolean relayed)
+      implements Addressed {
+    Stamp stamp() {
+      return new Stamp(version, leader);
+    }
+  }
 
- /** An image that the controller lacks. */
- record Offer(String cluster, StoredImage.Whole image) implements Addressed {}
+  /** An image that the controller lacks. */
+  record Offer(String cluster, StoredImage.Whole image) implements Addressed {}
 
   /**
    * What brings an image up to a version: deltas or, if it is too far behind, a whole image. With
    * neither, a relay will.
- *
- * @param wanted the controller has gone back, and the caller is to {@link #OFFER} its own image
- */
-  record Update(long version, List<Delta> deltas, StoredImage.@Nullable Whole whole, boolean wanted) {
- private static final int MOST_CHANGES_PAST_RELAY = 32;
+   *
+   * @param wanted the controller has gone back, and the caller is to {@link #OFFER} its own image
+   */
+  record Update(
+      long version, List<Delta> deltas, StoredImage.@Nullable Whole whole, boolean wanted) {
+    private static final int MOST_CHANGES_PAST_RELAY = 32;
 
- static Update none(long version) { return new Update(version, List.of(), null, false); }
+    static Update none(long version) {
+      return new Update(version, List.of(), null, false);
+    }
 
     /** The controller can't send every node a large update, so it leaves that to the relays. */
     Update unlessLarge(boolean relayed) {
@@ -107,9 +126,11 @@ public final class ControllerCalls {
       Method.of(HEARSAY_NAME, Lane.BULK, Rumour.class, Update.class);
 
   /** Asks any node for the stamp of its own image. */
-  static final Method<Since, Stamp> STAMP = Method.of("metadata.stamp", Lane.CONTROL, Since.class, Stamp.class);
+  static final Method<Since, Stamp> STAMP =
+      Method.of("metadata.stamp", Lane.CONTROL, Since.class, Stamp.class);
 
-  static final Method<Offer, Nothing> OFFER = Method.of("metadata.offer", Lane.BULK, Offer.class, Nothing.class);
+  static final Method<Offer, Nothing> OFFER =
+      Method.of("metadata.offer", Lane.BULK, Offer.class, Nothing.class);
 
   static final Method<Watch, Update> RELAY_WATCH = ofRelay(WATCH);
   static final Method<Nothing, Nothing> RELAY_LEAVE = ofRelay(LEAVE);

@@ -1,16 +1,13 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.env.Refusal;
-import java.util.stream.Stream;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.User;
-
-
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Timer;
 import java.time.Duration;
@@ -18,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,27 +34,28 @@ public final class ImageCache {
   private final ImageHistory chronicle = new ImageHistory();
   private volatile long heardAtNanos;
   private boolean saving;
- private StoredImage saved = StoredImage.EMPTY;
+  private StoredImage saved = StoredImage.EMPTY;
 
   /**
    * Blocks on the disk.
    *
    * @param adopted whether this is a keeper that another cluster founded
- */
- public ImageCache(Env env, String cluster, boolean adopted) {
+   */
+  public ImageCache(Env env, String cluster, boolean adopted) {
     this.env = env;
-    this.files =
-        new ImageFiles(env.disk(), adopted ? USUAL_PATH + "-" + cluster : USUAL_PATH);
+    this.files = new ImageFiles(env.disk(), adopted ? USUAL_PATH + "-" + cluster : USUAL_PATH);
     this.heardAtNanos = env.clock().nanos() - Duration.ofHours(1).toNanos();
     try {
       files.read().ifPresent(chronicle::replace);
     } catch (StoredFormat.DamagedException e) {
-      LOG.warn("The copy of the metadata is damaged, and will be fetched again."); }
+      LOG.warn("The copy of the metadata is damaged, and will be fetched again.");
+    }
     saved = chronicle.image();
     Lineage lineage = Lineage.of(saved);
     if (lineage != null && !lineage.cluster().equals(cluster)) {
       throw Refusal.conflict(
-          "This data folder belongs to cluster %s, and the node to %s. Give it its own folder, or an empty one.".formatted(lineage.cluster(), cluster));
+          "This data folder belongs to cluster %s, and the node to %s. Give it its own folder, or an empty one."
+              .formatted(lineage.cluster(), cluster));
     }
   }
 
@@ -163,9 +161,12 @@ public final class ImageCache {
             });
   }
 
-  /** A recovery of the controller goes by the nodes' copies, and must lose no revocation or policy. */
+  /**
+   * A recovery of the controller goes by the nodes' copies, and must lose no revocation or policy.
+   */
   private synchronized boolean isUrgent() {
-    return Stream.of(User.TABLE, StreamInfo.TABLE).anyMatch(table -> stored().versionOf(table) != saved.versionOf(table));
+    return Stream.of(User.TABLE, StreamInfo.TABLE)
+        .anyMatch(table -> stored().versionOf(table) != saved.versionOf(table));
   }
 
   private void save() {

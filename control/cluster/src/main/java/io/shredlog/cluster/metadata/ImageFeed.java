@@ -7,17 +7,21 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.RelayTree;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Rumour;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.cluster.metadata.ControllerCalls.Watch;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,13 +32,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node's image current, from the controller or through its place in the {@link RelayTree},
- * and passes it on. Every image is a committed one, so a later one of the same {@link Lineage} is safe to take from anyone.
+ * and passes it on. Every image is a committed one, so a later one of the same {@link Lineage} is
+ * safe to take from anyone.
  */
 final class ImageFeed {
   private static final Duration WATCH_TRY = Watchers.HOLD.multipliedBy(2);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration BORROW_PAUSE = Duration.ofMillis(200);
   private static final int PEERS_ASKED = 4;
+
+  /** As long as a lease from the keepers, without which no append is taken either. */
+  static final Duration INFORMED_FOR = Duration.ofSeconds(5);
 
   /** A relay that refuses costs nothing to try again. A silent one costs a watch's time limit. */
   private static final Duration SHUN_REFUSING = Duration.ofSeconds(2);
@@ -54,6 +62,10 @@ final class ImageFeed {
   private long shunnedUntilNanos;
   private volatile boolean leading;
 
+  // Invariant: at this time the controller, or half of the keepers, had nothing that the image
+  // lacks.
+  private volatile long informedAtNanos;
+
   private @Nullable NodeId lastRelay;
   private boolean lastWasController;
 
@@ -66,14 +78,22 @@ final class ImageFeed {
     this.place = RelayTree.of(env.self(), settings.founders());
     this.startedAtNanos = env.clock().nanos();
     this.shunnedUntilNanos = startedAtNanos;
+    this.informedAtNanos = startedAtNanos - INFORMED_FOR.toNanos();
     this.below = new Watchers(env, cluster, loop, cache.chronicle(), () -> place.children());
   }
 
   void start() {
     var rpc = env.rpc();
     rpc.serve(ControllerCalls.HEARSAY, (_, since) -> loop.submit(() -> newerThan(since)));
-    rpc.serve(ControllerCalls.STAMP, (_, asker) -> CompletableFuture.completedFuture(cluster.equals(asker.cluster()) ? cache.stored().stamp() : StoredImage.EMPTY.stamp()));
-    rpc.serve(ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
+    rpc.serve(
+        ControllerCalls.STAMP,
+        (_, asker) ->
+            CompletableFuture.completedFuture(
+                cluster.equals(asker.cluster())
+                    ? cache.stored().stamp()
+                    : StoredImage.EMPTY.stamp()));
+    rpc.serve(
+        ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,
         (_, since) -> {
@@ -102,6 +122,16 @@ final class ImageFeed {
     return place.parent() != null && !leading;
   }
 
+  boolean isInformed() {
+    return env.clock().nanos() - informedAtNanos < INFORMED_FOR.toNanos();
+  }
+
+  private void informedAt(long nanos) {
+    if (nanos - informedAtNanos > 0) {
+      informedAtNanos = nanos;
+    }
+  }
+
   private void follow() {
     StoredImage image = cache.stored();
     if (image.versionOf(NodeInfo.TABLE) != nodesVersion) {
@@ -111,16 +141,19 @@ final class ImageFeed {
     NodeId parent = leading || env.clock().nanos() - shunnedUntilNanos < 0 ? null : place.parent();
     // Now and then it insists, in case no relay has what it lacks.
     boolean relayed = isRelayed() && env.entropy().nextInt(RelayTree.FAN_OUT) > 0;
-    var watch = new Watch(cluster, image.version(), image.stamp().leader(), !place.children().isEmpty(), relayed);
+    var watch =
+        new Watch(
+            cluster, image.version(), image.stamp().leader(), !place.children().isEmpty(), relayed);
+    long askedAtNanos = env.clock().nanos();
     if (parent == null) {
       loop.when(
           leaders.call(GROUP, ControllerCalls.WATCH, watch, WATCH_TRY, PATIENCE),
-          update -> heard(null, update),
+          update -> heard(null, update, askedAtNanos),
           _ -> loop.after(Watchers.HOLD, this::follow));
     } else {
       loop.when(
           env.rpc().call(parent, ControllerCalls.RELAY_WATCH, watch, WATCH_TRY),
-          update -> heard(parent, update),
+          update -> heard(parent, update, askedAtNanos - WATCH_TRY.toNanos()),
           error -> {
             boolean silent = Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT;
             shunnedUntilNanos =
@@ -134,10 +167,12 @@ final class ImageFeed {
    * The last source is told once the next has answered, so that one of them always counts this
    * node.
    */
-  private void heard(@Nullable NodeId from, Update update) {
+  private void heard(@Nullable NodeId from, Update update, long asOfNanos) {
     if (update.wanted()) {
       var offer = new ControllerCalls.Offer(cluster, cache.stored().whole());
-      leaders.call(GROUP, ControllerCalls.OFFER, offer, PATIENCE, PATIENCE).whenComplete((_, _) -> loop.after(BORROW_PAUSE, this::follow));
+      leaders
+          .call(GROUP, ControllerCalls.OFFER, offer, PATIENCE, PATIENCE)
+          .whenComplete((_, _) -> loop.after(BORROW_PAUSE, this::follow));
       return;
     }
     cache.apply(update);
@@ -150,6 +185,7 @@ final class ImageFeed {
     lastWasController = from == null;
     if (cache.image().version() >= update.version()) {
       cache.heard();
+      informedAt(asOfNanos);
       follow();
     } else {
       borrow(update.version());
@@ -187,13 +223,16 @@ final class ImageFeed {
 
   private Update newerThan(Rumour since) {
     return since.cluster().equals(cluster)
-        ? cache.chronicle().since(since.stamp()) : Update.none(0);
+        ? cache.chronicle().since(since.stamp())
+        : Update.none(0);
   }
 
   /** Takes whatever another node has that is newer. */
   CompletableFuture<Void> hearFrom(NodeId peer, Duration limit) {
     Stamp own = cache.stored().stamp();
-    return env.rpc().call(peer, ControllerCalls.HEARSAY, new Rumour(cluster, own.version(), own.leader()), limit)
+    return env.rpc()
+        .call(
+            peer, ControllerCalls.HEARSAY, new Rumour(cluster, own.version(), own.leader()), limit)
         .thenAcceptAsync(cache::apply, loop);
   }
 
@@ -206,6 +245,7 @@ final class ImageFeed {
         || env.clock().nanos() - startedAtNanos < WATCH_TRY.toNanos()) {
       return;
     }
+    askKeepers();
     var peers =
         cache.image().all(Placement.TABLE).stream()
             .filter(placement -> placement.hosts().contains(env.self()))
@@ -220,5 +260,33 @@ final class ImageFeed {
     for (NodeId peer : peers.subList(0, Math.min(peers.size(), PEERS_ASKED))) {
       hearFrom(peer, WATCH_TRY);
     }
+  }
+
+  /**
+   * A change is enforced only once more than half of the keepers have it, so any half will tell.
+   */
+  private void askKeepers() {
+    long askedAtNanos = env.clock().nanos();
+    List<NodeId> keepers = KeepersWord.keepersIn(cache.image());
+    var agreeing = new HashSet<NodeId>();
+    if (keepers.isEmpty() || !Releases.allows(cache.image(), Release.V0_3)) {
+      informedAt(askedAtNanos);
+      return;
+    }
+    for (NodeId keeper : keepers) {
+      loop.when(
+          new KeepersWord(env, cluster).stampOf(keeper).thenCompose(stamp -> reach(keeper, stamp)),
+          reached -> {
+            if (reached && agreeing.add(keeper) && 2 * agreeing.size() >= keepers.size()) {
+              informedAt(askedAtNanos);
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  private CompletableFuture<Boolean> reach(NodeId peer, Stamp stamp) {
+    return (Lineage.covers(cache.stored(), stamp) ? Futures.done() : hearFrom(peer, WATCH_TRY))
+        .thenApply(_ -> Lineage.covers(cache.stored(), stamp));
   }
 }

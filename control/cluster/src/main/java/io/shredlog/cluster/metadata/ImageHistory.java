@@ -1,13 +1,11 @@
 package io.shredlog.cluster.metadata;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-
-
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An image, and the latest deltas that led to it. Any thread may read the image. */
 final class ImageHistory {
@@ -51,11 +49,15 @@ final class ImageHistory {
     return deltas == null
         || deltas.stream()
             .flatMap(delta -> delta.changes().stream())
-            .anyMatch(change -> absent.contains(new OpenTransaction.Read(change.table(), change.key(), 0)));
+            .anyMatch(
+                change ->
+                    absent.contains(new OpenTransaction.Read(change.table(), change.key(), 0)));
   }
 
   private @Nullable List<Delta> deltasSince(long version) {
     long missing = image.version() - version;
-    return missing > recent.size() ? null : recent.reversed().stream().limit(Math.max(0, missing)).toList().reversed();
+    return missing > recent.size()
+        ? null
+        : recent.reversed().stream().limit(Math.max(0, missing)).toList().reversed();
   }
 }

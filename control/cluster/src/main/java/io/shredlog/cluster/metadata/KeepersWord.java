@@ -1,19 +1,18 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.time.Duration;
-import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
-import java.util.List;
-import java.util.Map;
-import io.shredlog.env.NodeId;
-import java.util.Optional;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
-
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * What the keepers have seen of the metadata. They are never restored from images, so they can tell
@@ -32,12 +31,21 @@ record KeepersWord(Env env, String cluster) {
   /** The stamps of those of an image's keepers that answer. */
   CompletableFuture<Map<NodeId, Stamp>> stamps(Image image) {
     var stamps = new ConcurrentSkipListMap<NodeId, Stamp>();
-    var asker = new ControllerCalls.Since(cluster, image.version());
+
     return Futures.all(
             keepersIn(image).stream()
-                .map(keeper -> env.rpc().call(keeper, ControllerCalls.STAMP, asker, ASK_LIMIT).thenAccept(stamp -> stamps.put(keeper, stamp)).exceptionally(_ -> null))
+                .map(
+                    keeper ->
+                        stampOf(keeper)
+                            .thenAccept(stamp -> stamps.put(keeper, stamp))
+                            .exceptionally(_ -> null))
                 .toList())
         .thenApply(_ -> stamps);
+  }
+
+  CompletableFuture<Stamp> stampOf(NodeId keeper) {
+    return env.rpc()
+        .call(keeper, ControllerCalls.STAMP, new ControllerCalls.Since(cluster, 0), ASK_LIMIT);
   }
 
   /** An image that this one doesn't cover, if a keeper that answers has one. */
@@ -54,7 +62,11 @@ record KeepersWord(Env env, String cluster) {
 
   private CompletableFuture<Optional<StoredImage>> fetch(NodeId keeper) {
     return env.rpc()
-        .call(keeper, ControllerCalls.HEARSAY, new ControllerCalls.Rumour(cluster, 0, null), FETCH_LIMIT)
+        .call(
+            keeper,
+            ControllerCalls.HEARSAY,
+            new ControllerCalls.Rumour(cluster, 0, null),
+            FETCH_LIMIT)
         .thenApply(update -> Optional.ofNullable(update.whole()).map(StoredImage::of));
   }
 }

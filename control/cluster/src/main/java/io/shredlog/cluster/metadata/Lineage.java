@@ -1,12 +1,11 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.env.Codec;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Codec;
 import io.shredlog.raft.core.Terms;
-
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leaderships that have made an image, as one of its rows. Each draws an id and writes it here
@@ -30,7 +29,12 @@ record Lineage(String cluster, String leader, List<Leg> earlier, long recoveryTe
   /** The change by which a new leadership begins to add to an image. */
   static Delta.Change extend(StoredImage image, String cluster, String leader, long term) {
     List<Leg> legs = legsOf(image);
-    var next = new Lineage(cluster, leader, legs.subList(Math.max(0, legs.size() - MOST_LEGS), legs.size()), Terms.lastRecovery(term));
+    var next =
+        new Lineage(
+            cluster,
+            leader,
+            legs.subList(Math.max(0, legs.size() - MOST_LEGS), legs.size()),
+            Terms.lastRecovery(term));
     return new Delta.Change(TABLE.name(), KEY, Codec.cbor(Lineage.class).encode(next));
   }
 
@@ -73,6 +77,9 @@ record Lineage(String cluster, String leader, List<Leg> earlier, long recoveryTe
     Lineage lineage = of(image);
     return lineage == null
         ? List.of()
-        : Stream.concat(lineage.earlier.stream(), Stream.of(new Leg(lineage.leader, image.versionOf(TABLE.name(), KEY)))).toList();
+        : Stream.concat(
+                lineage.earlier.stream(),
+                Stream.of(new Leg(lineage.leader, image.versionOf(TABLE.name(), KEY))))
+            .toList();
   }
 }

@@ -1,8 +1,5 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.Collection;
-
-
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -11,7 +8,9 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
@@ -21,11 +20,13 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +51,7 @@ public final class MetadataClient implements Metadata {
   private final ImageFeed feed;
   private final AtomicLong commitsSent = new AtomicLong();
   private volatile boolean witnessed;
- private boolean leading;
+  private boolean leading;
 
   public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders) {
     this.env = env;
@@ -102,20 +103,28 @@ public final class MetadataClient implements Metadata {
   /** Asks only until it has succeeded once, since no disk goes back under a running node. */
   @Override
   public CompletableFuture<Image> witnessed() {
-    return witnessed ? latest() : confirmed().thenCompose(image -> new KeepersWord(env, cluster).stamps(image)).thenCompose(stamps -> confirmed().thenApply(image -> requireWitnessed(image, stamps.values())));
+    return witnessed
+        ? latest()
+        : confirmed()
+            .thenCompose(image -> new KeepersWord(env, cluster).stamps(image))
+            .thenCompose(
+                stamps -> confirmed().thenApply(image -> requireWitnessed(image, stamps.values())));
   }
 
   private Image requireWitnessed(StoredImage image, Collection<Stamp> stamps) {
     // Keepers of an earlier release give no stamp.
-    boolean enough = 2 * stamps.size() >= KeepersWord.keepersIn(image).size() || !Releases.allows(image, Release.V0_3);
+    boolean enough =
+        2 * stamps.size() >= KeepersWord.keepersIn(image).size()
+            || !Releases.allows(image, Release.V0_3);
     if (!enough || !stamps.stream().allMatch(stamp -> Lineage.covers(image, stamp))) {
-      throw Refusal.unavailable("Half of the keepers must confirm that the controller has the newest metadata. Start them, and try again.");
+      throw Refusal.unavailable(
+          "Half of the keepers must confirm that the controller has the newest metadata. Start them, and try again.");
     }
     witnessed = true;
     return image;
   }
 
- private CompletableFuture<StoredImage> confirmed() {
+  private CompletableFuture<StoredImage> confirmed() {
     return ask(ControllerCalls.LATEST, asker()).thenComposeAsync(this::catchUp, loop);
   }
 
@@ -223,7 +232,7 @@ public final class MetadataClient implements Metadata {
 
   private Asker asker() {
     Stamp own = cache.stored().stamp();
- return new Asker(cluster, own.version(), own.leader(), feed.isRelayed());
+    return new Asker(cluster, own.version(), own.leader(), feed.isRelayed());
   }
 
   private <Q, R> CompletableFuture<R> ask(Method<Q, R> method, Q request) {
@@ -240,6 +249,47 @@ public final class MetadataClient implements Metadata {
             SPREAD_TRY,
             PATIENCE)
         .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitEnforced() {
+    StoredImage image = cache.stored();
+    if (KeepersWord.keepersIn(image).isEmpty() || !Releases.allows(image, Release.V0_3)) {
+      return awaitSpread();
+    }
+    return awaitSpread()
+        .thenCompose(_ -> ask(SilentNodes.LIST, Nothing.NOTHING))
+        .thenCompose(
+            silent -> {
+              boolean anyServes =
+                  Stream.of(silent)
+                      .map(id -> NodeInfo.find(image, id))
+                      .anyMatch(node -> node != null && node.has(Role.LOG) && node.disk() != null);
+              return anyServes ? outlastSilentNodes(image) : Futures.done();
+            });
+  }
+
+  private CompletableFuture<Void> outlastSilentNodes(StoredImage image) {
+    return new KeepersWord(env, cluster)
+        .stamps(image)
+        .thenCompose(
+            stamps -> {
+              long knowing =
+                  stamps.values().stream()
+                      .filter(stamp -> stamp.version() >= image.version())
+                      .count();
+              if (2 * knowing <= KeepersWord.keepersIn(image).size()) {
+                throw Refusal.timedOut(
+                    "The change is made, but a node and the keepers are out of reach, so that node may go on as before. See `shredlog cluster status`.");
+              }
+              // The margin covers that node's clock running slower.
+              return loop.sleep(ImageFeed.INFORMED_FOR.plus(ImageFeed.INFORMED_FOR.dividedBy(10)));
+            });
+  }
+
+  @Override
+  public boolean isInformed() {
+    return feed.isInformed();
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.stream.Collectors;
-
-
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
@@ -13,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction being written: what it has read of an image, and what it would change. */
@@ -22,11 +20,12 @@ final class OpenTransaction implements Transaction {
    *
    * @param restart in place of those, the image that a recovered controller goes on from
    */
-  record Commit(
-      List<Read> reads, List<Delta.Change> changes, StoredImage.@Nullable Whole restart) {
+  record Commit(List<Read> reads, List<Delta.Change> changes, StoredImage.@Nullable Whole restart) {
     /** The reads that found no row. They would find none again if one was made and deleted. */
     Set<Read> absences() {
-      return reads.stream().filter(read -> read.key() != null && read.version() == 0).collect(Collectors.toSet());
+      return reads.stream()
+          .filter(read -> read.key() != null && read.version() == 0)
+          .collect(Collectors.toSet());
     }
   }
 

@@ -2,7 +2,6 @@ package io.shredlog.cluster.metadata;
 
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * Names one image. A version alone doesn't: a controller that was restored, or recovered from a
  * deposed leader, uses versions again.

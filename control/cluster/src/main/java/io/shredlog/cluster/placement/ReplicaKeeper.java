@@ -188,7 +188,8 @@ public final class ReplicaKeeper implements Hosting {
             stored ->
                 strays(metadata.image(), stored).isEmpty() && gone(metadata.image()).isEmpty()
                     ? Futures.done()
-                    : metadata.witnessed()
+                    : metadata
+                        .witnessed()
                         .thenComposeAsync(image -> deleteStrays(image, stored), loop));
   }
 

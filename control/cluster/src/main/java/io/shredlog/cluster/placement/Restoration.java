@@ -1,20 +1,17 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.StreamInfo;
-
-
 import io.shredlog.cluster.GroupKind;
-import java.util.List;
 import io.shredlog.cluster.LostOffsets;
-import io.shredlog.env.NodeId;
 import io.shredlog.cluster.NodeInfo;
-import java.util.Objects;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
-import java.util.stream.Stream;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
-
+import io.shredlog.env.NodeId;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Fits the newest metadata to nodes that were put back to images, and have less than it says. */
 public final class Restoration {
@@ -35,7 +32,8 @@ public final class Restoration {
   }
 
   /** The nodes that a group has left since may have its only replicas. */
-  private static void keepHosts(Transaction tx, Rows restored, Placement placement, List<NodeId> hosts) {
+  private static void keepHosts(
+      Transaction tx, Rows restored, Placement placement, List<NodeId> hosts) {
     List<NodeId> left = hosts.stream().filter(host -> !placement.hosts().contains(host)).toList();
     for (NodeId host : left) {
       NodeInfo removed = NodeInfo.find(restored, host);
@@ -44,7 +42,11 @@ public final class Restoration {
       }
     }
     if (!left.isEmpty()) {
-      Placements.put(tx, placement.movedTo(Stream.concat(placement.hosts().stream(), left.stream()).toList()).movedTo(placement.replicas()));
+      Placements.put(
+          tx,
+          placement
+              .movedTo(Stream.concat(placement.hosts().stream(), left.stream()).toList())
+              .movedTo(placement.replicas()));
     }
   }
 
@@ -54,9 +56,16 @@ public final class Restoration {
       NodeId id = copy.node();
       NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
       StreamInfo stream = StreamInfo.withId(tx, String.valueOf(copy.streamId()));
-      boolean harmless = stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA;
-      if (copy.kind().equals(PlaintextCopy.DISK) && node != null && !harmless && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost());
+      boolean harmless =
+          stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA;
+      if (copy.kind().equals(PlaintextCopy.DISK)
+          && node != null
+          && !harmless
+          && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
+        tx.put(
+            PlaintextCopy.TABLE,
+            copy.id(),
+            Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost());
       }
     }
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {

@@ -115,7 +115,8 @@ public final class PartitionRecovery {
     context
         .admin()
         .serve(
-            RECOVER_ALL, (_, _) -> context.metadata().witnessed().thenCompose(recovery::recoverAll));
+            RECOVER_ALL,
+            (_, _) -> context.metadata().witnessed().thenCompose(recovery::recoverAll));
     context.admin().serve(SHOW, (_, target) -> recovery.survey(target));
     context
         .admin()

@@ -133,7 +133,7 @@ public final class ConsumerRoutes {
   private CompletableFuture<ConsumerView[]> apply(List<Declaration> declarations) {
     return metadata
         .transact(tx -> declareAll(tx, declarations))
-        .thenCompose(views -> metadata.awaitSpread().thenApply(_ -> views));
+        .thenCompose(views -> metadata.awaitEnforced().thenApply(_ -> views));
   }
 
   private ConsumerView[] declareAll(Transaction tx, List<Declaration> declarations) {

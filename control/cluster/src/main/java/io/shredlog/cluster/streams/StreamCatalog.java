@@ -273,7 +273,7 @@ public final class StreamCatalog implements Streams {
               return new StreamDeletion(env, metadata, stream, HoldStamp.of(image))
                   .run(deletionGuard, overrideHolds);
             })
-        .thenCompose(_ -> metadata.awaitSpread());
+        .thenCompose(_ -> metadata.awaitEnforced());
   }
 
   @Override

@@ -65,7 +65,7 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
     var closing = new Closing(stream.id(), env.entropy().hex(16));
     return metadata
         .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
-        .thenCompose(_ -> metadata.awaitSpread())
+        .thenCompose(_ -> metadata.awaitEnforced())
         .thenCompose(_ -> guard.check(stream, overrideHolds))
         .thenCompose(_ -> metadata.update(tx -> delete(tx, closing)))
         .exceptionallyCompose(

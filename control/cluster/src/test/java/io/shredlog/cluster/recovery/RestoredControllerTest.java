@@ -1,29 +1,27 @@
 package io.shredlog.cluster.recovery;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-
-
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.time.Duration.ofSeconds;
-import static java.time.Duration.ofMillis;
+
 import io.shredlog.cluster.ClusterSettings;
-import java.time.Duration;
-import io.shredlog.raft.GroupId;
 import io.shredlog.cluster.GroupKind;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.shredlog.cluster.Metadata;
-import io.shredlog.env.NodeId;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.User;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Release;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
-import io.shredlog.cluster.Table;
+import io.shredlog.raft.GroupId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.shredlog.cluster.access.User;
-
 
 /** Nodes 1 to 3 are put back to images, and the keepers have seen later metadata. */
 class RestoredControllerTest {
@@ -52,7 +50,8 @@ class RestoredControllerTest {
   private void assertEveryNodeHas(String... notes) {
     world.runFor(ofSeconds(5));
     for (int id : cluster.ids()) {
-      assertThat(cluster.context(id).metadata().image().all(NOTES)).containsExactlyInAnyOrder(notes);
+      assertThat(cluster.context(id).metadata().image().all(NOTES))
+          .containsExactlyInAnyOrder(notes);
     }
   }
 
@@ -81,7 +80,8 @@ class RestoredControllerTest {
     KEEPERS.forEach(id -> cluster.machine(id).cutPower());
     putBack(images);
     IntStream.range(0, 10).forEach(n -> note("fork " + n));
-    assertThatThrownBy(() -> world.await(cluster.context(1).metadata().witnessed())).hasMessageContaining("keepers");
+    assertThatThrownBy(() -> world.await(cluster.context(1).metadata().witnessed()))
+        .hasMessageContaining("keepers");
 
     cluster.startAll();
 
@@ -106,18 +106,26 @@ class RestoredControllerTest {
     Metadata metadata = cluster.context(1).metadata();
     GroupId shard = GroupKind.KEY_SHARD.group(0);
     List<SimDisk> images = images();
-    world.await(metadata.update(tx -> tx.put(Placement.TABLE, shard.name(), Placement.find(tx, shard).movedTo(List.of(new NodeId(1))).settled())));
+    world.await(
+        metadata.update(
+            tx ->
+                tx.put(
+                    Placement.TABLE,
+                    shard.name(),
+                    Placement.find(tx, shard).movedTo(List.of(new NodeId(1))).settled())));
     world.runFor(ofSeconds(3));
 
     putBack(images);
 
-    assertThat(Placement.find(world.await(cluster.context(1).metadata().latest()), shard).hosts()).hasSize(3);
+    assertThat(Placement.find(world.await(cluster.context(1).metadata().latest()), shard).hosts())
+        .hasSize(3);
   }
 
   @Test
   void aChangeOfUsersIsSavedAtOnceHoweverLargeTheImage() {
     Metadata metadata = cluster.context(1).metadata();
-    world.await(metadata.update(tx -> IntStream.range(0, 10_000).forEach(n -> tx.put(NOTES, "n" + n, ""))));
+    world.await(
+        metadata.update(tx -> IntStream.range(0, 10_000).forEach(n -> tx.put(NOTES, "n" + n, ""))));
     world.runFor(ofSeconds(1));
     world.await(metadata.update(tx -> tx.delete(User.TABLE, ClusterSettings.ADMINISTRATOR)));
     world.runFor(ofSeconds(1));
@@ -132,7 +140,13 @@ class RestoredControllerTest {
   @Test
   void aCommitThatArrivesLateDoesNotBringBackARowThatWasMadeAndDeletedSince() {
     world.runFor(ofSeconds(2));
-    world.network().intercept((from, _, method, reply) -> from.value() == 101 && method.equals("metadata.commit") && !reply ? ofSeconds(1) : Duration.ZERO);
+    world
+        .network()
+        .intercept(
+            (from, _, method, reply) ->
+                from.value() == 101 && method.equals("metadata.commit") && !reply
+                    ? ofSeconds(1)
+                    : Duration.ZERO);
     cluster.context(101).metadata().update(tx -> tx.put(NOTES, "job", "job"));
     world.runFor(ofMillis(100));
     cluster.machine(101).pause();

@@ -176,6 +176,9 @@ final class Preparer {
       } else if (partition != null && partition.leads()) {
         if (!keys.leased()) {
           batch.postpone(Sealing.NO_LEASE);
+        } else if (partition.mayBeOutdated()) {
+          batch.postpone(
+              "This node is out of touch with the controller and the keepers. Try again.");
         } else if (partition.lacksMarker()) {
           batch.postpone("The partition is catching up with its stream's migration. Try again.");
         } else if (batch.stored || !batch.bytes.hasRemaining()) {

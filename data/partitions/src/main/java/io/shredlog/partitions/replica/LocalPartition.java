@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
@@ -14,7 +15,6 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionFiles;
@@ -206,6 +206,11 @@ public final class LocalPartition implements Partition {
     }
     AttachedPolicy policy = state().policy();
     return (policy == null ? 0 : policy.version()) >= history().orderedVersion();
+  }
+
+  /** Whether the stream may have been deleted without this node's knowing. */
+  public boolean mayBeOutdated() {
+    return !host.node.metadata().isInformed();
   }
 
   /** Whether the stream is known to seal in a generation that this log has not reached. */

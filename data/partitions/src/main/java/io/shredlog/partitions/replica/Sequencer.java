@@ -1,8 +1,8 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -17,7 +18,6 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
-import io.shredlog.cluster.LostOffsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
