@@ -592,27 +592,14 @@ public final class SealPlan {
   }
 
   /**
-   * Whether an event that was opened and scanned here was stored with something that its owner's
-   * erasure won't reach: under another's key, or in the clear.
+   * Whether an event that was opened and scanned here has an owner whose key it was not stored
+   * under.
    *
    * @param stored has collected the same events as they are stored
    */
-  public boolean isMisplaced(int event, Opening stored) {
-    visit(event);
-    EventBatch sealed = stored.events();
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      PersonalSpans.Kind kind = holes.kind(hole);
-      boolean clear =
-          kind.isInKey()
-              ? hasSameKey(sealed, event)
-              : kind == PersonalSpans.Kind.HEADER_VALUE
-                  && sealed.headerValueLength(event, holes.position(hole)) > 0;
-      if (clear && !refused.get(event)) {
-        return true;
-      }
-    }
+  public boolean lacksAnOwner(int event, Opening stored) {
     // What is under the quarantine key holds erasures up as it is.
-    if (Opening.isQuarantined(sealed, event)) {
+    if (Opening.isQuarantined(stored.events(), event)) {
       return false;
     }
     List<KeyId> owners = stored.owners(event);
@@ -630,17 +617,16 @@ public final class SealPlan {
     return false;
   }
 
-  private boolean hasSameKey(EventBatch other, int event) {
-    int start = events.keyStart(event);
-    int otherStart = other.keyStart(event);
-    return other.keyLength(event) > 0
-        && Arrays.equals(
-            events.bytes(),
-            start,
-            start + events.keyLength(event),
-            other.bytes(),
-            otherStart,
-            otherStart + other.keyLength(event));
+  /** Whether the event has anything personal left in it that is not empty. */
+  public boolean hasValues(int event) {
+    visit(event);
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      int emptyBytes = holes.kind(hole).isJson() ? "[]".length() : 0;
+      if (holes.owner(hole) != PersonalSpans.NOBODY && holes.length(hole) > emptyBytes) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether {@link #mask} would give the events as they are. */

@@ -66,6 +66,7 @@ class AmendingNewRulesTest {
           """
           e: {people: [{id: key}]} | e: {people: [{id: key, as: int64}]} | the `as`
           e: {people: [{id: key}]} | e: {people: [{id: key, kind: buyer}]} | the `kind`
+          '*': {people: [{id: key}]}, e: {people: [{id: key, kind: c}]} | '*': {people: [{id: key}]} | the `kind`
           e: {clear: [key, $.a]} | e: {people: [{id: [key:$.id, '$.a{}.id']}]} |
           e: {people: [{id: $.id, owns: key}]} | e: {people: [{id: key:$.id}]} | is sealed as
           e: {people: [{id: key, owns: $.a}]} | e: {people: [{id: '$.a{}.id'}]} | is sealed as

@@ -13,13 +13,22 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.View;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** What was sealed or scrubbed under a policy is trusted only for that version of it. */
@@ -233,5 +242,81 @@ entities:
                 .awaitStatus(status -> status.state() != MigrationStatus.State.RUNNING)
                 .mismatches())
         .isZero();
+  }
+
+  @Test
+  void aFurtherIdMasksWhatWasQuarantinedForWantOfIt() {
+    String first =
+        "version: 2\n"
+            + BUYERS.replace("$.buyer]", "$.buyer, $.buyer_id]")
+            + "unattributed: quarantine\n";
+    var quayside =
+        new Quayside(
+            122, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, first, 0, 0));
+    quayside.append(
+        0, List.of(Orders.event(0, "{\"type\":\"order\",\"buyer_id\":1,\"name\":\"secret-1-\"}")));
+    assertThat(served(quayside, "app")).contains(Orders.secretOf(1));
+
+    quayside
+        .amend(first.replace("id: $.buyer,", "id: [$.buyer, $.buyer_id],"))
+        .erase(ErasureState.KEY_DESTROYED, "1");
+
+    assertThat(served(quayside, "app")).doesNotContain(Orders.secretOf(1));
+  }
+
+  @Test
+  void aLiveKeyThatIsNoLongerClearHoldsErasuresUp() {
+    var quayside = new Quayside(123, 1).readers(BUYERS).writers();
+    quayside.append(0, List.of(Event.of(0, "zed@example.com", null)));
+
+    quayside
+        .amend(BUYERS + "  user: {people: [{id: key}]}\nunattributed: quarantine\n")
+        .world
+        .runFor(Duration.ofSeconds(10));
+
+    assertThat(quayside.alarms()).map(Alarm::kind).contains("erasure-held-by-amendment");
+  }
+
+  @Test
+  void whatAnEarlierReleaseLeftInTheClearHoldsErasuresUntilTheSamePolicyMigratesIt() {
+    var quayside =
+        new Quayside(
+            124, new Streams.NewStream(STREAM, 2, StreamInfo.Contents.SEALED, COURIERS, 0, 0));
+    quayside.append(0, Collections.nCopies(50, delivered(1, 2)));
+    inherit(quayside);
+    assertThat(quayside.copies()).isEmpty();
+
+    quayside.load(1, 0, 1, List.of(sealedWithNothingHidden(delivered(3, 4))), true);
+    inherit(quayside);
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(5));
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    quayside.awaitErasure("4", ErasureState.ERASED);
+    assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+  }
+
+  /** As if the cluster had only now switched to this release. */
+  private static void inherit(Quayside quayside) {
+    quayside.world.runFor(Duration.ofSeconds(3));
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(tx -> tx.delete(MisplacedValues.TABLE, "inheritance-noted")));
+    quayside.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private static Event sealedWithNothingHidden(Event event) {
+    var hasher = new PersonHasher(new byte[16]);
+    var rules =
+        new StreamRules(
+            Policy.parse("entities: {order: {clear: [key, $]}}"), hasher, hasher.quarantine("", 0));
+    var plan = new SealPlan();
+    var sealed = new EventBatch();
+    plan.scan(rules, EventBatch.of(List.of(event)), Form.PRODUCED, new KeyBatch());
+    plan.seal(new SplittableRandom(1), sealed);
+    return sealed.event(0);
   }
 }

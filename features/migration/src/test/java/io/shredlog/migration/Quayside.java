@@ -47,6 +47,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -154,7 +155,13 @@ final class Quayside {
                   keys.confirm((KeyBatch) arguments[0])
                       .thenApply(answers -> hearsay.apply(answers));
               case "trace" -> tracing ? keys.trace() : (Supplier<Optional<?>>) Optional::empty;
-              default -> method.invoke(keys, arguments);
+              default -> {
+                try {
+                  yield method.invoke(keys, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              }
             };
     return (Keys)
         Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);

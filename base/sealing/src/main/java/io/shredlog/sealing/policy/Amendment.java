@@ -20,23 +20,25 @@ public final class Amendment {
    * @param reattribution why one of them may have a value that its owner's erasure won't reach, if
    *     so
    * @param retypes whether one may now have another type than it was stored with
-   * @param improves whether sealing one again may keep a value that would go with someone's
-   *     erasure, or with the quarantine key
+   * @param namesMore whether one that was quarantined may now name someone whom it did not
+   * @param improves whether sealing one again may keep a value that would go with someone's erasure
    */
-  public record Effect(@Nullable String reattribution, boolean retypes, boolean improves) {
-    public static final Effect NONE = new Effect(null, false, false);
+  public record Effect(
+      @Nullable String reattribution, boolean retypes, boolean namesMore, boolean improves) {
+    public static final Effect NONE = new Effect(null, false, false, false);
 
     /** Both together. */
     public Effect and(Effect other) {
       return new Effect(
           reattribution != null ? reattribution : other.reattribution,
           retypes || other.retypes,
+          namesMore || other.namesMore,
           improves || other.improves);
     }
 
     /** Whether readers must be served by the amended policy, and not by what is stored. */
     public boolean changesReads() {
-      return reattribution != null || retypes;
+      return reattribution != null || retypes || namesMore;
     }
   }
 
@@ -92,7 +94,7 @@ public final class Amendment {
    */
   public static Effect effect(CompiledPolicy earlier, CompiledPolicy later, boolean quarantined) {
     boolean newlyRead = quarantined && later.readsFraming() && !earlier.readsFraming();
-    var effect = new Effect(null, newlyRead, newlyRead);
+    var effect = new Effect(null, newlyRead, newlyRead, false);
     boolean typedWithoutValue =
         later.typePaths().stream()
             .anyMatch(
@@ -114,7 +116,8 @@ public final class Amendment {
       }
       effect =
           effect.and(
-              new Effect(null, added && (wasTaken || quarantined || typedWithoutValue), false));
+              new Effect(
+                  null, added && (wasTaken || quarantined || typedWithoutValue), false, false));
     }
     return effect.and(
         new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(quarantined));
@@ -134,17 +137,20 @@ public final class Amendment {
     List<PersonRule> changed =
         later.roles().stream().filter(role -> !earlier.roles().contains(role)).toList();
     String reattribution = null;
-    if (!forbidden.isEmpty() && !later.roles().isEmpty()) {
-      reattribution = forbidden.getFirst();
+    if (!forbidden.isEmpty()) {
+      // Unless it is listed, no_value has clear only what every entity has.
+      boolean implied = later.name().equals(CompiledPolicy.NO_VALUE) && later.roles().isEmpty();
+      reattribution =
+          forbidden.getFirst()
+              + (implied
+                  ? " (list no_value with that clear, if records with no value have nothing personal there)"
+                  : "");
     } else if (!changed.isEmpty() && mayHaveDriftedToAnother()) {
       reattribution =
           "in %s it finds a person at %s, whose fields may have been sealed as another's"
               .formatted(later.name(), changed.getFirst().ids().getLast());
     }
-    return new Effect(
-        reattribution,
-        false,
-        makesClear || !forbidden.isEmpty() || (quarantined && !changed.isEmpty()));
+    return new Effect(reattribution, false, quarantined && !changed.isEmpty(), makesClear);
   }
 
   /** A further id for an event's only person is read only where nobody was named before. */

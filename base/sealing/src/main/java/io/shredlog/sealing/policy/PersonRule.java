@@ -37,14 +37,9 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
   }
 
   /** Whether the same bytes at a place, where both roles have an id, name the same person. */
-  boolean spellsAs(PersonRule earlier, FieldPath id) {
-    // In JSON `as` means nothing, but it also reads a schema's bytes.
-    boolean mayBeBinary =
-        id.area() == FieldPath.Area.KEY
-            || id.area() == FieldPath.Area.HEADER
-            || ids.equals(earlier.ids);
+  boolean spellsAs(PersonRule earlier) {
     // This changes the names only of keys that were taken for framed ones by mistake.
     boolean stopsDecoding = as == Binary.BYTES && earlier.as == null;
-    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || stopsDecoding || !mayBeBinary);
+    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || stopsDecoding);
   }
 }

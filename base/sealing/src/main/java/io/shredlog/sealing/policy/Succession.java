@@ -74,19 +74,20 @@ public final class Succession {
       PersonRule role,
       FieldPath id) {
     for (CompiledPolicy policy : earlier.reversed()) {
-      List<PersonRule> readers =
+      // By entity, since each had events of its own.
+      List<List<PersonRule>> readers =
           likelyForerunners(policy, later, after).stream()
-              .flatMap(before -> before.roles().stream())
-              .filter(before -> before.ids().contains(id))
+              .map(before -> before.roles().stream().filter(old -> old.ids().contains(id)).toList())
+              .filter(roles -> !roles.isEmpty())
               .toList();
-      if (readers.stream().anyMatch(before -> role.spellsAs(before, id))) {
-        return;
-      }
-      if (!readers.isEmpty()) {
+      if (!readers.stream().allMatch(roles -> roles.stream().anyMatch(role::spellsAs))) {
         throw Refusal.invalid(
             ("In %s, this changes the `kind` or the `as` of the id at %s. Erasures and legal holds know"
                     + " its people by their present ids, so the erased would come back. Keep both as they were.")
                 .formatted(after.name(), id));
+      }
+      if (!readers.isEmpty()) {
+        return;
       }
     }
   }

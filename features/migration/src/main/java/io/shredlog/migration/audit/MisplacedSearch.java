@@ -17,28 +17,42 @@ import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.View;
 import io.shredlog.raft.GroupId;
 import io.shredlog.records.EventBatch;
+import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.UnopenableException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Looks, for a while, through the events of one partition that were sealed before an amendment, for
- * a value that its owner's erasure would not reach.
+ * Looks, for a while, through the events of one partition that were sealed before an amendment or
+ * by an earlier release, for a value that its owner's erasure would not reach.
  */
 public final class MisplacedSearch {
   /**
    * Where to look, and by what.
    *
    * @param discardBefore the ranges from before this round are being sealed again
+   * @param everything whether to look at what the present version of the policy has sealed too
    */
-  public record Query(GroupId group, int policyVersion, int discardBefore, long offset) {}
+  public record Query(
+      GroupId group,
+      int policyVersion,
+      int discardBefore,
+      boolean everything,
+      long offset,
+      long endOffset) {
+    /** The same, for some offsets of a partition. */
+    public Query at(GroupId partition, long from, long to) {
+      return new Query(partition, policyVersion, discardBefore, everything, from, to);
+    }
+  }
 
-  /** What was found. If nothing was and it is not done, ask again from the next offset. */
-  public record Answer(boolean found, boolean done, long next) {}
+  /** What was found. If nothing was and it is not done, ask again for the rest. */
+  public record Answer(boolean found, boolean done, long next, long endOffset) {}
 
   /** Asks a partition's leader. */
   public static final Method<Query, Answer> ASK =
@@ -59,7 +73,10 @@ public final class MisplacedSearch {
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
+  private final boolean everything;
+  private final long end;
   private long next;
+  private long unopenable = -1;
   private boolean found;
 
   private MisplacedSearch(NodeContext node, Keys keys, History history, Query query) {
@@ -80,9 +97,11 @@ public final class MisplacedSearch {
       throw Refusal.unavailable("The partition has yet to take up the latest orders.");
     }
     policy = newest;
+    everything = query.everything();
+    end = Math.min(query.endOffset(), state.endOffset());
     next =
         policy.generation() > state.generation()
-            ? state.endOffset()
+            ? end
             : Math.max(query.offset(), state.startOffset());
   }
 
@@ -106,24 +125,24 @@ public final class MisplacedSearch {
     return Repeat.on(
             bulk,
             () ->
-                found || next >= state.endOffset() || node.env().clock().nanos() - deadline > 0
+                found || next >= end || node.env().clock().nanos() - deadline > 0
                     ? Repeat.STOP
                     : step().thenApply(_ -> true))
-        .thenApply(_ -> new Answer(found, found || next >= state.endOffset(), next));
+        .thenApply(_ -> new Answer(found, found || next >= end, next, end));
   }
 
   private CompletableFuture<Void> step() {
     int generation = policy.generation();
     boolean kept = next < state.storedFrom(generation);
     boolean inHistory = !kept && next < state.marker(generation);
-    boolean sealed = !inHistory || history.sealedBy(generation, next) > 0;
-    if (!sealed || partition.amendedAt(generation, next).reattribution() == null) {
-      next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : state.endOffset();
+    boolean sealed = !inHistory || isAudited();
+    if (!sealed || (!everything && partition.amendedAt(generation, next).reattribution() == null)) {
+      next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : end;
       return Futures.done();
     }
     var view = new View(generation, false, false).masking(View.Masking.NONE);
     return partition
-        .readInto(page, view, next, state.endOffset(), PAGE_BYTES)
+        .readInto(page, view, next, unopenable > next ? unopenable : end, PAGE_BYTES)
         .thenCompose(
             _ -> {
               opening.collect(page.events(), people.clear());
@@ -131,7 +150,29 @@ public final class MisplacedSearch {
             })
         .thenComposeAsync(_ -> keys.open(opening, people, true, opened, bulk), bulk)
         .thenRun(this::judge)
+        .exceptionallyCompose(this::skipUnopenable)
         .whenComplete((_, _) -> people.clear());
+  }
+
+  /** A range that has yet to pass its audit is the auditor's to judge. */
+  private boolean isAudited() {
+    BackfillState build = history.build(policy.generation());
+    return build != null
+        && next >= build.start()
+        && (!everything || build.ranges().get(build.indexOf(next)).verified())
+        && history.sealedBy(policy.generation(), next) > 0;
+  }
+
+  /** Nobody can read an event that does not open, so the search goes round it. */
+  private CompletableFuture<Void> skipUnopenable(Throwable error) {
+    if (!(Futures.cause(error) instanceof UnopenableException broken) || broken.offset() < next) {
+      return CompletableFuture.failedFuture(error);
+    }
+    unopenable = broken.offset();
+    if (unopenable == next) {
+      next++;
+    }
+    return Futures.done();
   }
 
   private long endOfRange() {
@@ -144,7 +185,20 @@ public final class MisplacedSearch {
 
   private void judge() {
     plan.scan(partition.rules(policy), opened, Form.MASKED, new KeyBatch());
-    found = IntStream.range(0, opened.count()).anyMatch(event -> plan.isMisplaced(event, opening));
+    MissingSchemas.requireNone(plan);
+    found =
+        IntStream.range(0, opened.count()).anyMatch(event -> plan.lacksAnOwner(event, opening))
+            || hasValuesInTheClear();
     next = page.endOffset();
+  }
+
+  /** Whether anything personal would be left if everyone were erased. */
+  private boolean hasValuesInTheClear() {
+    var nobody = new KeyBatch();
+    opening.collect(page.events(), nobody);
+    IntStream.range(0, nobody.size()).forEach(entry -> nobody.setErased(entry, Long.MAX_VALUE));
+    opening.open(true, opened.clear());
+    plan.scan(partition.rules(policy), opened, Form.MASKED, new KeyBatch());
+    return IntStream.range(0, opened.count()).anyMatch(plan::hasValues);
   }
 }

@@ -5,10 +5,12 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
+import io.shredlog.env.Timer;
 import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
@@ -22,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The controller's duty: it has each amended stream searched for {@link MisplacedValues}, and keeps
- * their copy listed for as long as there are any. Runs on the loop.
+ * The controller's duty: it has each stream that is amended, or is from an earlier release,
+ * searched for {@link MisplacedValues}, and keeps their copy listed for as long as there are any.
+ * Runs on the loop.
  */
 public final class MisplacedCheck {
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -31,13 +34,16 @@ public final class MisplacedCheck {
   /** Retention, an erasure or another backfill may have removed what was found. */
   private static final Duration SEARCH_AGAIN_AFTER = Duration.ofMinutes(1);
 
+  /** A long search is followed by a rest this many times as long. */
+  private static final int REST_FACTOR = 10;
+
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
   private final NodeContext node;
   private final Loop loop;
   private final Set<String> busy = new HashSet<>();
-  private final Map<String, Long> foundAtNanos = new HashMap<>();
+  private final Map<String, Long> restUntilNanos = new HashMap<>();
 
   public MisplacedCheck(NodeContext node, Loop loop) {
     this.node = node;
@@ -45,21 +51,44 @@ public final class MisplacedCheck {
   }
 
   public void start() {
-    node.metadata().whileLeading(loop, () -> loop.every(TICK, this::tick));
+    node.metadata().whileLeading(loop, this::lead);
+  }
+
+  private Timer lead() {
+    Timer ticks = loop.every(TICK, this::tick);
+    // At once, so that a new cluster's first streams don't pass for inherited.
+    Timer watch = node.metadata().watch(loop, this::noteInheritance);
+    return () -> {
+      ticks.cancel();
+      watch.cancel();
+    };
+  }
+
+  private void noteInheritance(Image image) {
+    if (Releases.allows(image, Release.V0_3) && !MisplacedValues.knowsInheritance(image)) {
+      occupy("", () -> node.metadata().update(MisplacedValues::noteInheritance));
+    }
   }
 
   private void tick() {
     Image image = node.metadata().image();
-    if (!Releases.allows(image, Release.V0_3)) {
+    noteInheritance(image);
+    if (!MisplacedValues.knowsInheritance(image)) {
       return;
     }
-    foundAtNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
-    for (OrderedPolicy ordered : image.all(OrderedPolicy.TABLE)) {
-      StreamInfo stream = ordered.amended() ? StreamInfo.withId(image, ordered.streamId()) : null;
-      if (stream != null) {
+    restUntilNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
+
+    for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
+      OrderedPolicy ordered = OrderedPolicy.inForce(image, stream);
+      if (ordered != null && (ordered.amended() || isInherited(image, stream))) {
         consider(image, stream, ordered.policy().version());
       }
     }
+  }
+
+  private static boolean isInherited(Rows rows, StreamInfo stream) {
+    MisplacedValues row = rows.get(MisplacedValues.TABLE, stream.id());
+    return row != null && row.inherited();
   }
 
   private void consider(Image image, StreamInfo stream, int version) {
@@ -69,15 +98,15 @@ public final class MisplacedCheck {
     boolean standing = copy != null && copy.writtenOff() == null;
     if (known && standing) {
       String message =
-          "Erasures wait at key-destroyed, because an amendment gave someone values that were already sealed as another's. Readers no longer get them once either is erased. Finish any migration under way, and run `shredlog migrate run %s` with the amended policy."
+          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them. Finish any migration under way, and run `shredlog migrate run %s` with its present policy."
               .formatted(stream.name());
       node.alarms()
           .raise(
               Alarm.of("erasure-held-by-amendment", message).onStream(stream.name()),
               TICK.multipliedBy(5));
     }
-    Long foundAt = foundAtNanos.get(stream.id());
-    boolean due = foundAt == null || now() - foundAt > SEARCH_AGAIN_AFTER.toNanos();
+    long began = now();
+    boolean due = began - restUntilNanos.getOrDefault(stream.id(), began) >= 0;
     if (!known || (standing && due)) {
       Migration migration = Migration.find(image, stream.id());
       int discardBefore = migration == null ? 0 : migration.orders().discardBefore();
@@ -86,11 +115,24 @@ public final class MisplacedCheck {
           () ->
               search(
                       stream,
-                      new MisplacedSearch.Query(stream.group(0), version, discardBefore, 0),
+                      new MisplacedSearch.Query(
+                          stream.group(0),
+                          version,
+                          discardBefore,
+                          isInherited(image, stream),
+                          0,
+                          Long.MAX_VALUE),
                       0)
                   .thenCompose(
                       found -> node.metadata().update(tx -> record(tx, stream, version, found)))
-                  .thenRunAsync(() -> foundAtNanos.put(stream.id(), now()), loop));
+                  .thenRunAsync(
+                      () ->
+                          restUntilNanos.put(
+                              stream.id(),
+                              now()
+                                  + Math.max(
+                                      SEARCH_AGAIN_AFTER.toNanos(), REST_FACTOR * (now() - began))),
+                      loop));
     }
   }
 
@@ -107,22 +149,23 @@ public final class MisplacedCheck {
               }
               return search(
                   stream,
-                  new MisplacedSearch.Query(
-                      stream.group(following),
-                      query.policyVersion(),
-                      query.discardBefore(),
-                      answer.done() ? 0 : answer.next()),
+                  answer.done()
+                      ? query.at(stream.group(following), 0, Long.MAX_VALUE)
+                      : query.at(query.group(), answer.next(), answer.endOffset()),
                   following);
             },
             loop);
   }
 
   private static void record(Transaction tx, StreamInfo stream, int version, boolean found) {
-    OrderedPolicy ordered = OrderedPolicy.find(tx, stream.id());
-    if (ordered == null || ordered.policy().version() != version) {
+    if (StreamInfo.withId(tx, stream.id()) == null
+        || OrderedPolicy.versionOf(tx, stream) != version) {
       return;
     }
-    tx.put(MisplacedValues.TABLE, stream.id(), new MisplacedValues(version));
+    tx.put(
+        MisplacedValues.TABLE,
+        stream.id(),
+        new MisplacedValues(version, found && isInherited(tx, stream)));
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());
     } else if (MisplacedValues.copyOf(tx, stream.id()) == null) {

@@ -111,6 +111,7 @@ final class Steps {
     }
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());
+    tx.delete(MisplacedValues.TABLE, stream.id());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
     save(Migration.begin(stream.id(), migrating.newestGeneration()), "began the readers step");
   }
@@ -369,9 +370,9 @@ final class Steps {
     boolean first = ordered != null && policy.text().equals(ordered.beganWith());
     if (policy.text().equals(stream.policy())) {
       Migration last = Migration.find(tx, stream.id());
-      return ordered == null
-          || !ordered.amended()
-          || (last != null && last.stage() != Stage.RETIRED);
+      boolean stale =
+          (ordered != null && ordered.amended()) || MisplacedValues.copyOf(tx, stream.id()) != null;
+      return !stale || (last != null && last.stage() != Stage.RETIRED);
     }
     if (first && stream.migrating()) {
       return true;

@@ -8,13 +8,15 @@ import io.shredlog.cluster.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Values that were sealed before an amendment gave them to someone else. Readers don't get them
- * once that person is erased, but no key goes with them, so they are listed as a copy: from the
+ * Values that were sealed before an amendment gave them to someone else, or that an earlier release
+ * sealed wrongly. No key goes with their owner's erasure, so they are listed as a copy: from the
  * amendment until a search finds none, or until the next migration.
  *
  * @param searchedVersion the policy version for which the stream has been searched
+ * @param inherited whether a release before 0.3.0 may have sealed some of its events, and they have
+ *     not been found sound
  */
-public record MisplacedValues(int searchedVersion) {
+public record MisplacedValues(int searchedVersion, boolean inherited) {
   /** By stream id. */
   public static final Table<MisplacedValues> TABLE =
       new Table<>("misplaced-values", MisplacedValues.class);
@@ -23,6 +25,30 @@ public record MisplacedValues(int searchedVersion) {
   public static final String KIND = "amended";
 
   private static final String ID_PREFIX = KIND + "-";
+
+  /** No stream has this id. */
+  private static final String INHERITANCE_NOTED = "inheritance-noted";
+
+  /** Whether {@link #noteInheritance} has been done. */
+  public static boolean knowsInheritance(Rows rows) {
+    return rows.get(TABLE, INHERITANCE_NOTED) != null;
+  }
+
+  /**
+   * Marks the streams that have a policy when the cluster switches to 0.3.0. Nothing says which
+   * release sealed an event.
+   */
+  public static void noteInheritance(Transaction tx) {
+    if (knowsInheritance(tx)) {
+      return;
+    }
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
+        tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
+      }
+    }
+    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false));
+  }
 
   /** The stream's copy, if it is listed. */
   public static @Nullable PlaintextCopy copyOf(Rows rows, String streamId) {
@@ -33,7 +59,7 @@ public record MisplacedValues(int searchedVersion) {
   public static void list(Transaction tx, StreamInfo stream) {
     String id = ID_PREFIX + stream.id();
     String description =
-        "events of %s that were sealed before an amendment, until it is migrated again"
+        "events of %s with values under the wrong key or in the clear, until it is migrated again"
             .formatted(stream.name());
     tx.put(
         PlaintextCopy.TABLE,

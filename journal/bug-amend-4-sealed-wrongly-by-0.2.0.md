@@ -1,0 +1,15 @@
+# amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`
+
+**Found by** the tester of the fixes to amendments (a model).
+
+**How it showed.** Events that 0.2.0's sealer had misread kept their addresses. No copy was listed, and `migrate run` with the same policy had nothing to do. amend-5 is the same for an assignment that a second migration had ignored.
+
+**Cause.** Only amended streams were searched, and not for clear parts of a value.
+
+**Fix.** Every stream that has a policy at the switch is searched whole, once. The search opens each event as if everyone were erased, and asks the policy whether anything personal is left. What it finds is listed as a copy, and the same policy then starts a migration.
+
+**Test.** `AmendmentTest.whatAnEarlierReleaseLeftInTheClearHoldsErasuresUntilTheSamePolicyMigratesIt`.
+
+**Cost.** One background read and decryption of every sealed stream after the upgrade.
+
+**Still open.** Erasures don't wait for that search, which would have stopped them for hours on a large cluster. Readers get such values until the stream is migrated. A backup of an earlier release that is restored on this one is not searched.
