@@ -1,5 +1,9 @@
 package io.shredlog.formats;
 
+import com.squareup.wire.schema.Location;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.ArrayList;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -25,6 +29,12 @@ import java.util.stream.Stream;
  * and extensions are left out, so they read as unknown fields.
  */
 final class ProtoDescriptions {
+  /**
+   * Starts the name of a nested type that the text doesn't declare as a message: a map's entry, or
+   * a group. Serializers differ on whether those count in a message's index.
+   */
+  static final String IMPLIED = "_entry_";
+
   private final boolean proto3;
 
   private ProtoDescriptions(boolean proto3) {
@@ -67,12 +77,11 @@ final class ProtoDescriptions {
     return described.build();
   }
 
-  /** A map's entry comes after the declared messages, so that it moves no message's index. */
   private DescriptorProto message(MessageElement element) {
     var message =
         DescriptorProto.newBuilder()
             .setName(element.getName())
-            .addAllNestedType(messages(element.getNestedTypes()))
+            .addAllNestedType(nestedTypes(element))
             .addAllEnumType(enums(element.getNestedTypes()));
     if (element.getOptions().stream()
         .anyMatch(
@@ -81,12 +90,12 @@ final class ProtoDescriptions {
     }
     for (OneOfElement oneOf : element.getOneOfs()) {
       for (FieldElement field : oneOf.getFields()) {
-        message.addField(field(field, message).setOneofIndex(message.getOneofDeclCount()));
+        message.addField(field(field).setOneofIndex(message.getOneofDeclCount()));
       }
       message.addOneofDeclBuilder().setName(oneOf.getName());
     }
     for (FieldElement field : element.getFields()) {
-      FieldDescriptorProto.Builder described = field(field, message);
+      FieldDescriptorProto.Builder described = field(field);
       if (proto3 && field.getLabel() == Field.Label.OPTIONAL) {
         described.setProto3Optional(true).setOneofIndex(message.getOneofDeclCount());
         message.addOneofDeclBuilder().setName("_optional_" + field.getName());
@@ -96,18 +105,35 @@ final class ProtoDescriptions {
     return message.build();
   }
 
-  private static FieldDescriptorProto.Builder field(
-      FieldElement field, DescriptorProto.Builder in) {
+  /** In the order of the text, as protoc has them. */
+  private List<DescriptorProto> nestedTypes(MessageElement element) {
+    var nested = new ArrayList<Map.Entry<Location, DescriptorProto>>();
+    only(MessageElement.class, element.getNestedTypes())
+        .forEach(type -> nested.add(Map.entry(type.getLocation(), message(type))));
+    element.getFields().stream()
+        .filter(field -> ProtoType.get(field.getType()).isMap())
+        .forEach(map -> nested.add(Map.entry(map.getLocation(), entry(map))));
+    Stream.concat(element.getGroups().stream(), element.getOneOfs().stream().flatMap(oneOf -> oneOf.getGroups().stream()))
+        .forEach(group -> nested.add(Map.entry(group.getLocation(), DescriptorProto.newBuilder().setName(IMPLIED + group.getName()).build())));
+    nested.sort(Map.Entry.comparingByKey(Comparator.comparingInt(Location::getLine).thenComparingInt(Location::getColumn)));
+    return nested.stream().map(Map.Entry::getValue).toList();
+  }
+
+  private static DescriptorProto entry(FieldElement map) {
+    ProtoType type = ProtoType.get(map.getType());
+    var entry =
+        DescriptorProto.newBuilder()
+            .setName(IMPLIED + map.getName())
+            .addField(field("key", 1, Objects.requireNonNull(type.getKeyType())))
+            .addField(field("value", 2, Objects.requireNonNull(type.getValueType())));
+    entry.getOptionsBuilder().setMapEntry(true);
+    return entry.build();
+  }
+
+  private static FieldDescriptorProto.Builder field(FieldElement field) {
     ProtoType type = ProtoType.get(field.getType());
     if (type.isMap()) {
-      String entry = "_entry_" + field.getName();
-      in.addNestedTypeBuilder()
-          .setName(entry)
-          .addField(field("key", 1, Objects.requireNonNull(type.getKeyType())))
-          .addField(field("value", 2, Objects.requireNonNull(type.getValueType())))
-          .getOptionsBuilder()
-          .setMapEntry(true);
-      return field(field.getName(), field.getTag(), ProtoType.get(entry))
+      return field(field.getName(), field.getTag(), ProtoType.get(IMPLIED + field.getName()))
           .setLabel(Label.LABEL_REPEATED);
     }
     return field(field.getName(), field.getTag(), type)

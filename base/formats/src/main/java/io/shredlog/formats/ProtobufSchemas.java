@@ -1,5 +1,6 @@
 package io.shredlog.formats;
 
+import java.util.ArrayList;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -32,13 +33,16 @@ final class ProtobufSchemas {
 
   /** No event is a map's entry, so one is listed only to keep the index of a message after it. */
   private List<Schema.Message> tree(List<Descriptor> declared) {
-    return declared.reversed().stream()
-        .dropWhile(message -> message.getOptions().getMapEntry())
-        .toList()
-        .reversed()
-        .stream()
-        .map(message -> new Schema.Message(message(message), tree(message.getNestedTypes())))
-        .toList();
+    var listed = new ArrayList<Schema.Message>();
+    int implied = 0;
+    for (Descriptor message : declared.reversed().stream().dropWhile(each -> each.getOptions().getMapEntry()).toList().reversed()) {
+      if (message.getContainingType() != null && message.getName().startsWith(ProtoDescriptions.IMPLIED)) {
+        implied++;
+      } else {
+        listed.add(new Schema.Message(message(message), tree(message.getNestedTypes()), implied));
+      }
+    }
+    return listed;
   }
 
   private Type message(Descriptor descriptor) {

@@ -1,5 +1,6 @@
 package io.shredlog.formats;
 
+import io.shredlog.sealing.EmptiedHeaders;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.AVRO;
@@ -470,5 +471,45 @@ class FramedEventsTest {
       assertThat(stream.plan.named(0))
           .containsExactly(FramedStream.id("0x" + HexFormat.of().formatHex(key)));
     }
+  }
+
+  @Test
+  void anIndexThatSerializersCountDifferentlyNamesNoMessage() {
+    String text = "syntax = \"proto3\"; message E { %s message A {} message B {} %s }";
+    String map = "map<string, string> labels = 1;";
+    FramedStream stream =
+        new FramedStream("{version: 2, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}")
+            .with(1, PROTOBUF, text.formatted(map, ""))
+            .with(2, PROTOBUF, text.formatted("", map));
+
+    assertThat(stream.flaw(event(hex(1, "040002")))).isEqualTo(Reason.MALFORMED_BINARY);
+    List<Event> sure = FramedStream.numbered(List.of(event(hex(1, "040000")), event(hex(1, "040004")), event(hex(2, "040002"))));
+    SealPlan plan = stream.scan(sure, Form.PRODUCED);
+    assertThat(List.of(plan.type(0), plan.type(1), plan.type(2))).containsExactly("E.A", "E.B", "E.B");
+  }
+
+  @Test
+  void aPersonWhomAVersionHasRenamedIsNotAnothersDrift() {
+    FramedStream stream =
+        new FramedStream(POLICY)
+            .with(1, PROTOBUF, PROTO.replace("seller", "vendor"))
+            .with(2, AVRO, ORDER.formatted("").replace("seller", "vendor"))
+            .with(3, PROTOBUF, PROTO.replace("int32 total", "int32 sum"));
+
+    assertThat(stream.flaw(event(hex(1, PROTO_ORDER)))).isEqualTo(Reason.UNDECLARED_FIELD);
+    assertThat(stream.flaw(event(hex(2, AVRO_ORDER)))).isEqualTo(Reason.UNDECLARED_FIELD);
+    assertThat(stream.flaw(event(hex(3, "000a0708011203416461" + "1809")))).isNull();
+  }
+
+  @Test
+  void aCopyOfAnErasedEventIsStoredThoughItHadUndeclaredParts() {
+    String schema =
+        """
+        {"type":"record","name":"O","fields":[{"name":"id","type":"string"},{"name":"extra","type":"long"}]}""";
+    FramedStream stream = new FramedStream("{version: 2, entities: {o: {people: [{id: $.id}]}}}").with(1, AVRO, schema);
+    Event sealed = stream.seal(event(hex(1, "02310a")).withHeader("traceparent", "x"));
+    EventBatch served = EmptiedHeaders.copy(EventBatch.of(List.of(stream.erase("1").open(sealed))), new EventBatch());
+
+    assertThat(stream.flaw(served.event(0))).isNull();
   }
 }

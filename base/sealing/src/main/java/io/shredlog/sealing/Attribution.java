@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -173,6 +175,7 @@ final class Attribution {
   private void assignOwners(PersonalSpans holes) {
     int people = cast.people.size();
     boolean undeclared = false;
+    Boolean lacksRole = null;
     for (int hole = 0; hole < found.size(); hole++) {
       if (found.isLength(hole)) {
         holes.addCopy(found, hole, PersonalSpans.NOBODY);
@@ -186,6 +189,14 @@ final class Attribution {
       }
       boolean stranger =
           part <= FoundHoles.EXPANDED_ID && cast.person(FoundHoles.EXPANDED_ID - part) < 0;
+      if (part == FoundHoles.UNDECLARED && people != 1 && isBlank(hole)) {
+        // As in a copy of an erased person's event.
+        continue;
+      }
+      if (part == FoundHoles.UNDECLARED && found.kind(hole) == Kind.BINARY && !walk.isEmpty(hole)) {
+        lacksRole = lacksRole != null ? lacksRole : schemaLacksRole();
+        stranger = lacksRole;
+      }
       mayHideSomeone |= stranger;
       undeclared |= part < 0 && part != FoundHoles.COPIED_MARK;
       if (part == FoundHoles.COPIED_MARK) {
@@ -207,6 +218,21 @@ final class Attribution {
       }
     }
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
+  }
+
+  /** Whether a hole is what an open reader gets for an erased header, or Avro or Protobuf value. */
+  private boolean isBlank(int hole) {
+    return (found.kind(hole) == Kind.HEADER_VALUE || found.isBinaryPart(hole)) && walk.isEmpty(hole);
+  }
+
+  /**
+   * Whether the value's schema has no place for one of the entity's people. A version may have
+   * renamed them, so a field that is undeclared need not be that of the person who is left.
+   */
+  private boolean schemaLacksRole() {
+    BinaryTape tape = classifier.value.binaryTape();
+    return walk.entity.roles().stream()
+        .anyMatch(role -> role.ids().stream().allMatch(id -> id.area() == FieldPath.Area.JSON && !tape.declares(id.steps())));
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */

@@ -110,9 +110,18 @@ final class Additions {
     byte[] deflated = StoredSchema.deflate(schema.schema());
     StoredSchema untitled = row(name, schema, deflated, references, null);
     StoredSchema there = find(name);
-    return there != null && there.isCopyOf(untitled)
-        ? there
-        : row(name, schema, deflated, references, compile(untitled).name());
+    if (there != null && there.isCopyOf(untitled)) {
+      return there;
+    }
+    Schema compiled = compile(untitled);
+    // A registry gives only the text. Its events of such a message count as damaged.
+    String ambiguous = schema.subject() == null && there == null ? compiled.ambiguousMessage().orElse(null) : null;
+    if (ambiguous != null) {
+      throw Refusal.invalid(
+          "A map or group comes before %s, and serializers differ on whether that counts in its index. Give the file's descriptor in Base64, as the producers' code has it."
+              .formatted(ambiguous));
+    }
+    return row(name, schema, deflated, references, compiled.name());
   }
 
   private StoredSchema row(

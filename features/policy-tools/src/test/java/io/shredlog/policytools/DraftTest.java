@@ -1,5 +1,6 @@
 package io.shredlog.policytools;
 
+import java.util.Map;
 import static io.shredlog.policytools.Tools.check;
 import static io.shredlog.policytools.Tools.event;
 import static io.shredlog.policytools.Tools.many;
@@ -454,5 +455,20 @@ class DraftTest {
       all.merge(surveyor.survey());
       assertThat(all.size()).isLessThan(60_000);
     }
+  }
+
+  @Test
+  void anIdOrATimeThatStaysWithAPersonIsDoubted() {
+    String order = "{'type':'order','customer_id':%d,'email':'u%d@example.com',%s}";
+    Map<String, IntFunction<String>> fields =
+        Map.of(
+            "born_at", n -> "\"19" + (50 + n % 40) + "-03-10T00:00:00Z\"",
+            "account_id", n -> "\"DE8937040044053200" + n + "\"",
+            "religion_id", n -> "" + n % 5);
+    fields.forEach(
+        (name, value) ->
+            assertUnsure(
+                many(600, i -> event(null, order, i % 100, i % 100, '"' + name + "\":" + value.apply(i % 100))),
+                "$." + name));
   }
 }

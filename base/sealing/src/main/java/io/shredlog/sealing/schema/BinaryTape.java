@@ -1,5 +1,7 @@
 package io.shredlog.sealing.schema;
 
+import io.shredlog.sealing.policy.FieldPath;
+import java.util.List;
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;
@@ -284,6 +286,11 @@ public final class BinaryTape implements Tape {
 
   Field field(int value) {
     return fields[fieldId(value)];
+  }
+
+  /** Whether the document's type has a place for that path, set or not. */
+  public boolean declares(List<FieldPath.Step> path) {
+    return field(0).declares(path);
   }
 
   /** A number for the value's place in its schema. */

@@ -99,6 +99,22 @@ final class Field {
         absence == Absence.NULL || (absence == Absence.EMPTY && wireType == Wire.DELIMITED);
   }
 
+  /** Whether a value here has a place for that path. */
+  boolean declares(List<FieldPath.Step> path) {
+    if (path.isEmpty() || path.getFirst().inside()) {
+      return true;
+    }
+    FieldPath.Step first = path.getFirst();
+    List<FieldPath.Step> rest = path.subList(1, path.size());
+    return switch (kind) {
+      case UNION -> Arrays.stream(children).anyMatch(branch -> branch.declares(path));
+      case RECORD -> Arrays.stream(children).anyMatch(member -> (first.isAny() || member.name.equals(first.name())) && member.declares(rest));
+      case LIST -> children[0].declares(rest);
+      case MAP -> children[1].declares(rest);
+      default -> false;
+    };
+  }
+
   /** All that bears on how an event is read, to compare with another's. */
   List<?> outline() {
     return List.of(

@@ -23,7 +23,7 @@ public final class Payload {
     /** Avro or Protobuf. */
     BINARY,
     UNKNOWN_SCHEMA,
-    /** It names a Protobuf message that its schema doesn't have. */
+    /** Its indexes name no Protobuf message of its schema, or may name either of two. */
     NO_SUCH_MESSAGE
   }
 
@@ -105,11 +105,12 @@ public final class Payload {
     for (int at = Wire.end(bytes, from, limit), next; at < end; at = next) {
       next = Wire.end(bytes, at, end);
       long index = Wire.unzigzag(Wire.read(bytes, at, next));
-      if (index < 0 || index >= choices.size()) {
+      Schema.Root meant = Schema.at(choices, index);
+      if (meant == null) {
         return -1;
       }
-      root = choices.get((int) index).field().id;
-      choices = choices.get((int) index).nested();
+      root = meant.field().id;
+      choices = meant.nested();
     }
     return end;
   }

@@ -1,5 +1,11 @@
 package io.shredlog.sealing.schema;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.sealing.schema.Field.Site;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
@@ -20,11 +26,30 @@ public final class Schema {
     JSON
   }
 
-  /** A Protobuf message, and those declared inside it, in the order that events count them. */
-  public record Message(Type type, List<Message> nested) {}
+  /** A Protobuf message, and those declared inside it, in the order that events count them.
+   *
+   * @param uncertain how many maps and groups before it a serializer may count as well, or may not
+   */
+  public record Message(Type type, List<Message> nested, int uncertain) {
+    public Message(Type type, List<Message> nested) {
+      this(type, nested, 0);
+    }
+  }
 
   /** A type that a whole value can have, and those that message indexes reach from it. */
-  record Root(Field field, List<Root> nested) {}
+  record Root(Field field, List<Root> nested, int uncertain) {}
+
+  /** The one of these that a message index means, or null if it may mean none or several. */
+  static @Nullable Root at(List<Root> choices, long index) {
+    Root meant = null;
+    for (int place = (int) Math.min(index, choices.size() - 1L); index >= 0 && place >= 0 && index - place <= choices.get(place).uncertain(); place--) {
+      if (meant != null) {
+        return null;
+      }
+      meant = choices.get(place);
+    }
+    return meant;
+  }
 
   final List<Root> roots;
   final int firstRoot;
@@ -71,6 +96,26 @@ public final class Schema {
     return roots.getFirst().field().type.name;
   }
 
+  /**
+   * The name of a nested message that is no field's type, and so is meant for whole events, but
+   * whose index may also mean another.
+   */
+  public Optional<String> ambiguousMessage() {
+    Set<Type> used = Arrays.stream(fields).filter(field -> field.site != Site.ROOT).map(field -> field.type).collect(Collectors.toSet());
+    return ambiguous(roots).filter(type -> !used.contains(type)).map(type -> type.name).findFirst();
+  }
+
+  private static Stream<Type> ambiguous(List<Root> choices) {
+    return IntStream.range(0, choices.size())
+        .boxed()
+        .flatMap(
+            place -> {
+              Root root = choices.get(place);
+              boolean sure = IntStream.rangeClosed(place, place + root.uncertain()).allMatch(index -> at(choices, index) != null);
+              return Stream.concat(sure ? Stream.empty() : Stream.of(root.field().type), ambiguous(root.nested()));
+            });
+  }
+
   /** Whether every event reads the same under both, however their texts were spelt. */
   public boolean readsAs(Schema other) {
     return format == other.format && outline().equals(other.outline());
@@ -90,7 +135,7 @@ public final class Schema {
             message ->
                 new Root(
                     field(Site.ROOT, new Member("", message.type()), made),
-                    roots(message.nested(), made)))
+                    roots(message.nested(), made), message.uncertain()))
         .toList();
   }
 
