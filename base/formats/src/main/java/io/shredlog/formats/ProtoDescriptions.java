@@ -1,9 +1,5 @@
 package io.shredlog.formats;
 
-import com.squareup.wire.schema.Location;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.ArrayList;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -11,6 +7,7 @@ import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
+import com.squareup.wire.schema.Location;
 import com.squareup.wire.schema.ProtoType;
 import com.squareup.wire.schema.internal.parser.EnumElement;
 import com.squareup.wire.schema.internal.parser.FieldElement;
@@ -18,8 +15,11 @@ import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.OneOfElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,9 +113,18 @@ final class ProtoDescriptions {
     element.getFields().stream()
         .filter(field -> ProtoType.get(field.getType()).isMap())
         .forEach(map -> nested.add(Map.entry(map.getLocation(), entry(map))));
-    Stream.concat(element.getGroups().stream(), element.getOneOfs().stream().flatMap(oneOf -> oneOf.getGroups().stream()))
-        .forEach(group -> nested.add(Map.entry(group.getLocation(), DescriptorProto.newBuilder().setName(IMPLIED + group.getName()).build())));
-    nested.sort(Map.Entry.comparingByKey(Comparator.comparingInt(Location::getLine).thenComparingInt(Location::getColumn)));
+    Stream.concat(
+            element.getGroups().stream(),
+            element.getOneOfs().stream().flatMap(oneOf -> oneOf.getGroups().stream()))
+        .forEach(
+            group ->
+                nested.add(
+                    Map.entry(
+                        group.getLocation(),
+                        DescriptorProto.newBuilder().setName(IMPLIED + group.getName()).build())));
+    nested.sort(
+        Map.Entry.comparingByKey(
+            Comparator.comparingInt(Location::getLine).thenComparingInt(Location::getColumn)));
     return nested.stream().map(Map.Entry::getValue).toList();
   }
 

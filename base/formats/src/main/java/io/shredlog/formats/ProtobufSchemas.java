@@ -1,6 +1,5 @@
 package io.shredlog.formats;
 
-import java.util.ArrayList;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -11,6 +10,7 @@ import io.shredlog.sealing.schema.Type;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
 import io.shredlog.sealing.schema.Type.Meaning;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +35,13 @@ final class ProtobufSchemas {
   private List<Schema.Message> tree(List<Descriptor> declared) {
     var listed = new ArrayList<Schema.Message>();
     int implied = 0;
-    for (Descriptor message : declared.reversed().stream().dropWhile(each -> each.getOptions().getMapEntry()).toList().reversed()) {
-      if (message.getContainingType() != null && message.getName().startsWith(ProtoDescriptions.IMPLIED)) {
+    for (Descriptor message :
+        declared.reversed().stream()
+            .dropWhile(each -> each.getOptions().getMapEntry())
+            .toList()
+            .reversed()) {
+      if (message.getContainingType() != null
+          && message.getName().startsWith(ProtoDescriptions.IMPLIED)) {
         implied++;
       } else {
         listed.add(new Schema.Message(message(message), tree(message.getNestedTypes()), implied));

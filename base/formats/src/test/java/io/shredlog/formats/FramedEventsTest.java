@@ -1,6 +1,5 @@
 package io.shredlog.formats;
 
-import io.shredlog.sealing.EmptiedHeaders;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.AVRO;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.Form;
@@ -478,14 +478,18 @@ class FramedEventsTest {
     String text = "syntax = \"proto3\"; message E { %s message A {} message B {} %s }";
     String map = "map<string, string> labels = 1;";
     FramedStream stream =
-        new FramedStream("{version: 2, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}")
+        new FramedStream(
+                "{version: 2, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}")
             .with(1, PROTOBUF, text.formatted(map, ""))
             .with(2, PROTOBUF, text.formatted("", map));
 
     assertThat(stream.flaw(event(hex(1, "040002")))).isEqualTo(Reason.MALFORMED_BINARY);
-    List<Event> sure = FramedStream.numbered(List.of(event(hex(1, "040000")), event(hex(1, "040004")), event(hex(2, "040002"))));
+    List<Event> sure =
+        FramedStream.numbered(
+            List.of(event(hex(1, "040000")), event(hex(1, "040004")), event(hex(2, "040002"))));
     SealPlan plan = stream.scan(sure, Form.PRODUCED);
-    assertThat(List.of(plan.type(0), plan.type(1), plan.type(2))).containsExactly("E.A", "E.B", "E.B");
+    assertThat(List.of(plan.type(0), plan.type(1), plan.type(2)))
+        .containsExactly("E.A", "E.B", "E.B");
   }
 
   @Test
@@ -506,9 +510,13 @@ class FramedEventsTest {
     String schema =
         """
         {"type":"record","name":"O","fields":[{"name":"id","type":"string"},{"name":"extra","type":"long"}]}""";
-    FramedStream stream = new FramedStream("{version: 2, entities: {o: {people: [{id: $.id}]}}}").with(1, AVRO, schema);
+    FramedStream stream =
+        new FramedStream("{version: 2, entities: {o: {people: [{id: $.id}]}}}")
+            .with(1, AVRO, schema);
     Event sealed = stream.seal(event(hex(1, "02310a")).withHeader("traceparent", "x"));
-    EventBatch served = EmptiedHeaders.copy(EventBatch.of(List.of(stream.erase("1").open(sealed))), new EventBatch());
+    EventBatch served =
+        EmptiedHeaders.copy(
+            EventBatch.of(List.of(stream.erase("1").open(sealed))), new EventBatch());
 
     assertThat(stream.flaw(served.event(0))).isNull();
   }

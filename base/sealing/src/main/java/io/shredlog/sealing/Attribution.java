@@ -1,12 +1,12 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.policy.FieldPath;
-import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.List;
@@ -222,7 +222,8 @@ final class Attribution {
 
   /** Whether a hole is what an open reader gets for an erased header, or Avro or Protobuf value. */
   private boolean isBlank(int hole) {
-    return (found.kind(hole) == Kind.HEADER_VALUE || found.isBinaryPart(hole)) && walk.isEmpty(hole);
+    return (found.kind(hole) == Kind.HEADER_VALUE || found.isBinaryPart(hole))
+        && walk.isEmpty(hole);
   }
 
   /**
@@ -232,7 +233,11 @@ final class Attribution {
   private boolean schemaLacksRole() {
     BinaryTape tape = classifier.value.binaryTape();
     return walk.entity.roles().stream()
-        .anyMatch(role -> role.ids().stream().allMatch(id -> id.area() == FieldPath.Area.JSON && !tape.declares(id.steps())));
+        .anyMatch(
+            role ->
+                role.ids().stream()
+                    .allMatch(
+                        id -> id.area() == FieldPath.Area.JSON && !tape.declares(id.steps())));
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */

@@ -115,7 +115,8 @@ final class Additions {
     }
     Schema compiled = compile(untitled);
     // A registry gives only the text. Its events of such a message count as damaged.
-    String ambiguous = schema.subject() == null && there == null ? compiled.ambiguousMessage().orElse(null) : null;
+    String ambiguous =
+        schema.subject() == null && there == null ? compiled.ambiguousMessage().orElse(null) : null;
     if (ambiguous != null) {
       throw Refusal.invalid(
           "A map or group comes before %s, and serializers differ on whether that counts in its index. Give the file's descriptor in Base64, as the producers' code has it."

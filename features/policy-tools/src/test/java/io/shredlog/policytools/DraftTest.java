@@ -1,6 +1,5 @@
 package io.shredlog.policytools;
 
-import java.util.Map;
 import static io.shredlog.policytools.Tools.check;
 import static io.shredlog.policytools.Tools.event;
 import static io.shredlog.policytools.Tools.many;
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -468,7 +468,15 @@ class DraftTest {
     fields.forEach(
         (name, value) ->
             assertUnsure(
-                many(600, i -> event(null, order, i % 100, i % 100, '"' + name + "\":" + value.apply(i % 100))),
+                many(
+                    600,
+                    i ->
+                        event(
+                            null,
+                            order,
+                            i % 100,
+                            i % 100,
+                            '"' + name + "\":" + value.apply(i % 100))),
                 "$." + name));
   }
 }

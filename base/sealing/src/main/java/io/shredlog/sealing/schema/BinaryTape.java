@@ -1,17 +1,17 @@
 package io.shredlog.sealing.schema;
 
-import io.shredlog.sealing.policy.FieldPath;
-import java.util.List;
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.json.Tape;
 import io.shredlog.sealing.json.Utf8Names;
+import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Field.Site;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -108,7 +108,11 @@ final class Field {
     List<FieldPath.Step> rest = path.subList(1, path.size());
     return switch (kind) {
       case UNION -> Arrays.stream(children).anyMatch(branch -> branch.declares(path));
-      case RECORD -> Arrays.stream(children).anyMatch(member -> (first.isAny() || member.name.equals(first.name())) && member.declares(rest));
+      case RECORD ->
+          Arrays.stream(children)
+              .anyMatch(
+                  member ->
+                      (first.isAny() || member.name.equals(first.name())) && member.declares(rest));
       case LIST -> children[0].declares(rest);
       case MAP -> children[1].declares(rest);
       default -> false;

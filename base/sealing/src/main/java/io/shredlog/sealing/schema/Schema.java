@@ -1,11 +1,5 @@
 package io.shredlog.sealing.schema;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.sealing.schema.Field.Site;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
@@ -16,6 +10,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A schema in the form that scans run on. Immutable, and thread-safe. */
 public final class Schema {
@@ -26,7 +26,8 @@ public final class Schema {
     JSON
   }
 
-  /** A Protobuf message, and those declared inside it, in the order that events count them.
+  /**
+   * A Protobuf message, and those declared inside it, in the order that events count them.
    *
    * @param uncertain how many maps and groups before it a serializer may count as well, or may not
    */
@@ -42,7 +43,9 @@ public final class Schema {
   /** The one of these that a message index means, or null if it may mean none or several. */
   static @Nullable Root at(List<Root> choices, long index) {
     Root meant = null;
-    for (int place = (int) Math.min(index, choices.size() - 1L); index >= 0 && place >= 0 && index - place <= choices.get(place).uncertain(); place--) {
+    for (int place = (int) Math.min(index, choices.size() - 1L);
+        index >= 0 && place >= 0 && index - place <= choices.get(place).uncertain();
+        place--) {
       if (meant != null) {
         return null;
       }
@@ -101,7 +104,11 @@ public final class Schema {
    * whose index may also mean another.
    */
   public Optional<String> ambiguousMessage() {
-    Set<Type> used = Arrays.stream(fields).filter(field -> field.site != Site.ROOT).map(field -> field.type).collect(Collectors.toSet());
+    Set<Type> used =
+        Arrays.stream(fields)
+            .filter(field -> field.site != Site.ROOT)
+            .map(field -> field.type)
+            .collect(Collectors.toSet());
     return ambiguous(roots).filter(type -> !used.contains(type)).map(type -> type.name).findFirst();
   }
 
@@ -111,8 +118,11 @@ public final class Schema {
         .flatMap(
             place -> {
               Root root = choices.get(place);
-              boolean sure = IntStream.rangeClosed(place, place + root.uncertain()).allMatch(index -> at(choices, index) != null);
-              return Stream.concat(sure ? Stream.empty() : Stream.of(root.field().type), ambiguous(root.nested()));
+              boolean sure =
+                  IntStream.rangeClosed(place, place + root.uncertain())
+                      .allMatch(index -> at(choices, index) != null);
+              return Stream.concat(
+                  sure ? Stream.empty() : Stream.of(root.field().type), ambiguous(root.nested()));
             });
   }
 
@@ -135,7 +145,8 @@ public final class Schema {
             message ->
                 new Root(
                     field(Site.ROOT, new Member("", message.type()), made),
-                    roots(message.nested(), made), message.uncertain()))
+                    roots(message.nested(), made),
+                    message.uncertain()))
         .toList();
   }
 

@@ -11,7 +11,8 @@ enum Doubt {
       "These have some of the same numbers, and erasing one would erase the other. If they are separate series, give one a `kind`"),
   CROWD(
       "An id seems to stand for many people. Read it at the partition and offset given, and list it in `not_ids`"),
-  STAYS_WITH_A_PERSON("This is listed as clear, but each person keeps their own value of it, as they would a date of birth or an account's number"),
+  STAYS_WITH_A_PERSON(
+      "This is listed as clear, but each person keeps their own value of it, as they would a date of birth or an account's number"),
   FRAMED_KEY(
       "Some of these read as a schema's. If they are, list `schema` under `type` and give no `as`, and otherwise give one"),
   UNREADABLE("We can't see inside this, so it may hold anyone's data"),

@@ -79,7 +79,9 @@ final class OwnerFinder {
     return near.isEmpty() ? withNobody(field) : amongSeveral(field, near);
   }
 
-  /** What looks like someone's id may be the account number or login name of the person beside it. */
+  /**
+   * What looks like someone's id may be the account number or login name of the person beside it.
+   */
   private Verdict asId(Person owner, Field id, List<Person> near) {
     boolean anothers =
         near.stream()
@@ -87,15 +89,19 @@ final class OwnerFinder {
             .map(other -> tie(other, id))
             .anyMatch(tie -> tie.isOneToOne() && !tie.isCopy());
     boolean bare =
-        events.dataFields().stream().noneMatch(field -> !owner.ids.contains(field) && owner.claimTo(field) > 0);
+        events.dataFields().stream()
+            .noneMatch(field -> !owner.ids.contains(field) && owner.claimTo(field) > 0);
     return anothers && bare ? Verdict.CLEAR.doubted(Doubt.STAYS_WITH_A_PERSON) : Verdict.CLEAR;
   }
 
   /** The last word of {@code hiv_status} says little, so its values decide if they can. */
   private Verdict asCode(Field field, List<Person> near) {
     List<Person> steady = near.stream().filter(person -> tie(person, field).isSteady()).toList();
-    boolean idOrTime = Vocabulary.ID.contains(field.lastWord()) || Vocabulary.TIMES.contains(field.lastWord());
-    if (idOrTime && !Signs.isOwnId(field) && steady.stream().anyMatch(person -> !tie(person, field).isCopy())) {
+    boolean idOrTime =
+        Vocabulary.ID.contains(field.lastWord()) || Vocabulary.TIMES.contains(field.lastWord());
+    if (idOrTime
+        && !Signs.isOwnId(field)
+        && steady.stream().anyMatch(person -> !tie(person, field).isCopy())) {
       return Verdict.CLEAR.doubted(Doubt.STAYS_WITH_A_PERSON);
     }
     if (!Signs.isCodeOfTheUnknown(field)) {
