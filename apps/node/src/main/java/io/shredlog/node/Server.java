@@ -42,11 +42,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -232,7 +234,12 @@ public final class Server {
     ClusterMember joined = member;
     NodeInfo node = joined == null ? null : NodeInfo.find(joined.image(), id);
     if (node == null) {
-      node = config.knownNodes().filter(n -> n.id().equals(id)).findAny().orElse(null);
+      List<NodeInfo> keepers = joined == null ? List.of() : joined.keepers();
+      node =
+          Stream.concat(config.knownNodes(), keepers.stream())
+              .filter(n -> n.id().equals(id))
+              .findAny()
+              .orElse(null);
     }
     return node == null ? null : InetSocketAddress.createUnresolved(node.host(), node.peerPort());
   }

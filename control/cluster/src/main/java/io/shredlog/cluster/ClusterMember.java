@@ -92,7 +92,9 @@ public final class ClusterMember {
             () -> witnesses(setup, cache.image()),
             node -> isOutsider(node, setup, cache.image()),
             () -> Founding.isOver(cache.image()) && !Releases.allows(cache.image(), Release.V0_2));
-    this.leaders = new LeaderFinder(env, groups, settings, cache);
+    this.leaders =
+        new LeaderFinder(
+            env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
     this.metadata = new MetadataClient(env, settings, cache, leaders);
     introduce(settings.founders());
     this.health =
@@ -155,6 +157,11 @@ public final class ClusterMember {
   /** This node's copy of the metadata, which is empty until it first hears from the controller. */
   public Image image() {
     return metadata.image();
+  }
+
+  /** The keepers that this node knows of, though they may be another cluster's. */
+  public List<NodeInfo> keepers() {
+    return leaders.keepers().all();
   }
 
   /** Completes once the cluster knows this node by its disk. Waits as long as that takes. */
@@ -233,6 +240,11 @@ public final class ClusterMember {
     ClusterSettings settings = setup.settings();
     var hosting = new ReplicaKeeper(env, groups, metadata, leaders);
     health.countLackingBy(hosting::lacking);
+    if (setup.self().has(Role.KEEPER)) {
+      leaders.keepers().answer(health::own);
+    } else {
+      leaders.keepers().follow(health);
+    }
     hosting.register(
         GroupKind.CONTROLLER,
         (_, _) -> (foundingController != null ? foundingController : openController())::replica);

@@ -3,6 +3,7 @@ package io.shredlog.cluster;
 import io.shredlog.env.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What every node of a cluster is told before it first starts.
@@ -72,6 +73,16 @@ public record ClusterSettings(
   public ClusterSettings borrowing(List<NodeInfo> keepers, int theirKeyShards) {
     List<NodeInfo> own = founders.stream().filter(node -> !node.has(Role.KEEPER)).toList();
     return new ClusterSettings(clusterId, theirKeyShards, groupShards, secure, own, keepers);
+  }
+
+  /** The same cluster, with its first nodes' ids counted from this one. */
+  public ClusterSettings numberedFrom(int firstId) {
+    List<NodeInfo> numbered =
+        IntStream.range(0, founders.size())
+            .mapToObj(n -> founders.get(n).withId(new NodeId(firstId + n)))
+            .toList();
+    return new ClusterSettings(
+        clusterId, keyShards, groupShards, secure, numbered, borrowedKeepers);
   }
 
   /** The first nodes that have a role. */

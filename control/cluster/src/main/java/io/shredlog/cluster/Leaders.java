@@ -31,4 +31,7 @@ public interface Leaders {
    * fall between calls on one node. Never fails, and takes half a second at most.
    */
   CompletableFuture<Map<GroupId, Leader>> locate(List<GroupId> groups);
+
+  /** Where the ledger's leader is looked for. */
+  KeeperDirectory keepers();
 }

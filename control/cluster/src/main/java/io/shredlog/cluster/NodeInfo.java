@@ -48,6 +48,11 @@ public record NodeInfo(
     return roles.contains(role);
   }
 
+  NodeInfo withId(NodeId newId) {
+    return new NodeInfo(
+        newId, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining);
+  }
+
   public NodeInfo withDisk(DiskId newDisk) {
     return new NodeInfo(
         id, name, roles, zone, host, peerPort, kafkaPort, adminPort, newDisk, draining);

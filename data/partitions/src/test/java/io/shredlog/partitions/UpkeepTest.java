@@ -291,4 +291,18 @@ class UpkeepTest {
     log.world.await(metadata.update(tx -> tx.delete(Restoring.TABLE, Restoring.KEY)));
     log.world.runUntil("it expires", () -> !log.onAnyDisk("Secret"));
   }
+
+  @Test
+  void retentionStopsWhereTheSourceOfAnImportBegins() {
+    var log = LogWorld.retaining(0, 1000);
+    var metadata = log.cluster.context(1).metadata();
+    String id = log.replica(1).streamId();
+    log.world.await(
+        metadata.update(tx -> tx.put(SourceStarts.TABLE, id, new SourceStarts(List.of(30L)))));
+    log.append(MANY);
+
+    log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(log.replica(log.leader()).state().startOffset()).isBetween(1L, 30L);
+  }
 }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -87,6 +88,7 @@ final class Copier implements ImportTask {
     } catch (OffsetOutOfRangeException e) {
       source.requireUnchanged(row);
       var lost = e.offsetOutOfRangePartitions().entrySet().iterator().next();
+      requireStillNeeded(now.get(lost.getKey().partition()), lost.getValue());
       if (!(e instanceof LogTruncationException)) {
         source.requireLacking(lost.getKey().partition(), lost.getValue());
       }
@@ -95,6 +97,14 @@ final class Copier implements ImportTask {
               .formatted(lost.getKey().partition(), lost.getValue()));
     }
     land(IN_FLIGHT_BYTES);
+  }
+
+  /** A leader that was paused may ask for what its successor has long since copied. */
+  private void requireStillNeeded(@Nullable Partition partition, long offset) {
+    source.await(Objects.requireNonNull(partition).replica().confirmLeadership());
+    if (partition.state().endOffset() > offset) {
+      throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
+    }
   }
 
   private Map<Integer, Long> resumePoints(Map<Integer, Partition> partitions) {

@@ -67,6 +67,7 @@ final class GroupFollower implements ImportTask {
   private final SourceTopic source;
   private final Import row;
   private final CommittedOffsets book;
+  private final MovedGroups moved;
   private final Semaphore demand = new Semaphore(0);
 
   // Guarded by this. The source doesn't list every group, so the wanted ones are asked for by name.
@@ -74,7 +75,8 @@ final class GroupFollower implements ImportTask {
   private CompletableFuture<Pass> nextPass = new CompletableFuture<>();
   private @Nullable Pass failing;
 
-  GroupFollower(SourceTopic source, Import row, CommittedOffsets book) {
+  GroupFollower(SourceTopic source, Import row, CommittedOffsets book, MovedGroups moved) {
+    this.moved = moved;
     this.source = source;
     this.row = row;
     this.book = book;
@@ -133,6 +135,7 @@ final class GroupFollower implements ImportTask {
   }
 
   private Pass follow(Set<String> wanted) {
+    moved.note(source.await(book.movedHere(row.stream())));
     Set<String> groups = new HashSet<>(wanted);
     Set<String> withMembers = new HashSet<>();
     for (GroupListing listed : source.groups()) {
@@ -143,6 +146,7 @@ final class GroupFollower implements ImportTask {
         withMembers.add(listed.groupId());
       }
     }
+    groups.removeIf(moved::has);
     Map<String, String> doubts = new TreeMap<>();
     List<Committed> offsets = groups.isEmpty() ? List.of() : read(groups, doubts);
     source.requireUnchanged(row);

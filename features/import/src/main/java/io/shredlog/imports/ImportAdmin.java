@@ -19,6 +19,7 @@ import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
 import io.shredlog.imports.ImportRoutes.State;
 import io.shredlog.imports.ImportRoutes.Status;
+import io.shredlog.partitions.SourceStarts;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import io.shredlog.sealing.Policy;
@@ -168,6 +169,9 @@ final class ImportAdmin {
     }
     Import following = row.following(stream.id(), address);
     tx.put(Import.TABLE, stream.name(), following);
+    if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
+      tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));
+    }
     String id = following.copyId();
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
       String description = "the source of stream '" + stream.name() + "': " + address;
@@ -264,7 +268,9 @@ final class ImportAdmin {
               }
               tx.put(Import.TABLE, row.stream(), promoted);
               if (promotion.sourceLost()) {
-                LostOffsets.mark(tx, Objects.requireNonNull(row.streamId()));
+                String streamId = Objects.requireNonNull(row.streamId());
+                LostOffsets.mark(tx, streamId);
+                tx.delete(SourceStarts.TABLE, streamId);
               }
             })
         .thenCompose(_ -> metadata.awaitSpread())

@@ -12,6 +12,7 @@ import io.shredlog.kafka.KafkaService;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.SourceStarts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,8 @@ public final class ImportService implements KafkaService.Imports {
   private void forget(Transaction tx, Import row) {
     if (row.equals(tx.get(Import.TABLE, row.stream())) && finished(tx, row)) {
       tx.delete(Import.TABLE, row.stream());
+      tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
+      MovedGroups.forget(tx, row);
       tx.withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));
     }

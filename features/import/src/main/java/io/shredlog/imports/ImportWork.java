@@ -78,10 +78,12 @@ final class ImportWork {
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
     try (var source = new Credentials(node).connect(row.source())) {
 
-      var follower = new GroupFollower(source, row, book);
+      var follower = new GroupFollower(source, row, book, new MovedGroups(node.metadata(), row));
       groups = follower;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));
+      var all = new LedPartitions(partitions, row, 0, 1);
+      tasks.add(new SourceStartWatch(source, all, node.metadata()));
       if (row.finalOffsets() == null && row.stopped() == null) {
         int cores = node.env().threads().cores();
         List<Copier> copiers =
@@ -93,8 +95,7 @@ final class ImportWork {
         lanes(partitions, cores)
             .forEach(led -> tasks.add(new SourceChecker(source, led, node.metadata(), copying)));
       } else if (row.finalOffsets() != null) {
-        var led = new LedPartitions(partitions, row, 0, 1);
-        tasks.add(new LateWriteWatch(source, led, row.finalOffsets(), node.alarms()));
+        tasks.add(new LateWriteWatch(source, all, row.finalOffsets(), node.alarms()));
       }
       tasks.forEach(task -> threads.execute(() -> repeat(() -> step(source, task), task::reset)));
       Thread.sleep(Long.MAX_VALUE);

@@ -72,7 +72,7 @@ final class Positions implements GroupGate.Voucher {
   public CompletableFuture<Boolean> vouches(String group, String stream) {
     Image image = node.metadata().image();
     Import row = Import.of(image, stream);
-    if (row == null) {
+    if (row == null || new MovedGroups(node.metadata(), row).has(group)) {
       return completedFuture(true);
     }
     return book.movedAmong(Set.of(group), stream)

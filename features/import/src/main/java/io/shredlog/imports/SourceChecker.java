@@ -144,7 +144,7 @@ final class SourceChecker implements ImportTask {
           long trimmed = Math.min(earliest.get(index), partition.state().endOffset());
           CheckProgress checked =
               CheckProgress.of(metadata.image(), row, index)
-                  .skippedTo(Math.max(trimmed, partition.state().startOffset()));
+                  .skippedTo(Math.max(trimmed, partition.state().expiredOffset()));
           progress.put(index, checked);
           points.put(index, checked.through());
         });
@@ -174,7 +174,7 @@ final class SourceChecker implements ImportTask {
             () -> source.await(led.partitions().learnOfErasures()));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
-      if (partition.state().startOffset() > offset) {
+      if (partition.state().expiredOffset() > offset) {
         throw Refusal.unavailable("Retention has overtaken the comparison, which will skip ahead.");
       }
       comparison.add(ours.events(), ours::type);

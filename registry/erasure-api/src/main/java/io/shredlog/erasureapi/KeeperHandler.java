@@ -1,10 +1,12 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.KeeperDirectory;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.NodeId;
@@ -69,18 +71,13 @@ public final class KeeperHandler {
 
   public void serve() {
     node.admin().serve(STATUS, (_, _) -> status());
-    node.admin()
-        .serve(
-            RECOVER,
-            (_, _) ->
-                LedgerRecovery.run(node.env(), KeeperService.intended(node.metadata().image())));
+    node.admin().serve(RECOVER, (_, _) -> LedgerRecovery.run(node.env(), node.leaders().keepers()));
     node.admin().serve(Adoption.ADOPT, (_, _) -> Adoption.run(node, ledger));
     node.admin().serve(WRITE_OFF, this::writeOff);
     node.admin()
         .serve(
             REPLACE,
-            (_, request) ->
-                node.metadata().update(tx -> replace(tx, request)).thenApply(_ -> Nothing.NOTHING));
+            (_, request) -> node.metadata().latest().thenCompose(image -> replace(image, request)));
   }
 
   private CompletableFuture<Status> status() {
@@ -102,25 +99,55 @@ public final class KeeperHandler {
             });
   }
 
-  private static void replace(Transaction tx, Replace request) {
-    Placement placement = Placement.find(tx, KeeperService.LEDGER);
+  private CompletableFuture<Nothing> replace(Rows rows, Replace request) {
+    KeeperDirectory keepers = node.leaders().keepers();
+    boolean settled = ledgerIn(rows).leaving().isEmpty();
+    return keepers
+        .ask(keeper(rows, request.with()).id())
+        .handle((_, error) -> error == null)
+        .thenCompose(
+            answers ->
+                (settled
+                        ? CompletableFuture.completedFuture(ledgerIn(rows).hosts())
+                        : LedgerRecovery.voters(node.env(), keepers))
+                    .thenCompose(
+                        voters ->
+                            node.metadata().update(tx -> replace(tx, request, answers, voters))))
+        .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  private static Placement ledgerIn(Rows rows) {
+    Placement placement = Placement.find(rows, KeeperService.LEDGER);
     if (placement == null) {
       throw Refusal.conflict("The keepers belong to another cluster. See `shredlog keeper adopt`.");
     }
+    return placement;
+  }
+
+  private static void replace(
+      Transaction tx, Replace request, boolean spareAnswers, List<NodeId> voters) {
+    Placement placement = ledgerIn(tx);
     NodeId old = keeper(tx, request.keeper()).id();
     NodeInfo fresh = keeper(tx, request.with());
     if (!placement.replicas().contains(old) && placement.replicas().contains(fresh.id())) {
       return;
     }
-    if (!placement.replicas().contains(old) || placement.hosts().contains(fresh.id())) {
+    if (!placement.replicas().contains(old) || placement.replicas().contains(fresh.id())) {
       throw Refusal.conflict(
           "Name a present keeper, and then a spare one. See `shredlog keeper status`.");
     }
-    if (!placement.leaving().isEmpty()) {
-      throw Refusal.conflict("Another keeper is being replaced. Wait for that to finish.");
+    // One that never became a voter holds the last replacement up, so it must be free to go.
+    if (!placement.leaving().isEmpty()
+        && !placement.leaving().contains(fresh.id())
+        && voters.contains(old)) {
+      throw Refusal.conflict(
+          "Another keeper is being replaced. Wait for that to finish, or replace its successor with it to go back.");
     }
     if (fresh.disk() == null) {
       throw Refusal.conflict(fresh.name() + " has never run. Start it first.");
+    }
+    if (!spareAnswers) {
+      throw Refusal.conflict(fresh.name() + " does not answer. Start it first.");
     }
     List<NodeId> next =
         placement.replicas().stream().map(id -> id.equals(old) ? fresh.id() : id).toList();
@@ -133,8 +160,8 @@ public final class KeeperHandler {
     tx.put(Placement.TABLE, KeeperService.LEDGER.name(), placement.movedTo(next));
   }
 
-  private static NodeInfo keeper(Transaction tx, String name) {
-    return NodeInfo.withRole(tx, Role.KEEPER).stream()
+  private static NodeInfo keeper(Rows rows, String name) {
+    return NodeInfo.withRole(rows, Role.KEEPER).stream()
         .filter(keeper -> keeper.name().equals(name))
         .findAny()
         .orElseThrow(

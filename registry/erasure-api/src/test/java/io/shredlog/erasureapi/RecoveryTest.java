@@ -5,6 +5,7 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Placement;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.keeper.ErasureState;
@@ -108,5 +109,72 @@ class RecoveryTest {
 
   private LedgerRecovery.Recovered recover() {
     return registry.call(KeeperHandler.RECOVER, Nothing.NOTHING);
+  }
+
+  @Test
+  void bothLostKeepersAreReplacedAfterARecovery() {
+    registry.enrol("ada");
+    registry.addSpare(5, "e");
+    registry.addSpare(6, "f");
+    List.of(101, 102).forEach(id -> registry.cluster.machine(id).kill());
+    registry.world.runFor(Duration.ofSeconds(10));
+    recover();
+
+    replace("keeper-1", "keeper-5");
+    registry.world.runFor(Duration.ofSeconds(20));
+    registry.call(KeeperHandler.WRITE_OFF, new KeeperHandler.WriteOff("burnt"));
+    replace("keeper-2", "keeper-6");
+
+    awaitReplaced();
+    assertThat(registry.living()).containsExactly("ada");
+  }
+
+  @Test
+  void aSpareThatIsDownIsRefused() {
+    registry.addSpare(5, "e");
+    registry.cluster.machine(105).kill();
+
+    assertThatThrownBy(() -> replace("keeper-1", "keeper-5"))
+        .hasMessageContaining("keeper-5 does not answer");
+  }
+
+  @Test
+  void aReplacementWhoseSpareDiesCanBeReversed() {
+    replaceBySpareThatDies();
+
+    replace("keeper-5", "keeper-1");
+
+    awaitReplaced();
+  }
+
+  @Test
+  void aKeeperThatIsStillAVoterCountsInARecovery() {
+    registry.enrol("ada");
+    replaceBySpareThatDies();
+    List.of(102, 103).forEach(id -> registry.cluster.machine(id).kill());
+    registry.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(recover().lost()).containsExactly("keeper-2", "keeper-3");
+    assertThat(registry.living()).containsExactly("ada");
+  }
+
+  private void replaceBySpareThatDies() {
+    registry.addSpare(5, "e");
+    registry.world.runFor(Duration.ofSeconds(3));
+    replace("keeper-1", "keeper-5");
+    registry.cluster.machine(105).kill();
+    registry.world.runFor(Duration.ofSeconds(10));
+  }
+
+  private void replace(String keeper, String with) {
+    registry.call(KeeperHandler.REPLACE, new KeeperHandler.Replace(keeper, with));
+  }
+
+  private void awaitReplaced() {
+    RootChangeTest.awaitSettled(registry);
+    var metadata = registry.cluster.context(1).metadata();
+    registry.until(
+        "nobody is leaving",
+        () -> Placement.find(metadata.image(), KeeperService.LEDGER).leaving().isEmpty());
   }
 }

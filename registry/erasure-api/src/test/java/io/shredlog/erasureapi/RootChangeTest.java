@@ -215,17 +215,9 @@ class RootChangeTest {
     assertThat(registry.living()).containsExactly("ben");
   }
 
-  private static void replaceEveryKeeper(SimRegistry registry) {
+  static void replaceEveryKeeper(SimRegistry registry) {
     for (int old = 1; old <= 4; old++) {
-      var spare = SimRegistry.keeper(old + 4, "zone " + old);
-      registry.world.await(
-          registry
-              .cluster
-              .context(1)
-              .metadata()
-              .update(tx -> tx.put(NodeInfo.TABLE, spare.id().toString(), spare)));
-      registry.cluster.add(spare);
-      registry.cluster.awaitJoined();
+      NodeInfo spare = registry.addSpare(old + 4, "zone " + old);
       if (old % 2 == 0) {
         registry.cluster.machine(100 + old).kill();
       }

@@ -210,6 +210,18 @@ final class SimRegistry {
     return show(name).people().getFirst().state();
   }
 
+  NodeInfo addSpare(int number, String zone) {
+    NodeInfo spare = keeper(number, zone);
+    world.await(
+        cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(NodeInfo.TABLE, spare.id().toString(), spare)));
+    cluster.add(spare);
+    cluster.awaitJoined();
+    return spare;
+  }
+
   void emptyDisk(int keeper) {
     discarded.add(cluster.machine(keeper).disk());
     cluster.machine(keeper).replaceDisk(new SimDisk());

@@ -10,7 +10,6 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.keeper.custody.Adoption;
 import io.shredlog.keeper.custody.LedgerRecovery;
 import io.shredlog.keeper.custody.ShareHolder;
 import io.shredlog.keeper.keyring.Address;
@@ -52,7 +51,6 @@ public final class KeeperService {
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();
     machine.serve();
-    Adoption.answer(node);
     LedgerRecovery.serve(node.env(), machine::replica, custodian.vault());
     node.hosting()
         .register(

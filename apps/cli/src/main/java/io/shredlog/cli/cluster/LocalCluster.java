@@ -60,10 +60,18 @@ public final class LocalCluster {
   /** The same, for a cluster that uses the keepers of the one that a profile was made for. */
   public void createBorrowing(int nodes, int port, Path keepersOf) throws IOException {
     ClusterFolder lender = ClusterFolder.of(keepersOf);
+    create(borrowing(nodes, port, lender), lender);
+  }
+
+  static ClusterSettings borrowing(int nodes, int port, ClusterFolder lender) throws IOException {
     ClusterSettings theirs = lender.founding().settings();
-    create(
-        settings(nodes, 0, port, theirs.secure()).borrowing(lender.keepers(), theirs.keyShards()),
-        lender);
+    ClusterSettings ours =
+        settings(nodes, 0, port, theirs.secure()).borrowing(lender.keepers(), theirs.keyShards());
+    // A local cluster's keepers have ids that no first node takes. An inventory's may have any.
+    boolean apart =
+        lender.keepers().stream()
+            .allMatch(keeper -> keeper.id().value() >= ClusterSettings.FIRST_KEEPER);
+    return apart ? ours : ours.numberedFrom(lender.firstBorrowerId());
   }
 
   private void create(ClusterSettings settings, @Nullable ClusterFolder lender) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.node.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,8 +32,21 @@ class ClusterFolderTest {
     assertThatThrownBy(this::found).hasMessageContaining("already holds");
   }
 
+  @Test
+  void aLocalBorrowerTakesNoIdOfAKeeper() throws IOException {
+    ClusterFolder lender = found(ClusterSettings.local("test", 1, 4, 9092, false).numberedFrom(1));
+
+    assertThat(LocalCluster.borrowing(3, 9192, lender).founders())
+        .extracting(NodeInfo::id)
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(lender.keepers().stream().map(NodeInfo::id).toList());
+  }
+
   private ClusterFolder found() throws IOException {
-    ClusterSettings settings = ClusterSettings.local("test", 3, 4, 9092, false);
+    return found(ClusterSettings.local("test", 3, 4, 9092, false));
+  }
+
+  private ClusterFolder found(ClusterSettings settings) throws IOException {
     var folder = new ClusterFolder(path);
     folder.found(
         settings,

@@ -73,7 +73,7 @@ final class Upkeep {
         .when(
             store.mend(replica.status().firstIndex(), peers, env.threads().bulk()),
             _ -> {
-              LOG.warn("Mended a damaged file of group {}. Check the disk.", files.id());
+              LOG.warn("Repaired a damaged file of group {}. Check the disk.", files.id());
               mending = false;
               stuck = false;
             },

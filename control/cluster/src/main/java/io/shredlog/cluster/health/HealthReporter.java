@@ -124,7 +124,8 @@ public final class HealthReporter implements Alarms {
             Alarm.of("node-down", name + " is not answering. Start it, or remove it.").about(name));
   }
 
-  private List<Alarm> own() {
+  /** The alarms of this node alone. */
+  public List<Alarm> own() {
     long now = env.clock().nanos();
     raised.values().removeIf(entry -> entry.untilNanos() - now < 0);
     Stream<Alarm> damage =

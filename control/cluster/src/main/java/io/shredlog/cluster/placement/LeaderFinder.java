@@ -3,6 +3,7 @@ package io.shredlog.cluster.placement;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.KeeperDirectory;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
@@ -61,11 +62,18 @@ public final class LeaderFinder implements Leaders {
   private final GroupHost host;
   private final ClusterSettings settings;
   private final ImageCache cache;
+  private final KeeperDirectory keepers;
   private final OpenTries open;
   private final Map<GroupId, Known> known = new ConcurrentHashMap<>();
   private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
 
-  public LeaderFinder(Env env, GroupHost host, ClusterSettings settings, ImageCache cache) {
+  public LeaderFinder(
+      Env env,
+      GroupHost host,
+      ClusterSettings settings,
+      ImageCache cache,
+      KeeperDirectory keepers) {
+    this.keepers = keepers;
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.host = host;
@@ -87,6 +95,11 @@ public final class LeaderFinder implements Leaders {
     Sighting own = ownSighting(group);
     call.attempt(own != null ? own.leader() : lastToAnswer.get(group));
     return call.result;
+  }
+
+  @Override
+  public KeeperDirectory keepers() {
+    return keepers;
   }
 
   @Override
@@ -197,7 +210,7 @@ public final class LeaderFinder implements Leaders {
       return placement.hosts();
     }
     if (group.equals(GroupKind.LEDGER.group(0))) {
-      return settings.borrowedKeepers().stream().map(NodeInfo::id).toList();
+      return keepers.hosts();
     }
     return group.equals(ControllerCalls.GROUP) ? settings.foundersWith(Role.CONTROLLER) : List.of();
   }

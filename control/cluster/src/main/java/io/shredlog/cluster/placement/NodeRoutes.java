@@ -108,11 +108,11 @@ public final class NodeRoutes {
     }
     long others =
         NodeInfo.withRole(rows, placement.kind().role()).stream()
-            .filter(n -> !n.draining())
+            .filter(n -> !n.draining() && n.disk() != null)
             .count();
     if (others < Math.min(Planner.REPLICAS, placement.replicas().size())) {
       throw Refusal.conflict(
-          "Too few other nodes could take the replicas of %s. First use `shredlog node add`."
+          "Too few other nodes could take the replicas of %s. First use `shredlog node add`, and start the new node."
               .formatted(node.name()));
     }
   }

@@ -142,6 +142,7 @@ public final class Planner {
     count(placement, -1);
     Optional<Placement> better =
         trim(placement)
+            .or(() -> grow(placement))
             .or(() -> evacuate(placement, lost))
             .or(() -> placement.leaving().isEmpty() ? even(placement) : Optional.empty());
     count(better.orElse(placement), 1);
@@ -159,6 +160,25 @@ public final class Planner {
       kept.add(best(kept, candidates).orElseThrow());
     }
     return Optional.of(placement.movedTo(List.copyOf(kept)));
+  }
+
+  /**
+   * A group that was founded on too few nodes. Two replicas would stop with either, so it waits for
+   * three.
+   */
+  private Optional<Placement> grow(Placement placement) {
+    if (placement.replicas().size() >= REPLICAS) {
+      return Optional.empty();
+    }
+    var grown = new ArrayList<>(placement.replicas());
+    while (grown.size() < REPLICAS) {
+      Optional<NodeId> next = best(grown, emptiestBut(grown));
+      if (next.isEmpty()) {
+        return Optional.empty();
+      }
+      grown.add(next.get());
+    }
+    return Optional.of(placement.movedTo(List.copyOf(grown)));
   }
 
   private Optional<Placement> evacuate(Placement placement, Set<NodeId> lost) {

@@ -6,12 +6,13 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupHost;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,18 @@ public final class Vouching {
             VOUCH,
             (_, request) ->
                 Futures.all(
-                        chosen(context.metadata().image().all(NodeInfo.TABLE), request).stream()
+                        chosen(everyNode(context), request).stream()
                             .map(node -> tell(context, node))
                             .toList())
                     .thenApply(results -> results.toArray(Vouched[]::new)));
+  }
+
+  /** Borrowed keepers may have no other cluster left to speak for them. */
+  private static List<NodeInfo> everyNode(NodeContext context) {
+    var nodes = new TreeMap<NodeId, NodeInfo>();
+    context.leaders().keepers().all().forEach(keeper -> nodes.put(keeper.id(), keeper));
+    context.metadata().image().all(NodeInfo.TABLE).forEach(node -> nodes.put(node.id(), node));
+    return List.copyOf(nodes.values());
   }
 
   private static List<NodeInfo> chosen(List<NodeInfo> nodes, Vouch request) {
@@ -67,10 +76,7 @@ public final class Vouching {
         throw Refusal.notFound("There is no node " + name + ". See `shredlog cluster status`.");
       }
     }
-    return nodes.stream()
-        .filter(node -> request.all() || names.contains(node.name()))
-        .sorted(Comparator.comparing(NodeInfo::id))
-        .toList();
+    return nodes.stream().filter(node -> request.all() || names.contains(node.name())).toList();
   }
 
   private static CompletableFuture<Vouched> tell(NodeContext context, NodeInfo node) {

@@ -144,6 +144,19 @@ public final class CommittedOffsets {
             .toList());
   }
 
+  /** All the groups that this node holds, and that have committed on the stream here. */
+  public CompletableFuture<List<String>> movedHere(String stream) {
+    return flattened(
+        IntStream.range(0, node.settings().groupShards())
+            .filter(coordinator::answersFor)
+            .mapToObj(
+                shard ->
+                    coordinator
+                        .readShard(shard, rows -> List.copyOf(moved(decode(rows), stream)))
+                        .exceptionally(_ -> List.of()))
+            .toList());
+  }
+
   private static CompletableFuture<List<String>> flattened(
       List<CompletableFuture<List<String>>> lists) {
     return Futures.all(lists).thenApply(all -> all.stream().flatMap(List::stream).toList());

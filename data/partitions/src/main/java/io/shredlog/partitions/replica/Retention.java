@@ -23,11 +23,14 @@ final class Retention {
     this.undated = undated;
   }
 
+  /** No trim goes past the last entry that is settled, or this offset. */
+  record Reach(long index, long offset) {}
+
   /** The trim that is due, if any. */
   Optional<Control.Trim> due(
       StreamInfo stream,
       Applied applied,
-      long settledIndex,
+      Reach reach,
       List<Span> files,
       PartitionHistory history,
       long epochMillis,
@@ -37,7 +40,7 @@ final class Retention {
     if (stream.retentionMillis() <= 0) {
       return stream.retentionBytes() == 0 && !applied.trimOwed()
           ? Optional.empty()
-          : due(stream, applied, settledIndex, files, history, Expiry.NEVER);
+          : due(stream, applied, reach, files, history, Expiry.NEVER);
     }
     long cutoff = epochMillis - stream.retentionMillis();
     long future = epochMillis + Appender.FURTHEST_AHEAD.toMillis();
@@ -46,7 +49,7 @@ final class Retention {
     return due(
             stream,
             applied,
-            settledIndex,
+            reach,
             files,
             history,
             new Expiry(cutoff, future, aged, Long.MAX_VALUE))
@@ -56,7 +59,7 @@ final class Retention {
                 due(
                     stream,
                     applied,
-                    settledIndex,
+                    reach,
                     files,
                     history,
                     new Expiry(cutoff, future, aged, dated)));
@@ -77,7 +80,7 @@ final class Retention {
   private static Optional<Control.Trim> due(
       StreamInfo stream,
       Applied applied,
-      long settledIndex,
+      Reach reach,
       List<Span> files,
       PartitionHistory history,
       Expiry expiry) {
@@ -88,8 +91,8 @@ final class Retention {
     if (offset < marker && expiry.cutoff != Layout.NONE) {
       long unexpired = history.offsetNear(state.generation(), expiry.cutoff);
       boolean misdated = unexpired == history.offsetNear(state.generation(), expiry.future);
-      long reach = misdated && expiry.aged >= marker ? marker : unexpired;
-      offset = Math.clamp(Math.min(reach, expiry.limit), offset, marker);
+      long expired = misdated && expiry.aged >= marker ? marker : unexpired;
+      offset = Math.clamp(Math.min(expired, Math.min(expiry.limit, reach.offset)), offset, marker);
     }
     long index = applied.keepFrom();
     long bytes =
@@ -101,7 +104,9 @@ final class Retention {
           file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > offset);
       boolean old = misdated ? file.endOffset() <= expiry.aged : file.maxTime() < expiry.cutoff;
       boolean expired = offset >= marker && old && file.endOffset() <= expiry.limit;
-      if (file.lastIndex() > settledIndex || !(expired || bytes >= limit)) {
+      if (file.lastIndex() > reach.index
+          || file.endOffset() > reach.offset
+          || !(expired || bytes >= limit)) {
         break;
       }
       offset = Math.max(offset, file.endOffset());

@@ -12,6 +12,7 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.SourceStarts;
 import io.shredlog.partitions.holds.HeldEvents;
 import io.shredlog.sealing.KeyId;
 import java.time.Duration;
@@ -112,7 +113,9 @@ final class Trimmer {
         retention.due(
             stream,
             applied,
-            partition.settledIndex(),
+            new Retention.Reach(
+                partition.settledIndex(),
+                SourceStarts.of(node.metadata().image(), stream.id(), partition.id().index())),
             partition.log().spans(),
             partition.history(),
             agreed.getAsLong(),

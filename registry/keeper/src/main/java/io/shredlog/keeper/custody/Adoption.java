@@ -1,24 +1,17 @@
 package io.shredlog.keeper.custody;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.Image;
+import io.shredlog.cluster.KeeperDirectory.Roll;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.env.Futures;
-import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,30 +28,7 @@ public final class Adoption {
           Nothing.class,
           NodeInfo[].class);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Method<Nothing, Roll> ROLL =
-      Method.of("keeper.roll", Method.Lane.CONTROL, Nothing.class, Roll.class);
-
-  /** The keepers, spares included, in one version of their present cluster's metadata. */
-  private record Roll(long version, Placement ledger, List<NodeInfo> keepers) {
-    static Roll of(Image image) {
-      return new Roll(
-          image.version(),
-          Objects.requireNonNull(Placement.find(image, KeeperService.LEDGER)),
-          NodeInfo.withRole(image, Role.KEEPER));
-    }
-  }
-
   private Adoption() {}
-
-  /** Answers on a keeper. */
-  public static void answer(NodeContext keeper) {
-    keeper
-        .env()
-        .rpc()
-        .serve(
-            ROLL, (_, _) -> CompletableFuture.completedFuture(Roll.of(keeper.metadata().image())));
-  }
 
   /** Gives the keepers, once they are listed. It may be repeated. */
   public static CompletableFuture<NodeInfo[]> run(NodeContext node, Ledger ledger) {
@@ -73,23 +43,9 @@ public final class Adoption {
                 throw Refusal.conflict(
                     "This cluster is a drill. Only a takeover can adopt the keepers.");
               }
-              return newestRoll(node);
+              return node.leaders().keepers().newestRoll();
             })
         .thenCompose(roll -> node.metadata().transact(tx -> list(tx, roll)));
-  }
-
-  private static CompletableFuture<Roll> newestRoll(NodeContext node) {
-    return Futures.all(
-            node.settings().borrowedKeepers().stream()
-                .map(keeper -> node.env().rpc().call(keeper.id(), ROLL, Nothing.NOTHING, TIMEOUT))
-                .map(reply -> reply.handle((roll, _) -> Optional.ofNullable(roll)))
-                .toList())
-        .thenApply(
-            rolls ->
-                rolls.stream()
-                    .flatMap(Optional::stream)
-                    .max(Comparator.comparingLong(Roll::version))
-                    .orElseThrow(() -> Refusal.unavailable("No keeper answers. Start them.")));
   }
 
   private static NodeInfo[] list(Transaction tx, Roll roll) {

@@ -1,18 +1,22 @@
 package io.shredlog.keeper.custody;
 
+import io.shredlog.cluster.KeeperDirectory;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
 import io.shredlog.raft.Standing;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -22,13 +26,13 @@ import java.util.function.Supplier;
  */
 public final class LedgerRecovery {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Comparator<Survey> BY_LOG =
+      Comparator.comparingLong(Survey::lastTerm).thenComparingLong(Survey::lastIndex);
   private static final Method<Nothing, Nothing> RECOVER =
       Method.of("keeper.recover", Method.Lane.CONTROL, Nothing.class, Nothing.class);
 
   /** The keeper whose log the ledger goes on from, and those that were taken as lost. */
   public record Recovered(String from, List<String> lost) {}
-
-  private record Answer(NodeInfo keeper, Survey survey) {}
 
   private LedgerRecovery() {}
 
@@ -42,50 +46,60 @@ public final class LedgerRecovery {
   }
 
   /** Recovers, or refuses and changes nothing. */
-  public static CompletableFuture<Recovered> run(Env env, List<NodeInfo> keepers) {
-    return Survey.of(env, keepers.stream().map(NodeInfo::id).toList(), TIMEOUT)
+  public static CompletableFuture<Recovered> run(Env env, KeeperDirectory keepers) {
+    return Survey.of(env, keepers.hosts(), TIMEOUT)
         .thenCompose(
-            answers -> {
-              List<Answer> heard =
-                  keepers.stream()
-                      .filter(keeper -> answers.containsKey(keeper.id()))
-                      .map(
-                          keeper ->
-                              new Answer(keeper, Objects.requireNonNull(answers.get(keeper.id()))))
-                      .toList();
-              List<Answer> survivors = heard.stream().filter(a -> a.survey.intact()).toList();
-              check(keepers.size(), heard, survivors);
-              NodeInfo best =
-                  Collections.max(
-                          survivors,
-                          Comparator.comparingLong((Answer a) -> a.survey.lastTerm())
-                              .thenComparingLong(a -> a.survey.lastIndex()))
-                      .keeper;
-              List<String> lost =
-                  keepers.stream()
-                      .filter(keeper -> survivors.stream().noneMatch(a -> a.keeper.equals(keeper)))
-                      .map(NodeInfo::name)
-                      .toList();
+            heard -> {
+              if (heard.values().stream().anyMatch(Survey::knowsLeader)) {
+                throw Refusal.conflict(
+                    "The ledger has a leader, so there is nothing to recover. See `shredlog keeper status`.");
+              }
+              var survivors = new TreeMap<>(heard);
+              survivors.values().removeIf(survey -> !survey.intact());
+              Optional<Map.Entry<NodeId, Survey>> best =
+                  survivors.entrySet().stream().max(Map.Entry.comparingByValue(BY_LOG));
+              // During a replacement, the voters are not those that the metadata intends.
+              List<NodeId> voters =
+                  best.map(entry -> entry.getValue().voters()).orElseGet(keepers::hosts);
+              List<NodeId> lost = voters.stream().filter(id -> !survivors.containsKey(id)).toList();
+              check(voters.size(), voters.size() - lost.size(), heard.values());
+              NodeId from = best.orElseThrow().getKey();
               return env.rpc()
-                  .call(best.id(), RECOVER, Nothing.NOTHING, TIMEOUT)
-                  .thenApply(_ -> new Recovered(best.name(), lost));
+                  .call(from, RECOVER, Nothing.NOTHING, TIMEOUT)
+                  .thenApply(
+                      _ ->
+                          new Recovered(
+                              nameOf(from, keepers),
+                              lost.stream().sorted().map(id -> nameOf(id, keepers)).toList()));
             });
   }
 
-  private static void check(int keepers, List<Answer> heard, List<Answer> survivors) {
-    if (heard.stream().anyMatch(answer -> answer.survey.knowsLeader())) {
-      throw Refusal.conflict(
-          "The ledger has a leader, so there is nothing to recover. See `shredlog keeper status`.");
-    }
-    if (2 * survivors.size() < keepers) {
+  /** The ledger's voters, by the latest log among the keepers that answer. */
+  public static CompletableFuture<List<NodeId>> voters(Env env, KeeperDirectory keepers) {
+    return Survey.of(env, keepers.hosts(), TIMEOUT)
+        .thenApply(
+            heard ->
+                heard.values().stream().max(BY_LOG).map(Survey::voters).orElseGet(keepers::hosts));
+  }
+
+  private static void check(int voters, int survivors, Collection<Survey> heard) {
+    if (survivors == 0 || 2 * survivors < voters) {
       throw Refusal.conflict(
           "Only %d of %d keepers answer with their data, and recovery needs half. Start the others."
-              .formatted(survivors.size(), keepers));
+              .formatted(survivors, voters));
     }
-    if (Survey.newestOpenable(heard.stream().map(Answer::survey).toList()).isEmpty()) {
+    if (Survey.newestOpenable(heard).isEmpty()) {
       throw Refusal.conflict(
           "The keepers that answer hold too few shares to open the master key. Start another.");
     }
+  }
+
+  private static String nameOf(NodeId id, KeeperDirectory keepers) {
+    return keepers.all().stream()
+        .filter(keeper -> keeper.id().equals(id))
+        .map(NodeInfo::name)
+        .findAny()
+        .orElse("node " + id);
   }
 
   private static Survey survey(Replica<?> replica, ShareFile vault) {
@@ -96,6 +110,7 @@ public final class LedgerRecovery {
         status.lastTerm(),
         status.lastIndex(),
         vault.settledGeneration(),
-        vault.contents().held().stream().map(ShareFile.Held::root).toList());
+        vault.contents().held().stream().map(ShareFile.Held::root).toList(),
+        status.membership().voters());
   }
 }

@@ -15,10 +15,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one keeper has of the ledger and of the master key. It needs no leader.
  *
+ * @param voters the ledger's, by this keeper's log; absent before release 0.3.0
  * @param shares the roots and candidates of which it holds a share
  */
 public record Survey(
@@ -27,7 +29,8 @@ public record Survey(
     long lastTerm,
     long lastIndex,
     long settledGeneration,
-    List<Root> shares) {
+    List<Root> shares,
+    @Nullable List<NodeId> voters) {
   static final Method<Nothing, Survey> ASK =
       Method.of("keeper.survey", Method.Lane.CONTROL, Nothing.class, Survey.class);
 

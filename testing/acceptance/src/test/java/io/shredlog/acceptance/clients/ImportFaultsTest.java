@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -423,6 +425,46 @@ class ImportFaultsTest extends Importing {
     awaitCaughtUp("emptied");
     shredlog.run("stream", "promote", "emptied", "--yes");
     assertThat(write(Account.on(cluster, "w"), "emptied", 0, 1)).isEqualTo(100);
+  }
+
+  @Test
+  void retentionDeletesNothingThatTheSourceStillServes() throws Exception {
+    TopicPartition partition = create("stale", 1);
+    write(kafka.account("w"), "stale", 0, 100);
+    importTopic("stale");
+    awaitCaughtUp("stale");
+    shredlog.run("stream", "alter", "stale", "--retain-for", "7d", "--yes");
+    shredlog.run("stream", "promote", "stale", "--yes");
+
+    try (var consumer = Account.on(cluster, "r").consumer()) {
+      Time.sleep(A_WHILE.multipliedBy(2));
+      assertThat(consumer.beginningOffsets(Set.of(partition))).containsValue(0L);
+
+      source.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(100))).all().get();
+      Program.await(
+          () -> consumer.beginningOffsets(Set.of(partition)).containsValue(100L),
+          () -> "the events to expire");
+    }
+  }
+
+  @Test
+  void aMovedGroupThatIsDeletedHereDoesNotFollowTheSourceAgain() throws Exception {
+    TopicPartition partition = create("replayed", 1);
+    write(kafka.account("w"), "replayed", 0, 100);
+    commitAtSource("replay", partition, 60);
+    importTopic("replayed");
+    awaitCaughtUp("replayed");
+    Account here = Account.on(cluster, "replay");
+    try (var consumer = here.consumer()) {
+      consumer.commitSync(Map.of(partition, new OffsetAndMetadata(100)));
+    }
+    Time.sleep(A_WHILE);
+
+    try (var admin = here.admin();
+        var consumer = here.consumer()) {
+      admin.deleteConsumerGroups(List.of("replay")).all().get();
+      assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
+    }
   }
 
   private static String importAsUser(String topic) {
