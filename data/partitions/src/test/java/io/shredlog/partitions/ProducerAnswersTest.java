@@ -91,6 +91,21 @@ class ProducerAnswersTest {
   }
 
   @Test
+  void onceItIsToldToRenumberItsEarlierConnectionStoresNothing() {
+    var log = LogWorld.plaintext(11);
+    Appender stalled = log.appender();
+    Appender next = log.appender();
+    assertThat(fromJava(log, stalled, batch(7, 0, 0, "warm"))).isEqualTo(Outcome.OK);
+    assertThat(fromJava(log, next, batch(7, 0, 2, "second"))).isEqualTo(Outcome.OUT_OF_ORDER);
+
+    fromJava(log, stalled, batch(7, 0, 1, "given up"));
+    fromJava(log, stalled, batch(7, 0, 2, "second"));
+    fromJava(log, next, batch(7, 1, 0, "second"));
+
+    assertThat(log.values("reader")).containsExactly("warm", "second");
+  }
+
+  @Test
   void aFinalErrorWaitsUntilTheBatchBeforeItIsSettled() {
     var log = LogWorld.sealed(4);
     Appender connection = log.appender();

@@ -18,13 +18,13 @@ final class ClientSkipping {
 
   private ClientSkipping() {}
 
+  /** A program can give librdkafka any name, so only Java is trusted with empty batches. */
   static Skipping of(Peer peer, int fetchVersion) {
-    if (peer.isLibrdkafka()) {
-      return Skipping.MARKER;
-    }
-    if (fetchVersion >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES) {
+    if (peer.isJava() && fetchVersion >= FIRST_VERSION_TO_SKIP_EMPTY_BATCHES) {
       return Skipping.EMPTY_BATCH;
     }
-    return fetchVersion >= FIRST_VERSION_TO_KNOW_MARKERS ? Skipping.MARKER : Skipping.AT_THE_END;
+    return peer.isLibrdkafka() || fetchVersion >= FIRST_VERSION_TO_KNOW_MARKERS
+        ? Skipping.MARKER
+        : Skipping.AT_THE_END;
   }
 }

@@ -81,7 +81,9 @@ public final class MembershipApi {
                     .setHost(only.host())
                     .setPort(only.port());
               }
-              return Directions.give(node, response, !keys.isEmpty() && leaders.isEmpty());
+              // kafkajs, which gives no name, would crash for good, and tries another node anyway.
+              boolean named = !request.peer().library().isEmpty();
+              return Directions.give(node, response, named && !keys.isEmpty() && leaders.isEmpty());
             });
   }
 

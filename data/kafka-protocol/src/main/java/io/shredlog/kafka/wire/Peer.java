@@ -22,8 +22,13 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
     return library.equals("apache-kafka-java");
   }
 
-  /** Whether the client is librdkafka, under any of the names that its bindings give. */
+  /**
+   * Whether the client is librdkafka, under a name that its bindings or its best-known users give.
+   */
   public boolean isLibrdkafka() {
-    return library.contains("rdkafka") || library.startsWith("confluent-kafka-");
+    return library.contains("rdkafka")
+        || library.startsWith("confluent-kafka-")
+        || library.equals("karafka")
+        || library.equals("ClickHouse");
   }
 }

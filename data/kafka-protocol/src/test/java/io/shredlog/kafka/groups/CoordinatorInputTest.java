@@ -41,12 +41,14 @@ class CoordinatorInputTest {
             .mapToObj(n -> "(orders-" + n + ")")
             .collect(Collectors.joining("|"));
 
-    assertThat(List.of("orders-.*", uuid + "\\." + uuid, ".{1,249}", "(a|b){1000}", names))
+    assertThat(List.of("(?i)orders-.*", uuid + "\\." + uuid, ".{1,249}", "(a|b){1000}", names))
         .allMatch(Patterns::isAffordable);
     assertThat(
             List.of(
                 "((a{1000}){1000}){1000}",
                 "(a{1,1000}){1000,}",
+                "(?i)t[a-z\\x{80}-\\x{ffff}]*",
+                "(?si:\u1c80)",
                 "a{1000}\\Q\\E{1000}",
                 "a{1000}(?i){1000}",
                 "a{1000}".repeat(200),

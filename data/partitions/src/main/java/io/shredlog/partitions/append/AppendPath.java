@@ -23,6 +23,7 @@ public final class AppendPath {
   final Keys keys;
   final Replicas replicas;
   final RecentWorst latency = new RecentWorst();
+  final Renumberings renumberings = new Renumberings();
 
   private final Pool<Preparer> preparers;
 

@@ -3,6 +3,7 @@ package io.shredlog.partitions.append;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.append.ProducerTrails.Producer;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Origin;
 import io.shredlog.partitions.replica.Sequence;
@@ -28,14 +29,19 @@ final class OrderedAppender implements Appender {
   private static final Result OTHERS_FIRST =
       Result.failed(Outcome.TRY_AGAIN, "The batch was not written, and others are in doubt.");
 
+  private static final Result SUPERSEDED =
+      Result.failed(Outcome.TRY_AGAIN, "The producer has gone on to a later connection.");
+
   private final AppendPath path;
   private final ProducerTrails trails;
+  private final long connection;
 
   /** Completes once every earlier request is in its logs, or refused. */
   private CompletableFuture<Void> turn = Futures.done();
 
   OrderedAppender(AppendPath path) {
     this.path = path;
+    connection = path.renumberings.nextConnection();
     trails = new ProducerTrails(path.env.clock(), path.replicas.producerRoom.leastIdle());
   }
 
@@ -122,10 +128,17 @@ final class OrderedAppender implements Appender {
     Sequence sequence = batch.sequence();
     boolean repeat = partition.hasWritten(sequence);
     boolean known = sequence.idempotent() && partition.knowsProducer(sequence.producerId());
+    boolean stale = batch.renumbers && path.renumberings.hasLeft(Producer.of(batch), connection);
     Optional<CompletableFuture<Result>> result =
-        partition.offer(batch.offer(), trails.senderOf(batch));
+        partition.offer(
+            stale ? batch.offer().declined(SUPERSEDED) : batch.offer(), trails.senderOf(batch));
     result.ifPresent(
         pending -> {
+          if (batch.renumbers
+              && pending.isDone()
+              && pending.resultNow().outcome() == Outcome.OUT_OF_ORDER) {
+            path.renumberings.told(Producer.of(batch), connection);
+          }
           CompletableFuture<Result> checked =
               repeat && sequence.mayBeReused()
                   ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)

@@ -24,7 +24,11 @@ final class ProducerTrails {
 
   private static final Offer.Sender UNNUMBERED = new Offer.Sender(true, false);
 
-  private record Producer(PartitionId partition, long id) {}
+  record Producer(PartitionId partition, long id) {
+    static Producer of(Submission batch) {
+      return new Producer(batch.id, batch.sequence().producerId());
+    }
+  }
 
   /** A sequence that was left unacknowledged. */
   private record Hole(int sequence, long atNanos) {}
@@ -92,7 +96,7 @@ final class ProducerTrails {
         answer
             .thenApply(result -> answered(trail, sequence, result))
             .thenCombine(earlier, Boolean::logicalAnd);
-    trails.putLast(new Producer(batch.id, sequence.producerId()), trail);
+    trails.putLast(Producer.of(batch), trail);
     if (trails.size() > MOST) {
       trails.pollFirstEntry();
     }
@@ -132,7 +136,7 @@ final class ProducerTrails {
 
   private @Nullable Trail trailOf(Submission batch) {
     Sequence sequence = batch.sequence();
-    Trail trail = trails.get(new Producer(batch.id, sequence.producerId()));
+    Trail trail = trails.get(Producer.of(batch));
     return trail != null && trail.last.epoch() == sequence.epoch() ? trail : null;
   }
 

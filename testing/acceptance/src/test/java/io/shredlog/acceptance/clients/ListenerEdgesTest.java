@@ -208,7 +208,7 @@ class ListenerEdgesTest extends SharedCluster {
   }
 
   @Test
-  void aNodeThatIsCutOffAndKnowsOfNoLeaderHangsUp() {
+  void aNodeThatIsCutOffAndKnowsOfNoLeaderHangsUp() throws IOException {
     create("cut-off");
     var requests = new Requests("cut-off", "g");
     List<Server> others = cluster.nodes().subList(1, 3);
@@ -216,6 +216,9 @@ class ListenerEdgesTest extends SharedCluster {
     try {
       for (ApiKeys key : List.of(ApiKeys.METADATA, ApiKeys.FIND_COORDINATOR)) {
         Program.await(() -> ask(0, "bare", requests.sample(key, 3), 3).isEmpty(), key::toString);
+      }
+      try (var unnamed = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "kafkajs")) {
+        assertThat(unnamed.call(requests.sample(ApiKeys.FIND_COORDINATOR, 2), 2)).isPresent();
       }
     } finally {
       others.forEach(Server::thaw);
