@@ -11,6 +11,7 @@ import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.erasuretopic.NoticeService;
 import io.shredlog.grantlease.GrantLease;
+import io.shredlog.imports.SavedImports;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keylending.LendingHandler;
@@ -79,7 +80,7 @@ public record Node(
     PolicyService.start(context, keys, partitions);
     new LendingHandler(context, keys, Ledger.connect(context)).serve();
     NoticeService.start(context, partitions);
-    BackupService.start(context, keys, partitions);
+    BackupService.start(context, keys, partitions, new SavedImports());
     GrantLease grants = GrantLease.start(context);
     if (context.settings().secure()) {
       UserAdmin.serve(context.admin(), context.env(), context.metadata(), grants::endOlderRights);

@@ -3,8 +3,11 @@ package io.shredlog.cluster;
 /**
  * Marks a loaded stream whose original may have gone further than the copy. Consumers may stand at
  * offsets that only the original had, so each partition's first append skips far past them.
+ *
+ * @param era the least multiple of {@link #SKIP} to go on from, since the original may have skipped
+ *     too
  */
-public record LostOffsets(String streamId) {
+public record LostOffsets(String streamId, long era) {
   /** More offsets than a lost log can have been ahead by. */
   public static final long SKIP = 1_000_000_000_000L;
 
@@ -12,7 +15,21 @@ public record LostOffsets(String streamId) {
 
   /** It must be done before the stream takes appends. */
   public static void mark(Transaction tx, String streamId) {
-    tx.put(TABLE, streamId, new LostOffsets(streamId));
+    mark(tx, streamId, 0);
+  }
+
+  /** The same, where offsets may have been given out in every era before that one. */
+  public static void mark(Transaction tx, String streamId, long era) {
+    LostOffsets before = tx.get(TABLE, streamId);
+    if (before == null || before.era < era) {
+      tx.put(TABLE, streamId, new LostOffsets(streamId, era));
+    }
+  }
+
+  /** How many skips come before the first append to a partition that ends there. */
+  public static long skipsFrom(Rows rows, String streamId, long endOffset) {
+    LostOffsets lost = rows.get(TABLE, streamId);
+    return lost == null ? 0 : Math.max(1, lost.era - endOffset / SKIP);
   }
 
   public static boolean marked(Rows rows, String streamId) {

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,17 @@ public record PlaintextCopy(
   /** By id. */
   public static final Table<PlaintextCopy> TABLE = new Table<>("copies", PlaintextCopy.class);
 
+  /** A row as one of the ledger's notes. */
+  public static final Codec<PlaintextCopy> NOTE = Codec.cbor(PlaintextCopy.class);
+
   /** A node's disk that holds, or held, replicas of a plaintext stream. */
   public static final String DISK = "disk";
 
   /** Such a disk that the cluster can no longer reach. */
   public static final String LOST_DISK = "lost-disk";
+
+  /** The topic that a stream was imported from. */
+  public static final String IMPORT_SOURCE = "import-source";
 
   /** A copy that is on none of the cluster's disks, and is clean of nobody. */
   public static PlaintextCopy of(

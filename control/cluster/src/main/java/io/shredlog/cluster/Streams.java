@@ -98,4 +98,9 @@ public interface Streams {
 
   /** Sets how {@link #isMirror} tells. A node does so before it serves anyone. */
   void findMirrorsBy(BiPredicate<Rows, String> test);
+
+  RestoreGuard restoreGuard();
+
+  /** Sets the guard. A node does so before it serves anyone. */
+  void guardRestores(RestoreGuard guard);
 }

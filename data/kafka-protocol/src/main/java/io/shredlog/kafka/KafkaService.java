@@ -70,7 +70,7 @@ public final class KafkaService implements AutoCloseable {
     var coordinator = new EmbeddedCoordinator(node, guard);
     var offsets = new CommittedOffsets(node, coordinator);
     Imports imports = startImports.apply(offsets);
-    var gate = new GroupGate(coordinator, guard, imports.voucher());
+    var gate = new GroupGate(coordinator, guard, imports.voucher(), node.streams());
     List<Api<?>> shared = new ArrayList<>();
     shared.addAll(new MetadataApi(node, guard).apis());
     shared.addAll(new TopicAdminApi(node, guard).apis());

@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest;
+import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -419,5 +421,33 @@ class BackupTest {
     assertThat(target.node().metadata().image().all(StreamInfo.TABLE)).isEmpty();
     assertThat(Restoring.find(target.node().metadata().image())).isNull();
     assertThat(owner.visit("ben").names()).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void aBackupGoesOnWhenEventsOrAStreamAreDeletedBeforeItReachesThem() {
+    Site owner = Site.owner(43, POLICY).visit("ada").visit("ben");
+    var doomed = new Streams.NewStream("doomed", 1, StreamInfo.Contents.PLAINTEXT, null, 0, 0);
+    owner.world.await(owner.node().streams().create(doomed));
+    var deleting =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            R answer = owner.call(route, request);
+            if (route.equals(BackupRoutes.BEGIN)) {
+              owner.world.await(owner.node().streams().delete("doomed"));
+            } else if (route.equals(BackupRoutes.BOUNDS)) {
+              owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, null));
+            }
+            return answer;
+          }
+        };
+
+    new BackupJob(deleting, new Repository(store), owner).run(List.of(), false);
+
+    Site drill = owner.attached().restore(store);
+    var state =
+        drill.services(drill.leader()).partitions().find(Site.PARTITION).orElseThrow().state();
+    assertThat(List.of(state.startOffset(), state.endOffset())).containsExactly(1L, 2L);
+    assertThat(drill.node().metadata().image().all(StreamInfo.TABLE)).hasSize(1);
   }
 }

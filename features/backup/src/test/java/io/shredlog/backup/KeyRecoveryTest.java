@@ -108,6 +108,23 @@ class KeyRecoveryTest {
   }
 
   @Test
+  void aTakeoverSavesTheSurvivorsKeysFromAfterARecovery() {
+    Site site = Site.owner(16, POLICY).visit("ada");
+    site.backUp(store);
+    List<SimDisk> images = site.images();
+    site.visit(CROWD).sleep(Duration.ofSeconds(2));
+    restore(site, images, 1);
+    site.beginKeyRecovery(null).complete();
+    List<Event> kept = site.visit(LATECOMERS).readSealed();
+
+    Site heir = site.attached().restore(store).takeOver(store, site);
+
+    assertThat(heir.open(kept).stream().map(KeyRecoveryTest::fate))
+        .hasSize(25)
+        .doesNotContain("lost");
+  }
+
+  @Test
   void imagesFromBeforeAnEarlierRecoveryBringBackNoDestroyedSlot() {
     Site site = Site.owner(4, POLICY).visit("ada");
     List<SimDisk> first = site.images();

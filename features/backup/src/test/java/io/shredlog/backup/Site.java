@@ -1,6 +1,7 @@
 package io.shredlog.backup;
 
 import static io.shredlog.env.Nothing.NOTHING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.RestoreJob;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.backup.server.BackupService;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LostOffsets;
@@ -22,14 +24,18 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Codec;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
@@ -68,6 +74,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * A simulated cluster with the real services and a stream of visits, as its operator sees it. Only
@@ -114,6 +121,9 @@ final class Site implements AdminCalls, JobHost {
    * Where the log ended at a takeover or a recovery, which is the one place that may have a gap.
    */
   private long gapAt = -1;
+
+  /** The multiple of the skip that the gap leads to. */
+  private long era = 1;
 
   /** Whether the gap may be several skips long, as it is after images were put back. */
   private boolean rolledBack;
@@ -187,16 +197,35 @@ final class Site implements AdminCalls, JobHost {
     var services =
         new Services(keys, LogService.start(node, keys, migration.histories(), segmentBytes));
     migration.start(services.partitions);
-    BackupService.start(node, keys, services.partitions);
+    BackupService.start(node, keys, services.partitions, new Feeds());
     node.admin()
         .serve(
             OffsetRoutes.LIST,
             (_, _) -> completedFuture(offsets.toArray(OffsetRoutes.Committed[]::new)));
-    node.admin()
-        .serve(
-            OffsetRoutes.SET,
-            (_, set) -> completedFuture(offsets.addAll(set.offsets())).thenApply(_ -> NOTHING));
+    node.admin().serve(OffsetRoutes.SET, (_, set) -> completedFuture(set(set.offsets())));
     return Optional.of(services);
+  }
+
+  private Nothing set(List<OffsetRoutes.Committed> wanted) {
+    var places = wanted.stream().map(OffsetRoutes.Committed::withdrawn).collect(Collectors.toSet());
+    offsets.removeIf(offset -> places.contains(offset.withdrawn()));
+    wanted.stream().filter(offset -> !places.contains(offset)).forEach(offsets::add);
+    return NOTHING;
+  }
+
+  /** What stands in for the imports: a stream's name, in a table of the same. */
+  static final class Feeds implements CarriedRows {
+    static final Table<String> TABLE = new Table<>("feeds", String.class);
+
+    @Override
+    public byte[] save(Rows rows, StreamInfo stream) {
+      return rows.get(TABLE, stream.name()) == null ? null : stream.name().getBytes(UTF_8);
+    }
+
+    @Override
+    public void restore(Transaction tx, byte[] saved) {
+      tx.put(TABLE, new String(saved, UTF_8), "stopped");
+    }
   }
 
   List<Integer> logNodes() {
@@ -277,18 +306,29 @@ final class Site implements AdminCalls, JobHost {
     return List.of(call(BackupRoutes.LIST, NOTHING));
   }
 
-  Site restore(MemoryStore store) {
-    var repository = new Repository(store);
-    new RestoreJob(this, repository, repository.newest(), this).run(List.of());
+  Site restore(MemoryStore store, String... skip) {
+    restoreJob(store).run(List.of(skip));
     return this;
   }
 
+  RestoreJob restoreJob(MemoryStore store) {
+    var repository = new Repository(store);
+    return new RestoreJob(this, repository, repository.newest(), this);
+  }
+
+  /** As {@code backup restore --takeover} does. */
+  Site restoreAndTakeOver(MemoryStore store) {
+    restoreJob(store).runForTakeover(List.of());
+    return takeOver(store, null);
+  }
+
   Site takeOver(MemoryStore newestKeys, Site survivors) {
-    gapAt = fetch(leader(), 0).highWatermark();
+    gapAt = services(leader()).partitions.find(PARTITION).orElseThrow().state().endOffset();
     var repository = new Repository(newestKeys);
     var job = new TakeoverJob(this, this);
     job.fence(repository, repository.newest(), survivors);
     job.complete();
+    era = world.await(services(leader()).keys.tables().identity()).epoch();
     return this;
   }
 
@@ -424,7 +464,8 @@ final class Site implements AdminCalls, JobHost {
           for (ByteBuffer batch : part.batches()) {
             long next = after(events);
             long gap = BatchHeader.baseOffset(batch) - next;
-            long skips = rolledBack ? Math.max(1, gap / LostOffsets.SKIP) : 1;
+            long skips =
+                rolledBack ? Math.max(1, gap / LostOffsets.SKIP) : era - next / LostOffsets.SKIP;
             assertThat(gap).isEqualTo(next == gapAt ? skips * LostOffsets.SKIP : 0);
             events.addAll(new EventBatch().read(batch.duplicate()).events());
           }

@@ -238,4 +238,32 @@ class TakeoverTest {
 
     assertThat(heir.names()).containsExactly("null", "null");
   }
+
+  @Test
+  void newEventsAreSealedByThePolicyThatCameAfterTheBackup() {
+    Site old = Site.owner(14, null).visit("ada");
+    old.backUp(store);
+    old.migrate(POLICY, Step.READERS, Step.RETIRE);
+    old.loseLogNodes();
+
+    Site heir = old.attached().restoreAndTakeOver(store).visit("ben");
+
+    var state =
+        heir.services(heir.leader()).partitions().find(Site.PARTITION).orElseThrow().state();
+    assertThat(state.generation()).isEqualTo(1);
+    assertThat(state.marker(1)).isEqualTo(1);
+    assertThat(heir.names()).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void aSecondTakeoverFromTheSameBackupGivesOutNoOffsetAgain() {
+    Site old = Site.owner(15, POLICY).visit("ada");
+    old.backUp(store);
+    Site first = old.attached().restoreAndTakeOver(store).visit("ben");
+    long used = first.read().getLast().offset();
+
+    Site second = first.attached().restoreAndTakeOver(store).visit("cat");
+
+    assertThat(second.read().getLast().offset()).isGreaterThan(used);
+  }
 }

@@ -179,7 +179,7 @@ final class ImportAdmin {
       tx.put(
           PlaintextCopy.TABLE,
           id,
-          PlaintextCopy.of(id, "import-source", description, stream.name()));
+          PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, description, stream.name()));
     }
   }
 

@@ -9,6 +9,8 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.util.concurrent.CompletableFuture;
@@ -87,25 +89,44 @@ public final class CopyHandler {
             + principal
             + (request.reason() == null ? "" : " (" + request.reason() + ")");
     return ledger
-        .progress()
+        .identity()
+        .thenAccept(CopyHandler::requireOwner)
+        .thenCompose(_ -> ledger.progress())
         .thenCompose(
             progress ->
                 metadata
-                    .update(
+                    .transact(
                         tx -> {
                           PlaintextCopy copy = require(tx, progress, request.id());
                           if (copy.writtenOff() == null) {
-                            tx.put(PlaintextCopy.TABLE, copy.id(), copy.writeOff(words));
+                            copy = copy.writeOff(words);
+                            tx.put(PlaintextCopy.TABLE, copy.id(), copy);
                           }
+                          return copy;
                         })
                     .thenCompose(
-                        _ ->
+                        copy ->
                             progress.drills().containsKey(request.id())
-                                ? ledger.note(request.id(), new byte[0])
+                                ? withdrawDrill(copy)
                                 : Futures.done()))
         // Whoever adds to the copy afterwards must know to list it again.
         .thenCompose(_ -> metadata.awaitSpread())
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  /** A write-off in a drill's own metadata would be in no receipt. */
+  private static void requireOwner(Identity identity) {
+    if (!identity.owner()) {
+      throw Refusal.conflict(
+          "This cluster is a drill. Write the copy off with the profile of the cluster that owns the keepers.");
+    }
+  }
+
+  /** Receipts must go on naming the drill after a takeover, which lacks this cluster's rows. */
+  private CompletableFuture<Void> withdrawDrill(PlaintextCopy copy) {
+    return ledger
+        .note(Ledger.WRITE_OFF_NOTES + copy.id(), PlaintextCopy.NOTE.encode(copy))
+        .thenCompose(_ -> ledger.note(copy.id(), new byte[0]));
   }
 
   private static PlaintextCopy require(Rows rows, Progress progress, String id) {

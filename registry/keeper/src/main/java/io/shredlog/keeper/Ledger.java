@@ -23,6 +23,9 @@ public interface Ledger {
    */
   String DRILL_NOTES = "drill/";
 
+  /** Starts the names of the notes that keep a drill's write-off, for a takeover to inherit. */
+  String WRITE_OFF_NOTES = "written-off/";
+
   /** Starts the names of other notes that a drill may write. They hold no erasure up. */
   String RESTORE_NOTES = "backup/restored/";
 

@@ -2,6 +2,7 @@ package io.shredlog.keyshards;
 
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,18 +11,19 @@ import org.jspecify.annotations.Nullable;
  * as its last step, once every slot is accounted for.
  *
  * @param backup the backup's id
- * @param loading whether events are still arriving, and policies are yet to be attached
+ * @param loading whether a restore is under way: events may be lacking, and policies too
+ * @param loaded the ids of the streams that were wholly loaded when a restore last ended. Releases
+ *     before 0.3.0 stored neither this nor the next.
+ * @param takingOver whether the old cluster is fenced, and the takeover's last step has begun
  */
-public record Restoring(String backup, boolean loading) {
+public record Restoring(
+    String backup, boolean loading, @Nullable List<String> loaded, boolean takingOver) {
   public static final Table<Restoring> TABLE = new Table<>("restoring", Restoring.class);
 
   /** The key of the one row. */
   public static final String KEY = "cluster";
 
-  /**
-   * Whether consumers must wait: a restored stream may lack events, or the policy that masks it.
-   */
-  public static boolean hidesEvents(Rows rows) {
+  public static boolean isLoading(Rows rows) {
     Restoring restoring = find(rows);
     return restoring != null && restoring.loading;
   }

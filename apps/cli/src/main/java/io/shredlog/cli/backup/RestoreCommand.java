@@ -88,6 +88,11 @@ abstract class RestoreCommand extends ClusterCommand {
       var repository = new Repository(store);
       Stored backup = id == null ? repository.newest() : repository.manifest(id);
       Manifest manifest = backup.manifest();
+      if (!manifest.outline().skipped().isEmpty()) {
+        say(
+            "Backup %s was made without %s."
+                .formatted(manifest.id(), Text.word(manifest.outline().skipped())));
+      }
       if (takeover) {
         confirmation.require(
             "A takeover fences the old cluster for ever, and what it took after backup %s is lost. Stop its nodes: one that is cut off from the keepers goes on taking appends to streams with no policy."
@@ -103,7 +108,11 @@ abstract class RestoreCommand extends ClusterCommand {
         say(
             "An earlier takeover or recovery gave up keys that only this backup had. The values under them are served marked as lost.");
       }
-      job.run(skipStreams);
+      if (takeover) {
+        job.runForTakeover(skipStreams);
+      } else {
+        job.run(skipStreams);
+      }
       List<Unaccounted> destroyed =
           takeover ? takeOver(admin, repository, standing.newestKeys(), workshop) : List.of();
       List<String> plaintext =
@@ -117,6 +126,11 @@ abstract class RestoreCommand extends ClusterCommand {
         say(
             "The old cluster's disks may hold plaintext, so erasures wait for them. Destroy or check them, then see `shredlog copy list`.");
       }
+      for (Manifest.SavedStream stream : manifest.outline().streams()) {
+        if (takeover && !skipStreams.contains(stream.info().name())) {
+          advise(stream, standing);
+        }
+      }
       var restored =
           new Restored(
               manifest.id(),
@@ -127,6 +141,20 @@ abstract class RestoreCommand extends ClusterCommand {
               plaintext,
               destroyed);
       print(restored, () -> describe(restored));
+    }
+  }
+
+  /** Says what is left to do for a stream after a takeover. */
+  private void advise(Manifest.SavedStream stream, BackupRoutes.Standing standing) {
+    if (stream.feed() != null) {
+      say(
+          "Stream '%s' was being imported, and takes no appends until it is promoted. See `shredlog stream import-status %1$s`."
+              .formatted(stream.info().name()));
+    }
+    if (standing.policies().containsKey(stream.info().id())) {
+      say(
+          "Stream '%s' seals new events by a policy that is newer than the backup. Finish its migration: see `shredlog migrate status %1$s`."
+              .formatted(stream.info().name()));
     }
   }
 

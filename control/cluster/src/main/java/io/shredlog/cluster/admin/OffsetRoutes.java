@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.cluster.Grant;
 import io.shredlog.env.Nothing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The admin operations on every consumer group's committed offsets, for backups and imports. */
 public final class OffsetRoutes {
@@ -20,9 +21,35 @@ public final class OffsetRoutes {
 
   private OffsetRoutes() {}
 
-  /** Where a group will resume in one partition, and the text that it committed with that. */
+  /**
+   * Where a group will resume in one partition, and the text that it committed with that.
+   *
+   * @param offset in {@link #SET}, {@link #NONE} deletes what the group has there
+   * @param copied true if it came from an import's source, and is not the group's own commit
+   */
   public record Committed(
-      String group, String stream, int partition, long offset, String metadata) {}
+      String group,
+      String stream,
+      int partition,
+      long offset,
+      String metadata,
+      @Nullable Boolean copied) {
+    public static final long NONE = -1;
+
+    /** A group's own commit. */
+    public Committed(String group, String stream, int partition, long offset, String metadata) {
+      this(group, stream, partition, offset, metadata, null);
+    }
+
+    public Committed asCopied() {
+      return new Committed(group, stream, partition, offset, metadata, true);
+    }
+
+    /** What deletes it. */
+    public Committed withdrawn() {
+      return new Committed(group, stream, partition, NONE, "");
+    }
+  }
 
   /** Some groups' offsets. */
   public record Offsets(List<Committed> offsets) {

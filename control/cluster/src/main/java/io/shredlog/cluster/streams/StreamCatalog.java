@@ -7,6 +7,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
@@ -44,6 +45,7 @@ public final class StreamCatalog implements Streams {
   private final HealthReporter health;
   private volatile DeletionGuard deletionGuard = (_, _) -> CompletableFuture.completedFuture(false);
 
+  private volatile RestoreGuard restoreGuard = RestoreGuard.NONE;
   private volatile BiPredicate<Rows, String> mirrors = (_, _) -> false;
 
   public StreamCatalog(Env env, Metadata metadata, Leaders leaders, HealthReporter health) {
@@ -166,6 +168,7 @@ public final class StreamCatalog implements Streams {
 
   private StreamInfo altered(Rows rows, Alteration change) {
     StreamInfo.requireUsers(change.name());
+    restoreGuard.requireChangeable(rows);
     StreamInfo before = StreamInfo.require(rows, change.name());
     int partitions = Objects.requireNonNullElse(change.partitions(), before.partitions());
     if (partitions < before.partitions()) {
@@ -208,6 +211,16 @@ public final class StreamCatalog implements Streams {
   @Override
   public boolean isMirror(Rows rows, String name) {
     return mirrors.test(rows, name);
+  }
+
+  @Override
+  public RestoreGuard restoreGuard() {
+    return restoreGuard;
+  }
+
+  @Override
+  public void guardRestores(RestoreGuard guard) {
+    restoreGuard = guard;
   }
 
   @Override
@@ -269,6 +282,7 @@ public final class StreamCatalog implements Streams {
         .thenCompose(
             image -> {
               StreamInfo.requireUsers(name);
+              restoreGuard.requireChangeable(image);
               StreamInfo stream = StreamInfo.require(image, name);
               return new StreamDeletion(env, metadata, stream, HoldStamp.of(image))
                   .run(deletionGuard, overrideHolds);

@@ -36,10 +36,17 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetCommitResponse;
+import org.apache.kafka.common.requests.OffsetDeleteRequest;
+import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
@@ -58,6 +65,10 @@ public final class CommittedOffsets {
   static final int OWN = -1;
 
   private static final int COPIED = -2;
+
+  /** Never stored: it stands for an offset that is to be deleted. */
+  private static final int WITHDRAWN = -3;
+
   private static final short COMMIT_VERSION = 9;
   private static final Method<Integer, Offsets> LIST =
       Method.of("offsets.list", Method.Lane.BULK, Integer.class, Offsets.class);
@@ -75,7 +86,11 @@ public final class CommittedOffsets {
 
   private record After(int shard, @Nullable Committed last) {}
 
-  private record Stored(Committed committed, boolean own) {}
+  private record Stored(Committed committed, boolean own) {
+    Committed listed() {
+      return own ? committed : committed.asCopied();
+    }
+  }
 
   private final NodeContext node;
   private final EmbeddedCoordinator coordinator;
@@ -250,7 +265,7 @@ public final class CommittedOffsets {
     return coordinator
         .readShard(shard, List::copyOf)
         .thenApplyAsync(
-            rows -> new Offsets(decode(rows).stream().map(Stored::committed).toList()),
+            rows -> new Offsets(decode(rows).stream().map(Stored::listed).toList()),
             node.env().threads().bulk());
   }
 
@@ -272,10 +287,59 @@ public final class CommittedOffsets {
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, some) ->
-                writes.add(
-                    commitOwn(group, () -> write(some, OWN, Committer.ADMIN))
-                        .thenAccept(error -> requireWritten(group, error))));
+                some.stream()
+                    .collect(Collectors.groupingBy(CommittedOffsets::originOf))
+                    .forEach(
+                        (origin, alike) ->
+                            writes.add(
+                                commitOwn(group, () -> put(alike, origin))
+                                    .thenAccept(error -> requireWritten(group, error)))));
     return Futures.all(writes).thenApply(_ -> NOTHING);
+  }
+
+  private static int originOf(Committed offset) {
+    if (offset.offset() == Committed.NONE) {
+      return WITHDRAWN;
+    }
+    return Boolean.TRUE.equals(offset.copied()) ? COPIED : OWN;
+  }
+
+  private CompletableFuture<Errors> put(List<Committed> offsets, int origin) {
+    return origin == WITHDRAWN ? delete(offsets) : write(offsets, origin, Committer.ADMIN);
+  }
+
+  /** Deletes one group's offsets, as a client would. */
+  private CompletableFuture<Errors> delete(List<Committed> offsets) {
+    var data = new OffsetDeleteRequestData().setGroupId(offsets.getFirst().group());
+    for (Committed offset : offsets) {
+      if (data.topics().find(offset.stream()) == null) {
+        data.topics().add(new OffsetDeleteRequestTopic().setName(offset.stream()));
+      }
+      data.topics()
+          .find(offset.stream())
+          .partitions()
+          .add(new OffsetDeleteRequestPartition().setPartitionIndex(offset.partition()));
+    }
+    var request = ownRequest(new OffsetDeleteRequest(data, ApiKeys.OFFSET_DELETE.latestVersion()));
+    return coordinator
+        .kafka()
+        .deleteOffsets(request, data, NO_CACHING)
+        .thenApply(reply -> errorIn(new OffsetDeleteResponse(reply)))
+        .thenApply(error -> error == Errors.GROUP_ID_NOT_FOUND ? Errors.NONE : error);
+  }
+
+  private static <R extends AbstractRequest> Request<R> ownRequest(R body) {
+    return new Request<>(
+        new RequestHeader(body.apiKey(), body.version(), "shredlog", 0),
+        body,
+        new Peer(InetAddress.getLoopbackAddress(), null, ""));
+  }
+
+  private static Errors errorIn(AbstractResponse response) {
+    return response.errorCounts().keySet().stream()
+        .filter(error -> error != Errors.NONE)
+        .findAny()
+        .orElse(Errors.NONE);
   }
 
   private static void requireWritten(String group, Errors error) {
@@ -284,7 +348,7 @@ public final class CommittedOffsets {
       case NOT_COORDINATOR -> throw Refusal.notLeader(null);
       case COORDINATOR_LOAD_IN_PROGRESS, COORDINATOR_NOT_AVAILABLE ->
           throw Refusal.timedOut("The group's coordinator is changing. Try again.");
-      case UNKNOWN_MEMBER_ID ->
+      case UNKNOWN_MEMBER_ID, GROUP_SUBSCRIBED_TO_TOPIC, NON_EMPTY_GROUP ->
           throw Refusal.conflict("The group '" + group + "' has members. Stop them first.");
       default -> throw Refusal.invalid("Can't set '" + group + "': " + error.message());
     }
@@ -317,21 +381,10 @@ public final class CommittedOffsets {
                   .setTopicId(Topics.idOf(stream))
                   .setPartitions(List.of(partition)));
     }
-    var request =
-        new Request<>(
-            new RequestHeader(ApiKeys.OFFSET_COMMIT, COMMIT_VERSION, "shredlog", 0),
-            new OffsetCommitRequest(data, COMMIT_VERSION),
-            new Peer(InetAddress.getLoopbackAddress(), null, ""));
     return coordinator
         .kafka()
-        .commitOffsets(request, data, NO_CACHING)
-        .thenApply(
-            reply ->
-                new OffsetCommitResponse(reply)
-                    .errorCounts().keySet().stream()
-                        .filter(error -> error != Errors.NONE)
-                        .findAny()
-                        .orElse(Errors.NONE));
+        .commitOffsets(ownRequest(new OffsetCommitRequest(data, COMMIT_VERSION)), data, NO_CACHING)
+        .thenApply(reply -> errorIn(new OffsetCommitResponse(reply)));
   }
 
   /** The offsets among a shard's rows, less those of streams that have been deleted. */

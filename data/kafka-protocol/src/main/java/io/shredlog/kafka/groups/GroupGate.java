@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.cluster.Streams;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
@@ -7,11 +8,13 @@ import io.shredlog.kafka.wire.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The checks that stand before every call of the coordinator about one group. */
-public record GroupGate(EmbeddedCoordinator coordinator, Guard guard, Voucher voucher) {
+public record GroupGate(
+    EmbeddedCoordinator coordinator, Guard guard, Voucher voucher, Streams streams) {
 
   /** Brings positions up to date from imports' sources. Its futures never fail. */
   public interface Voucher {
@@ -34,6 +37,9 @@ public record GroupGate(EmbeddedCoordinator coordinator, Guard guard, Voucher vo
     }
     if (!coordinator.answersFor(group)) {
       return CompletableFuture.completedFuture(refuse.apply(Errors.NOT_COORDINATOR));
+    }
+    if (streams.restoreGuard().hidesStreams() && request.header().apiKey() != ApiKeys.LEAVE_GROUP) {
+      return CompletableFuture.completedFuture(refuse.apply(Errors.COORDINATOR_NOT_AVAILABLE));
     }
     return call.get()
         .handle((reply, error) -> error == null ? reply : refuse.apply(errorFor(error)));

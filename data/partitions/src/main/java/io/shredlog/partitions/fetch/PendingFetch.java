@@ -2,7 +2,6 @@ package io.shredlog.partitions.fetch;
 
 import io.shredlog.cluster.Consumers;
 import io.shredlog.env.Timer;
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Fetch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -197,7 +196,7 @@ final class PendingFetch {
   }
 
   private long gather() {
-    if (Restoring.hidesEvents(path.node.metadata().image())) {
+    if (path.node.streams().restoreGuard().hidesStreams()) {
       return 0;
     }
     long bytes = 0;

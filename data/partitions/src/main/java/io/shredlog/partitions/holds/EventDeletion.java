@@ -9,6 +9,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
@@ -81,6 +82,10 @@ public final class EventDeletion {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
     }
     Releases.require(rows, Release.V0_2, "Deleting events");
+    // A restore trims what its chunks have from before the backup's start.
+    if (!Restoring.isLoading(rows)) {
+      node.streams().restoreGuard().requireChangeable(rows);
+    }
     node.streams().requireSettled(rows, stream, "Delete events");
     GroupId group = stream.group(asked.partition());
     return node.leaders()

@@ -447,7 +447,7 @@ public final class LocalPartition implements Partition {
               host.layout.space(),
               host.producerRoom,
               host::count,
-              () -> LostOffsets.marked(host.node.metadata().image(), streamId));
+              end -> LostOffsets.skipsFrom(host.node.metadata().image(), streamId, end));
       trimmer =
           new Trimmer(
               host.node,

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.EventPage;
@@ -135,6 +136,11 @@ public final class PartitionReader {
       int largestEventBytes,
       Priority priority,
       Making<T> making) {
+    if (isHidden()) {
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable(
+              "This cluster serves nothing: it is being restored, or is a drill that is out of date. See `shredlog alarms`."));
+    }
     Applied applied = machine.applied();
     Workers workers = priority.workers(env.threads());
     // Asked before the read, since a range that is sealed again only gets a newer policy.
@@ -211,6 +217,10 @@ public final class PartitionReader {
     if (!partition.serves()) {
       return CompletableFuture.completedFuture(new FoundOffset(Outcome.NOT_LEADER, -1, -1));
     }
+    if (isHidden()) {
+      return CompletableFuture.completedFuture(
+          new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
+    }
     Applied applied = machine.applied();
     if (timestamp == Partitions.EARLIEST || timestamp == Partitions.LATEST) {
       PartitionState state = applied.state();
@@ -233,5 +243,9 @@ public final class PartitionReader {
                     .map(FoundOffset::timestamp)
                     .findFirst()
                     .orElse(-1L));
+  }
+
+  private boolean isHidden() {
+    return host.node.streams().restoreGuard().hidesStreams();
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ final class Sequencer {
   private final IntSupplier replicasHere;
   private final OffsetAge leastIdle = new OffsetAge();
   private final OffsetAge usualIdle = new OffsetAge();
-  private final BooleanSupplier loadedFromLostLog;
+  private final LongUnaryOperator firstSkipsFrom;
 
   /** The windows of producers that have uncommitted batches. */
   private final Map<Long, ProducerWindow> uncommitted = new HashMap<>();
@@ -72,10 +73,10 @@ final class Sequencer {
       DiskSpace space,
       ProducerBudget room,
       IntSupplier replicasHere,
-      BooleanSupplier loadedFromLostLog) {
+      LongUnaryOperator firstSkipsFrom) {
     this.room = room;
     this.replicasHere = replicasHere;
-    this.loadedFromLostLog = loadedFromLostLog;
+    this.firstSkipsFrom = firstSkipsFrom;
     this.replica = replica;
     this.term = term;
     this.machine = machine;
@@ -240,7 +241,7 @@ final class Sequencer {
     // A consumer that had read further in the lost log would skip events at the offsets that it
     // passed. The gap waits for an event to follow it, as some clients never get past one that
     // doesn't.
-    long skips = recoveries + (!hasClientEvents && loadedFromLostLog.getAsBoolean() ? 1 : 0);
+    long skips = recoveries + (hasClientEvents ? 0 : firstSkipsFrom.applyAsLong(draft.endOffset()));
     if (skips > 0) {
       long end = draft.endOffset();
       propose(EventsEntry.gap(new Origin.Stretch(end, end + skips * LostOffsets.SKIP, false)));

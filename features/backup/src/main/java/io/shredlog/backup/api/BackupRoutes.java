@@ -8,7 +8,9 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,12 +75,27 @@ public final class BackupRoutes {
    * @param policies by stream id, the policies attached since it was taken
    * @param newestKeys the complete backup with the newest key table
    * @param keyRowLimits for each shard, how many of this backup's rows later takeovers kept
+   * @param amendments by stream id, the newest text of a policy that still fits what it has sealed
+   * @param limitsByEpoch the {@code keyRowLimits} of a table from each epoch
    */
   public record Standing(
       BackupInfo info,
       SortedMap<String, String> policies,
       BackupInfo newestKeys,
-      List<Integer> keyRowLimits) {
+      List<Integer> keyRowLimits,
+      SortedMap<String, String> amendments,
+      List<List<Integer>> limitsByEpoch) {
+
+    /** Releases before 0.3.0 give neither of the last two. */
+    public Standing {
+      amendments = Objects.requireNonNullElseGet(amendments, TreeMap::new);
+      limitsByEpoch = Objects.requireNonNullElse(limitsByEpoch, List.of(keyRowLimits));
+    }
+
+    /** How many rows of a shard's table from that epoch were kept by the epochs after it. */
+    public int keyRowLimit(int shard, int epoch) {
+      return limitsByEpoch.get(Math.min(epoch, limitsByEpoch.size() - 1)).get(shard);
+    }
 
     /** Whether a takeover that didn't have this backup destroyed some of its keys. */
     public boolean lostKeysOf(Manifest manifest) {

@@ -33,6 +33,7 @@ public record Manifest(
    * The cluster as the backup began.
    *
    * @param offsets read before any partition's end, so that none points past the backup
+   * @param skipped the streams that the operator left out, as far as is known
    */
   public record Outline(
       String id,
@@ -43,7 +44,30 @@ public record Manifest(
       int keyShards,
       List<SavedStream> streams,
       List<ConsumerInfo> consumers,
-      List<Committed> offsets) {
+      List<Committed> offsets,
+      List<String> skipped) {
+    /** Releases before 0.3.0 did not store the last. */
+    public Outline {
+      skipped = Objects.requireNonNullElse(skipped, List.of());
+    }
+
+    /** With only those of its streams. */
+    public Outline withOnly(List<SavedStream> kept) {
+      List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
+      List<String> names = kept.stream().map(stream -> stream.info.name()).toList();
+      return new Outline(
+          id,
+          createdAtMillis,
+          clusterId,
+          registryId,
+          epoch,
+          keyShards,
+          kept,
+          consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
+          offsets.stream().filter(offset -> names.contains(offset.stream())).toList(),
+          skipped);
+    }
+
     /** All that a later backup needs of it. */
     public Outline withoutConsumers() {
       return new Outline(
@@ -55,7 +79,8 @@ public record Manifest(
           keyShards,
           streams,
           List.of(),
-          List.of());
+          List.of(),
+          skipped);
     }
   }
 
@@ -64,8 +89,10 @@ public record Manifest(
    *
    * @param wrappedKey the key to its chunks, under a secret that the keepers destroy on revocation
    * @param continued whether that key is the parent backup's, whose chunks can so be shared
+   * @param feed the import that was filling it, if any
    */
-  public record SavedStream(StreamInfo info, byte[] wrappedKey, boolean continued) {}
+  public record SavedStream(
+      StreamInfo info, byte[] wrappedKey, boolean continued, byte @Nullable [] feed) {}
 
   /**
    * Chunks that cover the offsets, or rows, from {@code start} to the last one's end. The first may

@@ -11,22 +11,48 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The admin operations that fill a new cluster from a backup, in their order. The cluster is
  * attached to the backup's keepers. Each can be repeated, so a restore can be run again.
  */
 public final class RestoreRoutes {
-  /** Makes the cluster read-only, and creates the streams, empty. */
-  public record Begin(Claim claim, List<StreamInfo> streams, List<ConsumerInfo> consumers) {}
+  /**
+   * Makes the cluster read-only, closes it to consumers, and creates the streams that it lacks.
+   *
+   * @param takeover whether to undo what was tried out on a drill, and restore the imports
+   * @param feeds as {@link Manifest.SavedStream} has them, by stream id
+   */
+  public record Begin(
+      Claim claim,
+      List<StreamInfo> streams,
+      List<ConsumerInfo> consumers,
+      boolean takeover,
+      Map<String, byte[]> feeds) {
+    /** Commands before 0.3.0 send neither of the last two. */
+    public Begin {
+      feeds = Objects.requireNonNullElse(feeds, Map.of());
+    }
+  }
 
   /**
-   * How the cluster stands.
+   * How the cluster stands. Streams go by their ids.
    *
-   * @param loading whether there is anything to load: not if this backup was restored here before
-   * @param streams the ids of the streams that it has
+   * @param loading whether it takes keys and events now
+   * @param streams those that it has
+   * @param loaded those whose events an earlier restore has wholly loaded
+   * @param settled those whose groups' offsets are to stay as they are
    */
-  public record Begun(boolean loading, List<String> streams) {}
+  public record Begun(
+      boolean loading, List<String> streams, List<String> loaded, List<String> settled) {
+    /** Releases before 0.3.0 give neither of the last two. */
+    public Begun {
+      loaded = Objects.requireNonNullElse(loaded, List.of());
+      settled = Objects.requireNonNullElse(settled, List.of());
+    }
+  }
 
   /** Rows of a key shard, the first of which has that number. */
   public record LoadRows(int shard, int first, byte[] rows) {}

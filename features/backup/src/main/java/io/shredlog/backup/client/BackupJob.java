@@ -19,9 +19,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupJob {
   static final int ROWS_PER_CHUNK = 1 << 16;
+
+  /** How often a partition's end moves on, when retention overtakes its copy. */
+  private static final int MOST_EXTENSIONS = 3;
 
   /**
    * A finished backup.
@@ -44,6 +48,7 @@ public final class BackupJob {
   private final JobHost host;
   private final AtomicLong newBytes = new AtomicLong();
   private final Set<String> intact = new HashSet<>();
+  private final Set<String> deletedStreams = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest parent;
 
   public BackupJob(AdminCalls admin, Repository repository, JobHost host) {
@@ -75,10 +80,12 @@ public final class BackupJob {
     BackupRoutes.Finish finish;
     try {
       Outline outline = admin.call(BackupRoutes.BEGIN, begin);
+      List<List<Run>> events = copyEvents(outline);
+      List<SavedStream> kept = outline.streams().stream().filter(this::survives).toList();
       var manifest =
           new Manifest(
-              outline,
-              copyEvents(outline),
+              outline.withOnly(kept),
+              events,
               copyKeys(outline),
               List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)),
               copySchemas());
@@ -138,10 +145,7 @@ public final class BackupJob {
   private List<List<Run>> copyEvents(Outline outline) {
     List<Place> places = placesOf(outline.id(), outline.streams());
     List<Bounds> bounds =
-        host.all(
-            places.stream()
-                .<Supplier<Bounds>>map(place -> () -> admin.call(BackupRoutes.BOUNDS, place))
-                .toList());
+        host.all(places.stream().<Supplier<Bounds>>map(place -> () -> boundsOf(place)).toList());
     var tasks = new ArrayList<Supplier<Run>>();
     long missing = 0;
     for (int i = 0; i < places.size(); i++) {
@@ -153,9 +157,31 @@ public final class BackupJob {
     }
     host.stage("Copying events", missing);
     var runs = host.all(tasks).iterator();
-    return outline.streams().stream()
-        .map(s -> IntStream.range(0, s.info().partitions()).mapToObj(_ -> runs.next()).toList())
-        .toList();
+    var byStream = new ArrayList<List<Run>>();
+    for (SavedStream stream : outline.streams()) {
+      List<Run> ofStream = Stream.generate(runs::next).limit(stream.info().partitions()).toList();
+      if (survives(stream)) {
+        byStream.add(ofStream);
+      }
+    }
+    return byStream;
+  }
+
+  /** Whether the stream has not been found deleted during the backup, which then leaves it out. */
+  private boolean survives(SavedStream stream) {
+    return !deletedStreams.contains(stream.info().id());
+  }
+
+  private Bounds boundsOf(Place place) {
+    try {
+      return admin.call(BackupRoutes.BOUNDS, place);
+    } catch (Refusal refusal) {
+      if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
+        throw refusal;
+      }
+      deletedStreams.add(place.stream().info().id());
+      return new Bounds(0, 0, null, null);
+    }
   }
 
   static List<Place> placesOf(String backup, List<SavedStream> streams) {
@@ -168,14 +194,35 @@ public final class BackupJob {
     return places;
   }
 
-  private Run copyPartition(Place place, Run shared, long end) {
+  /** What retention deletes before it is copied is no longer part of the log, or of the backup. */
+  private Run copyPartition(Place place, Run shared, long firstEnd) {
     var chunks = new ArrayList<>(shared.chunks());
-    for (long offset = shared.end(); offset < end; offset = chunks.getLast().to()) {
-      Events events = admin.call(BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, offset));
-      chunks.add(write(offset, events.to(), events.bytes()));
-      host.advance(Math.min(events.to(), end) - offset);
+    long start = shared.start();
+    long end = firstEnd;
+    long offset = shared.end();
+    for (int overtaken = 0; offset < end && survives(place.stream()); ) {
+      long from = offset;
+      Events events;
+      try {
+        events = admin.call(BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from));
+      } catch (Refusal refusal) {
+        Bounds now = boundsOf(place);
+        if (now.start() <= from && survives(place.stream())) {
+          throw refusal;
+        }
+        chunks.clear();
+        start = Math.max(from, now.start());
+        offset = start;
+        end = overtaken++ < MOST_EXTENSIONS ? now.end() : end;
+        host.advance(Math.min(offset, firstEnd) - Math.min(from, firstEnd));
+        continue;
+      }
+      chunks.add(write(from, events.to(), events.bytes()));
+      offset = events.to();
+      host.advance(Math.min(offset, firstEnd) - Math.min(from, firstEnd));
     }
-    return new Run(shared.start(), chunks, shared.past(), shared.assigned());
+    return new Run(
+        start, chunks, start == shared.start() ? shared.past() : null, shared.assigned());
   }
 
   private List<Run> copyKeys(Outline outline) {

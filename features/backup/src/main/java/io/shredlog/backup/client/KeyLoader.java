@@ -65,14 +65,16 @@ final class KeyLoader {
   }
 
   /** Loads whatever more the old cluster's replicas of a shard have, short of destroyed slots. */
-  static void salvage(AdminCalls admin, AdminCalls old, int shard, int limit) {
-    for (int size = sizeOf(admin, shard); size < limit; ) {
-      int count = Math.min(BackupJob.ROWS_PER_CHUNK, limit - size);
-      KeyTables.Rows rows = old.call(BackupRoutes.KEYS, new RowsFrom(shard, size, count, true));
-      if (rows.bytes().length == 0) {
+  static void salvage(AdminCalls admin, AdminCalls old, int shard, Standing standing) {
+    for (int size = sizeOf(admin, shard); ; ) {
+      KeyTables.Rows rows =
+          old.call(BackupRoutes.KEYS, new RowsFrom(shard, size, BackupJob.ROWS_PER_CHUNK, true));
+      long kept = (long) standing.keyRowLimit(shard, rows.extent().epoch()) - size;
+      int bytes = Math.clamp(kept * ShardTable.ROW_BYTES, 0, rows.bytes().length);
+      if (bytes == 0) {
         return;
       }
-      size = add(admin, new LoadRows(shard, size, rows.bytes()));
+      size = add(admin, new LoadRows(shard, size, Arrays.copyOf(rows.bytes(), bytes)));
     }
   }
 

@@ -14,6 +14,7 @@ import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -21,7 +22,10 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -70,42 +74,87 @@ public final class RestoreJob {
    * damage is found before anything changes.
    */
   public void run(List<String> skipStreams) {
+    run(skipStreams, false);
+  }
+
+  /**
+   * The same, before a takeover. The groups' offsets and the consumers' declarations become the
+   * backup's again, whatever was tried out on the drill.
+   */
+  public void runForTakeover(List<String> skipStreams) {
+    run(skipStreams, true);
+  }
+
+  private void run(List<String> skipStreams, boolean takeover) {
     Standing standing = check(skipStreams);
-    List<SavedStream> streams =
-        manifest.outline().streams().stream()
-            .filter(stream -> !skipStreams.contains(stream.info().name()))
-            .toList();
-    List<StreamInfo> infos = streams.stream().map(SavedStream::info).toList();
-    var begin =
-        new RestoreRoutes.Begin(
-            backup.claim(),
-            infos,
-            manifest.outline().consumers().stream()
-                .filter(c -> infos.stream().anyMatch(stream -> stream.id().equals(c.streamId())))
-                .toList());
-    RestoreRoutes.Begun begun = admin.call(RestoreRoutes.BEGIN, begin);
+    List<SavedStream> all = manifest.outline().streams();
+    List<SavedStream> wanted =
+        all.stream().filter(stream -> !skipStreams.contains(stream.info().name())).toList();
+    var feeds = new TreeMap<String, byte[]>();
+    all.forEach(stream -> feeds.compute(stream.info().id(), (_, _) -> stream.feed()));
+    RestoreRoutes.Begun begun =
+        admin.call(
+            RestoreRoutes.BEGIN,
+            new RestoreRoutes.Begin(
+                backup.claim(),
+                wanted.stream().map(SavedStream::info).toList(),
+                manifest.outline().consumers(),
+                takeover,
+                feeds));
+    List<StreamInfo> here =
+        all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {
       KeyLoader.load(admin, repository, manifest, standing, host);
       SchemaChunks.load(admin, repository, manifest);
-      loadEvents(streams);
-      setOffsets(
-          manifest.outline().offsets().stream()
-              .filter(offset -> !skipStreams.contains(offset.stream()))
-              .toList());
+      loadEvents(wanted.stream().filter(s -> !begun.loaded().contains(s.info().id())).toList());
+      restoreOffsets(
+          here.stream()
+              .filter(stream -> !begun.settled().contains(stream.id()))
+              .map(StreamInfo::name)
+              .collect(Collectors.toSet()));
     }
-    // Asked again, since a policy may have been attached during a long load. A drill from an
-    // earlier run needs them too, or it would take over with personal fields in the clear.
-    var policies = admin.call(BackupRoutes.CHECK, backup.claim()).policies();
-    for (SavedStream stream : manifest.outline().streams()) {
-      String policy = policies.get(stream.info().id());
-      if (policy != null && begun.streams().contains(stream.info().id())) {
-        attach(stream.info(), policy);
+    // Asked again, since a policy may have been attached during a long load.
+    Standing now = admin.call(BackupRoutes.CHECK, backup.claim());
+    for (StreamInfo stream : here) {
+      String later = now.policies().get(stream.id());
+      String amended = now.amendments().get(stream.id());
+      if (later != null) {
+        attach(stream, later);
+      } else if (amended != null && !amended.equals(stream.policy())) {
+        amend(stream, amended);
       }
     }
     admin.call(RestoreRoutes.OPEN, NOTHING);
   }
 
-  private void setOffsets(List<OffsetRoutes.Committed> offsets) {
+  /** Makes every group's offsets on those streams what the backup has. */
+  private void restoreOffsets(Set<String> streams) {
+    List<Committed> saved =
+        manifest.outline().offsets().stream().filter(o -> streams.contains(o.stream())).toList();
+    Set<Committed> places = saved.stream().map(Committed::withdrawn).collect(Collectors.toSet());
+    List<Committed> present = List.of(admin.call(OffsetRoutes.LIST, NOTHING));
+    Set<Committed> right = Set.copyOf(present);
+    Stream<Committed> strays =
+        present.stream()
+            .filter(offset -> streams.contains(offset.stream()))
+            .map(Committed::withdrawn)
+            .filter(place -> !places.contains(place));
+    setOffsets(Stream.concat(strays, saved.stream().filter(o -> !right.contains(o))).toList());
+  }
+
+  /** Amendments that were allowed one by one may be refused together. A new generation never is. */
+  private void amend(StreamInfo stream, String policy) {
+    try {
+      admin.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(stream.name(), policy));
+    } catch (Refusal refusal) {
+      if (refusal.kind() != Refusal.Kind.CONFLICT && refusal.kind() != Refusal.Kind.INVALID) {
+        throw refusal;
+      }
+      attach(stream, policy);
+    }
+  }
+
+  private void setOffsets(List<Committed> offsets) {
     for (int from = 0; from < offsets.size(); ) {
       var page = OffsetRoutes.Offsets.pageOf(offsets.subList(from, offsets.size()), OFFSETS_BYTES);
       admin.call(OffsetRoutes.SET, page);

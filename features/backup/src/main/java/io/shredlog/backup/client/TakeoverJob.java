@@ -37,7 +37,7 @@ public final class TakeoverJob {
     if (survivors != null) {
       // Only now can the old cluster make no more keys.
       for (int shard = 0; shard < newest.manifest().keys().size(); shard++) {
-        KeyLoader.salvage(admin, survivors, shard, standing.keyRowLimits().get(shard));
+        KeyLoader.salvage(admin, survivors, shard, standing);
       }
     }
     return List.of(admin.call(RestoreRoutes.UNACCOUNTED, NOTHING));

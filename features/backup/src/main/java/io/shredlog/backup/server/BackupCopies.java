@@ -2,9 +2,9 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
@@ -12,6 +12,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.model.MisplacedValues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -45,12 +46,11 @@ final class BackupCopies {
     node.metadata().whileLeading(loop, () -> keepReviewing(loop));
   }
 
-  /** Acts on the migrations that have overtaken backups. The list is settled before and after. */
+  /**
+   * Notes the changes to streams that have overtaken backups. The list is settled before and after.
+   */
   CompletableFuture<Void> review() {
-    return settle()
-        .thenCompose(this::followMigrations)
-        .thenCompose(_ -> settle())
-        .thenAccept(_ -> {});
+    return settle().thenCompose(this::noteStreams).thenAccept(_ -> {});
   }
 
   /** Brings the list into line with the ledger as it is now. */
@@ -86,7 +86,9 @@ final class BackupCopies {
     return loop.every(
         LOOK_EVERY,
         () -> {
-          long version = node.metadata().image().versionOf(StreamInfo.TABLE);
+          Image image = node.metadata().image();
+          long version =
+              Math.max(image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE));
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
             loop.when(review(), _ -> reviewed(version), _ -> reviewed(-1));
@@ -99,26 +101,18 @@ final class BackupCopies {
     reviewedVersion = streamsVersion;
   }
 
-  /** Notes each newer policy for restores. */
-  private CompletableFuture<Void> followMigrations(Catalogue catalogue) {
-    Rows rows = node.metadata().image();
-    var steps = new ArrayList<CompletableFuture<Void>>();
-    for (Begun backup : catalogue.all(Begun.class)) {
-      for (Held held : backup.held()) {
-        StreamInfo stream = StreamInfo.withId(rows, held.streamId());
-        String policy = stream == null ? null : stream.policy();
-        if (stream == null || policy == null || catalogue.revoked(backup, held)) {
-          continue;
-        }
-        int newest = RestoredGenerations.shift(rows, stream) + stream.newestGeneration();
-
-        var attached = new BackupFact.PolicyAttached(stream.id(), newest, policy);
-        if (newest > held.generation() && !catalogue.has(attached)) {
-          steps.add(Catalogue.write(ledger, attached));
-        }
-      }
-    }
-    return Futures.all(steps).thenAccept(_ -> {});
+  /** It looks again after writing, since its note may have replaced another node's newer one. */
+  private CompletableFuture<Catalogue> noteStreams(Catalogue catalogue) {
+    return node.metadata()
+        .latest()
+        .thenApplyAsync(rows -> new StreamNotes(catalogue, rows).due(), node.env().threads().bulk())
+        .thenCompose(
+            due ->
+                due.isEmpty()
+                    ? CompletableFuture.completedFuture(catalogue)
+                    : Catalogue.write(ledger, due)
+                        .thenCompose(_ -> settle())
+                        .thenCompose(this::noteStreams));
   }
 
   /** What the ids of a drill's rows start with. */

@@ -7,6 +7,7 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the ledger notes about backups, so that it outlives any cluster. Each fact has a note of its
@@ -17,19 +18,28 @@ sealed interface BackupFact {
   StoredFormat<BackupFact> FORMAT = new StoredFormat<>("SLBF", 1, Codec.cbor(BackupFact.class));
   String BACKUPS = "backup/";
 
+  /** Starts the names of facts that earlier releases don't know, and so must not come across. */
+  String SINCE_0_3 = "backup-3/";
+
+  /** Starts the name of every fact. */
+  String ALL = "backup";
+
   /** The note's name. */
   String name();
 
   /**
    * A generation of a stream, as a backup holds it, numbered by its {@link RestoredGenerations}.
+   *
+   * @param revision as {@link PolicyAttached} counted it when the backup began
    */
-  record Held(String stream, String streamId, int generation, boolean personal) {
-    static Held of(StreamInfo stream, Rows rows) {
+  record Held(String stream, String streamId, int generation, boolean personal, int revision) {
+    static Held of(StreamInfo stream, Rows rows, int revision) {
       return new Held(
           stream.name(),
           stream.id(),
-          RestoredGenerations.shift(rows, stream) + stream.newestGeneration(),
-          stream.policy() == null && stream.contents() == StreamInfo.Contents.PLAINTEXT);
+          RestoredGenerations.newest(rows, stream),
+          stream.policy() == null && stream.contents() == StreamInfo.Contents.PLAINTEXT,
+          revision);
     }
 
     /** Whether it has personal values that no person's key protects, by what is known now. */
@@ -38,7 +48,7 @@ sealed interface BackupFact {
       if (now == null) {
         return personal;
       }
-      Held newest = of(now, rows);
+      Held newest = of(now, rows, 0);
       return newest.generation > generation || (newest.personal && generation == 0);
     }
   }
@@ -76,8 +86,24 @@ sealed interface BackupFact {
     }
   }
 
-  /** The policy of a generation that is newer than some backup's. An amendment replaces it. */
-  record PolicyAttached(String streamId, int generation, String policy) implements BackupFact {
+  /**
+   * The policy of a generation, if it is not the one that some backup has. An amendment replaces
+   * it.
+   *
+   * @param revision rises with each amendment that gives sealed values to another person. Releases
+   *     before 0.3.0 did not count.
+   * @param misplaced whether the stream was listed for values that are sealed wrongly. The revision
+   *     rises when it comes to be, since the backups until then have them too.
+   */
+  record PolicyAttached(
+      String streamId, int generation, String policy, @Nullable Integer revision, boolean misplaced)
+      implements BackupFact {
+    /** Whether that copy has values which an erasure under this policy would not reach. */
+    boolean outdates(Held held) {
+      return generation > held.generation()
+          || (generation == held.generation() && revision != null && revision > held.revision());
+    }
+
     @Override
     public String name() {
       return BACKUPS + "policy/" + streamId + "/" + generation;
@@ -103,6 +129,28 @@ sealed interface BackupFact {
     @Override
     public String name() {
       return BACKUPS + "takeover/" + epoch;
+    }
+  }
+
+  /**
+   * Whether a stream with no policy, which some backup has as impersonal, is now said not to be.
+   */
+  record Classified(String streamId, boolean personal) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "classified/" + streamId;
+    }
+  }
+
+  /**
+   * Some partition has skipped to that multiple of {@code LostOffsets.SKIP}, or is about to.
+   *
+   * @param takeover the epoch of the takeover that chose it, or 0
+   */
+  record OffsetEra(long era, int takeover) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "era/" + era + "/" + takeover;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
@@ -17,19 +18,21 @@ import java.util.concurrent.CompletableFuture;
 public final class BackupService {
   private BackupService() {}
 
-  public static void start(NodeContext node, Keys keys, Partitions partitions) {
+  public static void start(
+      NodeContext node, Keys keys, Partitions partitions, CarriedRows imports) {
     Env env = node.env();
     KeyTables tables = keys.tables();
     var cipher = new ChunkCipher(tables.ledger(), env.entropy(), env.threads().bulk());
     var copies = new BackupCopies(node, keys);
     var chunks = new PartitionCalls(node, keys, partitions, cipher);
     var revoker = new Revoker(node, keys, copies);
-    var backups = new Backups(node, keys, cipher, copies, revoker);
-    var drills = new Drills(node, tables);
+    var backups = new Backups(node, keys, cipher, copies, revoker, imports);
+    var drills = new Drills(node, tables, imports);
     var takeover = new Takeover(node, tables, copies, drills);
     copies.start();
     revoker.start();
-    new DrillWatch(node, tables.ledger()).start();
+    new DrillWatch(node, keys).start();
+    new OffsetEras(node, keys, partitions).start();
     chunks.serve();
 
     AdminApi admin = node.admin();

@@ -6,10 +6,11 @@ import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
@@ -42,8 +43,16 @@ final class Backups {
   private final ChunkCipher cipher;
   private final BackupCopies copies;
   private final Revoker revoker;
+  private final CarriedRows imports;
 
-  Backups(NodeContext node, Keys keys, ChunkCipher cipher, BackupCopies copies, Revoker revoker) {
+  Backups(
+      NodeContext node,
+      Keys keys,
+      ChunkCipher cipher,
+      BackupCopies copies,
+      Revoker revoker,
+      CarriedRows imports) {
+    this.imports = imports;
     this.revoker = revoker;
     this.node = node;
     this.keys = keys;
@@ -84,10 +93,17 @@ final class Backups {
     }
     var identity = keys.tables().identity();
     var offsets = node.admin().call(principal, OffsetRoutes.LIST, Nothing.NOTHING);
-    var unused = Catalogue.read(ledger).thenAccept(known -> known.requireOpen(request.backup()));
+    var catalogue = Catalogue.read(ledger);
+    var unused = catalogue.thenAccept(known -> known.requireOpen(request.backup()));
     return CompletableFuture.allOf(identity, offsets, unused)
         .thenCompose(_ -> node.metadata().latest())
-        .thenCompose(image -> begin(request, identity.resultNow(), offsets.resultNow(), image));
+        .thenCompose(
+            image ->
+                begin(
+                    request,
+                    identity.resultNow(),
+                    offsets.resultNow(),
+                    new StreamNotes(catalogue.resultNow(), image)));
   }
 
   CompletableFuture<BackupInfo> finish(BackupRoutes.Finish finish) {
@@ -158,7 +174,8 @@ final class Backups {
       BackupRoutes.Begin request,
       Identity identity,
       OffsetRoutes.Committed[] offsets,
-      Image image) {
+      StreamNotes notes) {
+    Rows image = notes.rows();
     request.skipStreams().forEach(name -> StreamInfo.require(image, name));
     List<StreamInfo> streams =
         image.all(StreamInfo.TABLE).stream()
@@ -168,7 +185,8 @@ final class Backups {
     List<String> names = streams.stream().map(StreamInfo::name).toList();
     long now = node.env().clock().epochMillis();
     String id = request.backup();
-    List<Held> held = streams.stream().map(stream -> Held.of(stream, image)).toList();
+    List<Held> held = streams.stream().map(notes::held).toList();
+    List<BackupFact> due = streams.stream().flatMap(s -> notes.due(s, List.of()).stream()).toList();
     // After a takeover or a recovery, the same streams may have other events at the same offsets.
     Outline earlier = request.parent();
     Outline parent =
@@ -178,10 +196,12 @@ final class Backups {
             ? earlier
             : null;
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
-    return Catalogue.write(
-            ledger, new Begun(id, now, request.destination(), identity.epoch(), held))
+    var begun = new Begun(id, now, request.destination(), identity.epoch(), held);
+    return Catalogue.write(ledger, due)
+        .thenCompose(_ -> Catalogue.write(ledger, begun))
         .thenCompose(_ -> copies.review())
-        .thenCompose(_ -> Futures.all(streams.stream().map(s -> save(id, s, parent)).toList()))
+        .thenCompose(
+            _ -> Futures.all(streams.stream().map(s -> save(id, s, parent, notes)).toList()))
         .thenApply(
             saved ->
                 new Outline(
@@ -193,27 +213,31 @@ final class Backups {
                     identity.shards(),
                     saved,
                     streams.stream().flatMap(s -> ConsumerInfo.of(image, s).stream()).toList(),
-                    Arrays.stream(offsets).filter(o -> names.contains(o.stream())).toList()));
+                    Arrays.stream(offsets).filter(o -> names.contains(o.stream())).toList(),
+                    request.skipStreams()));
   }
 
+  /** A key that lived on in a later backup would open the chunks of one that must be revoked. */
   private CompletableFuture<SavedStream> save(
-      String id, StreamInfo stream, @Nullable Outline parent) {
-    if (parent != null) {
+      String id, StreamInfo stream, @Nullable Outline parent, StreamNotes notes) {
+    byte[] feed = imports.save(notes.rows(), stream);
+    if (parent != null && notes.catalogue().holdsAlike(parent.id(), notes.held(stream))) {
       for (SavedStream earlier : parent.streams()) {
-        if (earlier.info().id().equals(stream.id())
-            && earlier.info().newestGeneration() == stream.newestGeneration()) {
+        if (earlier.info().id().equals(stream.id())) {
           return cipher
               .inheritKey(id, parent.id(), earlier)
-              .thenApply(key -> new SavedStream(stream, key, true))
+              .thenApply(key -> new SavedStream(stream, key, true, feed))
               .exceptionallyCompose(
                   failure ->
                       Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
-                          ? save(id, stream, null)
+                          ? save(id, stream, null, notes)
                           : CompletableFuture.failedFuture(failure));
         }
       }
     }
-    return cipher.newKey(id, stream.id()).thenApply(key -> new SavedStream(stream, key, false));
+    return cipher
+        .newKey(id, stream.id())
+        .thenApply(key -> new SavedStream(stream, key, false, feed));
   }
 
   /** The cluster's own streams are rebuilt from the ledger, and expire. */

@@ -8,6 +8,7 @@ import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Done;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Rows;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
@@ -21,13 +22,15 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's facts about backups, at one moment. */
 final class Catalogue {
   private final SortedMap<String, BackupFact> facts = new TreeMap<>();
-  private final List<BackupFact.PolicyAttached> policies;
+  private final Map<String, List<BackupFact.PolicyAttached>> policies;
 
   private final Set<String> livingSecrets;
 
@@ -35,13 +38,15 @@ final class Catalogue {
     this.livingSecrets = Set.copyOf(livingSecrets);
     notes.forEach(
         (name, bytes) -> facts.put(name, BackupFact.FORMAT.decode("Note " + name, bytes)));
-    policies = all(BackupFact.PolicyAttached.class);
+    policies =
+        all(BackupFact.PolicyAttached.class).stream()
+            .collect(Collectors.groupingBy(BackupFact.PolicyAttached::streamId));
   }
 
   /** The secrets are read last, so every backup that is noted as done had made its own. */
   static CompletableFuture<Catalogue> read(Ledger ledger) {
     return ledger
-        .notes(BackupFact.BACKUPS)
+        .notes(BackupFact.ALL)
         .thenCompose(
             notes ->
                 ledger
@@ -51,6 +56,10 @@ final class Catalogue {
 
   static CompletableFuture<Void> write(Ledger ledger, BackupFact fact) {
     return ledger.note(fact.name(), BackupFact.FORMAT.encode(fact));
+  }
+
+  static CompletableFuture<?> write(Ledger ledger, List<BackupFact> facts) {
+    return Futures.all(facts.stream().map(fact -> write(ledger, fact)).toList());
   }
 
   <F extends BackupFact> List<F> all(Class<F> kind) {
@@ -98,15 +107,26 @@ final class Catalogue {
     return done(backup).isPresent() ? State.COMPLETE : State.INCOMPLETE;
   }
 
-  /** Whether a complete backup can restore that generation of the stream, or a later one. */
-  boolean covers(String streamId, int generation) {
+  /** Whether a complete backup can restore the stream, in a form that passes the test. */
+  boolean covers(String streamId, Predicate<Held> test) {
     return all(Begun.class).stream()
         .filter(backup -> state(backup) == State.COMPLETE)
         .anyMatch(
             backup ->
                 backup.held().stream()
                     .filter(held -> held.streamId().equals(streamId) && !unreadable(backup, held))
-                    .anyMatch(held -> held.generation() >= generation));
+                    .anyMatch(test));
+  }
+
+  /** Whether a backup has a stream in the same generation and revision. */
+  boolean holdsAlike(String backup, Held wanted) {
+    return facts.get(new Begun(backup, 0, "", 0, List.of()).name()) instanceof Begun begun
+        && begun.held().stream()
+            .anyMatch(
+                held ->
+                    held.streamId().equals(wanted.streamId())
+                        && held.generation() == wanted.generation()
+                        && held.revision() == wanted.revision());
   }
 
   BackupInfo info(Begun backup, Rows rows) {
@@ -123,7 +143,9 @@ final class Catalogue {
 
   /** Whether a copy is out of an erasure's reach, though its stream may be gone. */
   boolean plaintext(Held held, Rows rows) {
-    return held.plaintext(rows) || laterPolicy(held).isPresent();
+    return held.plaintext(rows)
+        || laterPolicy(held).isPresent()
+        || (held.generation() == 0 && has(new BackupFact.Classified(held.streamId(), true)));
   }
 
   /** Refuses a manifest that is not that of a complete backup under these keepers. */
@@ -144,7 +166,11 @@ final class Catalogue {
         info(backup, rows),
         laterPolicies(backup),
         info(newestKeys().orElseThrow(), rows),
-        keyRowLimits(backup, identity));
+        keyRowLimits(backup.epoch(), identity),
+        amendedPolicies(backup),
+        IntStream.rangeClosed(0, identity.epoch())
+            .mapToObj(epoch -> keyRowLimits(epoch, identity))
+            .toList());
   }
 
   /** By stream id, the policies that have come since a backup. */
@@ -157,10 +183,34 @@ final class Catalogue {
   }
 
   Optional<BackupFact.PolicyAttached> laterPolicy(Held held) {
-    return policies.stream()
-        .filter(policy -> policy.streamId().equals(held.streamId()))
-        .filter(policy -> policy.generation() > held.generation())
+    return policiesOf(held.streamId())
+        .filter(policy -> policy.outdates(held))
         .max(Comparator.comparingInt(BackupFact.PolicyAttached::generation));
+  }
+
+  Optional<BackupFact.PolicyAttached> policyOf(String streamId, int generation) {
+    return policiesOf(streamId).filter(policy -> policy.generation() == generation).findAny();
+  }
+
+  private Stream<BackupFact.PolicyAttached> policiesOf(String streamId) {
+    return policies.getOrDefault(streamId, List.of()).stream();
+  }
+
+  /** By stream id, the newest text of the policies that still fit what a backup has sealed. */
+  private SortedMap<String, String> amendedPolicies(Begun backup) {
+    var amended = new TreeMap<String, String>();
+    backup.held().stream()
+        .filter(held -> laterPolicy(held).isEmpty())
+        .flatMap(held -> policyOf(held.streamId(), held.generation()).stream())
+        .forEach(policy -> amended.put(policy.streamId(), policy.policy()));
+    return amended;
+  }
+
+  /** What a cluster has declared as a drill, if anything. */
+  Optional<BackupFact.Drill> drill(String cluster) {
+    return all(BackupFact.Drill.class).stream()
+        .filter(drill -> drill.cluster().equals(cluster))
+        .findAny();
   }
 
   /** The backup with the newest key tables, unless every one is revoked or unfinished. */
@@ -191,9 +241,9 @@ final class Catalogue {
                 .thenComparingLong(Begun::createdAtMillis));
   }
 
-  private List<Integer> keyRowLimits(Begun backup, Identity identity) {
+  private List<Integer> keyRowLimits(int epoch, Identity identity) {
     return IntStream.range(0, identity.shards())
-        .mapToObj(shard -> keyRowLimit(shard, backup.epoch()))
+        .mapToObj(shard -> keyRowLimit(shard, epoch))
         .toList();
   }
 

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.Manifest.Assigned;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Sealing;
@@ -27,6 +30,7 @@ import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.policy.Amendment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +38,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads a chunk of a stream's newest generation from a replica. History that a migration has yet to
- * retire is sealed on the way out, so the backup adds no plaintext for an erasure to wait for.
+ * retire is sealed on the way out, so the backup adds no plaintext for an erasure to wait for. So
+ * are events that an amendment has since given to other people, or another type.
  */
 final class ChunkReader {
   private static final int STORED_BYTES = 3 << 20;
@@ -48,12 +53,14 @@ final class ChunkReader {
 
   private final Env env;
   private final Keys keys;
+  private final Metadata metadata;
   private final Quarantines quarantines;
 
   ChunkReader(NodeContext node, Keys keys) {
     this.env = node.env();
     this.quarantines = new Quarantines(node.metadata(), keys);
     this.keys = keys;
+    this.metadata = node.metadata();
   }
 
   /** Kafka batches, not yet encrypted, that start at the offset. */
@@ -67,6 +74,11 @@ final class ChunkReader {
       Partition partition, StreamInfo stream, long offset, int largestEventBytes) {
     PartitionState state = partition.state();
     int generation = stream.newestGeneration();
+    if (generation > 0
+        && state.oldestGeneration() <= generation
+        && state.versionsOf(generation).stream().noneMatch(p -> p.text().equals(stream.policy()))) {
+      throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
+    }
     if (offset < state.startOffset()) {
       throw Refusal.conflict(
           "Retention deleted events of '%s' before the backup reached them. Run it again."
@@ -75,17 +87,37 @@ final class ChunkReader {
     boolean stored =
         generation <= state.oldestGeneration()
             || (generation <= state.generation() && offset >= state.marker(generation));
-    if (stored) {
+    if (stored && !mayBeOutdated(partition, stream, offset)) {
       return partition
           .readStored(generation, offset, STORED_BYTES)
           .thenApplyAsync(
               page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }
-    long end = state.generation() >= generation ? state.marker(generation) : state.endOffset();
+    long end =
+        stored || state.generation() < generation ? state.endOffset() : state.marker(generation);
     return partition
-        .readPlaintext(generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
+        .readPlaintext(
+            stored ? generation : generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
         .thenApply(page -> new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes))
         .thenComposeAsync(events -> seal(partition, stream, offset, events), env.threads().bulk());
+  }
+
+  /**
+   * Whether stored events may have other owners or types than the newest policy gives them. A
+   * restore has only that policy, and believes what is stored.
+   */
+  private boolean mayBeOutdated(Partition partition, StreamInfo stream, long offset) {
+    PartitionState.AttachedPolicy policy = partition.state().policy();
+    if (policy == null || policy.generation() != stream.newestGeneration()) {
+      return false;
+    }
+    Rows rows = metadata.image();
+    MisplacedValues search = rows.get(MisplacedValues.TABLE, stream.id());
+    boolean searched = search != null && search.searchedVersion() >= policy.version();
+    Amendment.Effect effect = partition.amendedAt(policy.generation(), offset);
+    return effect.retypes()
+        || (effect.reattribution() != null && !searched)
+        || MisplacedValues.copyOf(rows, stream.id()) != null;
   }
 
   /**
@@ -115,8 +147,7 @@ final class ChunkReader {
 
   static Refusal changed(StreamInfo stream) {
     return Refusal.conflict(
-        "Stream '%s' was deleted, or began a migration, during the backup. Run it again."
-            .formatted(stream.name()));
+        "Stream '%s' began a migration during the backup. Run it again.".formatted(stream.name()));
   }
 
   private static Events copy(
@@ -154,7 +185,7 @@ final class ChunkReader {
       Partition partition, StreamInfo stream, long offset, StoredEvents source) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
     if (policy == null || policy.generation() != stream.newestGeneration()) {
-      throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
+      throw changed(stream);
     }
     var parts = new ArrayList<Part>();
     var sealing = new Sealing(env, keys, quarantines);

@@ -2,52 +2,134 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Loop;
-import io.shredlog.keeper.Ledger;
+import io.shredlog.env.Refusal;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a drill to consumers once one of its streams has been given a policy that the drill lacks.
- * Without it the drill could not mask erased people's values in the fields that are now personal.
+ * Lets a drill's node serve only while the ledger has lately told it that the drill has every
+ * stream's policy. Without one it could not mask erased people's values in the fields that are now
+ * personal.
  */
-record DrillWatch(NodeContext node, Ledger ledger) {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
+final class DrillWatch implements RestoreGuard {
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** Shorter than a lease, so a node that is cut off stops before erasures go on without it. */
+  private static final Duration TRUSTED_FOR = Duration.ofSeconds(3);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Alarm OUTDATED =
       Alarm.of(
           "drill-outdated",
           "A stream has had a new policy since this drill was restored, so the drill serves nothing."
               + " Run `shredlog backup restore` on it again, or delete it.");
+  private static final Alarm CUT_OFF =
+      Alarm.of(
+          "drill-cut-off",
+          "A node of this drill can't ask the keepers about new policies, so it serves nothing."
+              + " Check its network to them.");
+
+  /** By stream id, the policies that had come since the backup. */
+  private record Look(long askedAtNanos, Map<String, String> policies) {}
+
+  private final NodeContext node;
+  private final Keys keys;
+  private final Loop loop;
+  private volatile @Nullable Look last;
+  private boolean looking;
+  private long calmAtNanos;
+
+  DrillWatch(NodeContext node, Keys keys) {
+    this.node = node;
+    this.keys = keys;
+    this.loop = node.env().threads().controlLoop();
+    calmAtNanos = nanos();
+  }
 
   void start() {
-    Loop loop = node.env().threads().controlLoop();
-    node.metadata().whileLeading(loop, () -> loop.every(PERIOD, this::look));
+    node.streams().guardRestores(this);
+    loop.every(PERIOD, this::look);
+  }
+
+  @Override
+  public boolean hidesStreams() {
+    Rows rows = node.metadata().image();
+    Restoring drill = Restoring.find(rows);
+    if (drill == null) {
+      return awaitsRestore(rows);
+    }
+    Look look = last;
+    return drill.loading()
+        || look == null
+        || nanos() - look.askedAtNanos > TRUSTED_FOR.toNanos()
+        || !keys.leased()
+        || lacksAny(rows, look.policies);
+  }
+
+  @Override
+  public void requireChangeable(Rows rows) {
+    if (Restoring.find(rows) != null) {
+      throw Refusal.conflict(
+          "This cluster is a drill, and keeps its streams as the backup has them. Take over first, or delete the drill.");
+    }
+  }
+
+  /** Whether a stream is not masked by its policy among those. */
+  static boolean lacksAny(Rows rows, Map<String, String> policies) {
+    return !policies.isEmpty()
+        && rows.all(StreamInfo.TABLE).stream()
+            .anyMatch(stream -> lacks(stream, policies.get(stream.id())));
+  }
+
+  private static boolean lacks(StreamInfo stream, @Nullable String policy) {
+    return policy != null && !(stream.migrating() && policy.equals(stream.policy()));
+  }
+
+  /** A group that asked now would be told that it has no offsets. */
+  private boolean awaitsRestore(Rows rows) {
+    return !node.settings().borrowedKeepers().isEmpty()
+        && (keys.readOnly() || !keys.leased())
+        && rows.all(StreamInfo.TABLE).stream().noneMatch(Backups::worthSaving);
   }
 
   private void look() {
     Restoring drill = Restoring.find(node.metadata().image());
-    if (drill != null) {
-      Catalogue.read(ledger)
-          .thenApply(catalogue -> catalogue.laterPolicies(catalogue.require(drill.backup())))
-          .thenCompose(policies -> node.metadata().update(tx -> closeIfOutdated(tx, policies)));
+    long now = nanos();
+    if (drill == null) {
+      calmAtNanos = now;
+      return;
+    }
+    if (now - calmAtNanos > PATIENCE.toNanos()) {
+      node.alarms().raise(CUT_OFF, TRUSTED_FOR);
+    }
+    if (!looking) {
+      looking = true;
+      loop.when(
+          Catalogue.read(keys.tables().ledger())
+              .thenApply(catalogue -> catalogue.laterPolicies(catalogue.require(drill.backup()))),
+          policies -> saw(new Look(now, policies)),
+          _ -> looking = false);
     }
   }
 
-  private void closeIfOutdated(Transaction tx, Map<String, String> policies) {
-    Restoring drill = Restoring.find(tx);
-    if (drill != null
-        && policies.entrySet().stream().anyMatch(p -> lacks(tx, p.getKey(), p.getValue()))) {
-      tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(drill.backup(), true));
-      node.alarms().raise(OUTDATED, PERIOD.multipliedBy(3));
+  private void saw(Look look) {
+    looking = false;
+    last = look;
+    calmAtNanos = nanos();
+    Rows rows = node.metadata().image();
+    if (!Restoring.isLoading(rows) && lacksAny(rows, look.policies)) {
+      node.alarms().raise(OUTDATED, TRUSTED_FOR);
     }
   }
 
-  private static boolean lacks(Rows rows, String streamId, String policy) {
-    StreamInfo stream = StreamInfo.withId(rows, streamId);
-    return stream != null && !policy.equals(stream.policy());
+  private long nanos() {
+    return node.env().clock().nanos();
   }
 }

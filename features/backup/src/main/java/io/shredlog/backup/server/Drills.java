@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
@@ -11,6 +13,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -18,6 +21,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,38 +30,55 @@ final class Drills {
   private final NodeContext node;
   private final KeyTables tables;
   private final Ledger ledger;
+  private final CarriedRows imports;
 
-  Drills(NodeContext node, KeyTables tables) {
+  Drills(NodeContext node, KeyTables tables, CarriedRows imports) {
     this.node = node;
     this.tables = tables;
     this.ledger = tables.ledger();
+    this.imports = imports;
   }
 
   CompletableFuture<RestoreRoutes.Begun> begin(RestoreRoutes.Begin request) {
     return Catalogue.read(ledger)
         .thenCombine(
             tables.identity(), (catalogue, identity) -> begin(request, catalogue, identity))
-        .thenCompose(loading -> loading)
-        .thenCompose(
-            loading ->
-                node.metadata()
-                    .latest()
-                    .thenApply(image -> image.all(StreamInfo.TABLE).stream().map(StreamInfo::id))
-                    .thenApply(ids -> new RestoreRoutes.Begun(loading, ids.toList())));
+        .thenCompose(begun -> begun);
   }
 
-  private CompletableFuture<Boolean> begin(
+  private CompletableFuture<RestoreRoutes.Begun> begin(
       RestoreRoutes.Begin request, Catalogue catalogue, Identity identity) {
     BackupInfo backup = catalogue.check(request.claim(), identity, node.metadata().image()).info();
     backup.requireReadable(request.streams().stream().map(StreamInfo::name).toList());
-    List<BackupFact.Held> held = catalogue.require(backup.id()).held();
+    List<Held> saved = catalogue.require(backup.id()).held();
     return node.metadata()
-        .transact(tx -> mark(tx, identity, request))
+        .transact(tx -> close(tx, identity, request, saved))
         .thenCompose(
-            loading ->
-                loading
-                    ? prepare(request, backup, identity, held).thenApply(_ -> true)
-                    : CompletableFuture.completedFuture(false));
+            loaded -> {
+              List<Held> held =
+                  saved.stream()
+                      .filter(one -> loaded.contains(one.streamId()) || asksFor(request, one))
+                      .toList();
+              // Once the old cluster is fenced, the groups here may be the real ones.
+              List<String> settled = request.takeover() && !identity.owner() ? List.of() : loaded;
+              return declare(catalogue, identity, backup.id(), held)
+                  .thenCompose(_ -> node.metadata().awaitSpread())
+                  .thenCompose(
+                      _ ->
+                          Repeat.forEach(
+                              node.env().threads().live(), request.streams(), this::create))
+                  .thenCompose(_ -> classify(catalogue, held))
+                  .thenCompose(
+                      _ -> node.metadata().update(tx -> prepare(tx, request, held, settled)))
+                  .thenApply(
+                      _ ->
+                          new RestoreRoutes.Begun(
+                              true, held.stream().map(Held::streamId).toList(), loaded, settled));
+            });
+  }
+
+  private static boolean asksFor(RestoreRoutes.Begin request, Held held) {
+    return request.streams().stream().anyMatch(stream -> stream.id().equals(held.streamId()));
   }
 
   CompletableFuture<Void> open() {
@@ -67,16 +88,24 @@ final class Drills {
   }
 
   private static void open(Transaction tx, Catalogue catalogue) {
-    String backup = mark(tx).backup();
-    for (BackupFact.Held held : catalogue.require(backup).held()) {
+    Restoring restoring = mark(tx);
+    for (Held held : catalogue.require(restoring.backup()).held()) {
       catalogue.laterPolicy(held).ifPresent(policy -> RestoredGenerations.masked(tx, policy));
     }
-    tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(backup, false));
+    tx.put(
+        Restoring.TABLE,
+        Restoring.KEY,
+        new Restoring(restoring.backup(), false, streamsIn(tx), false));
+  }
+
+  private static List<String> streamsIn(Rows rows) {
+    return rows.all(StreamInfo.TABLE).stream().map(StreamInfo::id).toList();
   }
 
   /** Withdraws all that this cluster declared as a drill, since an owner lists its own disks. */
   CompletableFuture<?> end(Identity identity) {
-    return declare("").thenCompose(_ -> Catalogue.write(ledger, drill("", identity, List.of())));
+    return note("")
+        .thenCompose(_ -> Catalogue.write(ledger, drill("", identity.epoch(), List.of())));
   }
 
   static void requireLoaded(Rows rows) {
@@ -85,28 +114,53 @@ final class Drills {
     }
   }
 
-  private static boolean mark(Transaction tx, Identity identity, RestoreRoutes.Begin request) {
+  /** Closes the cluster to consumers, and gives the streams that it has whole. */
+  private static List<String> close(
+      Transaction tx, Identity identity, RestoreRoutes.Begin request, List<Held> saved) {
     String backup = request.claim().backup();
     Restoring already = Restoring.find(tx);
+    List<String> loaded = List.of();
     if (already != null && already.backup().equals(backup)) {
-      return already.loading();
+      loaded = loadedIn(tx, already);
+    } else {
+      requireNew(tx, identity);
     }
+    List<String> present = streamsIn(tx);
+    for (Held held : saved) {
+      String id = held.streamId();
+      if (present.contains(id) && !loaded.contains(id) && !asksFor(request, held)) {
+        throw Refusal.conflict(
+            "An earlier run began to load stream '%s' here, so it can't be skipped. Restore it too, or restore into a new cluster."
+                .formatted(held.stream()));
+      }
+    }
+    tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(backup, true, loaded, false));
+    return loaded;
+  }
+
+  private static List<String> loadedIn(Rows rows, Restoring restoring) {
+    if (restoring.loaded() != null) {
+      return restoring.loaded();
+    }
+    return restoring.loading() ? List.of() : streamsIn(rows);
+  }
+
+  private static void requireNew(Rows rows, Identity identity) {
+    Restoring already = Restoring.find(rows);
     if (already == null && Takeover.tookOver(identity)) {
       throw Refusal.conflict(
           "This cluster has finished its takeover. A restore needs a new cluster.");
     }
     if (already != null
         || identity.owner()
-        || tx.all(StreamInfo.TABLE).stream().anyMatch(Backups::worthSaving)) {
+        || rows.all(StreamInfo.TABLE).stream().anyMatch(Backups::worthSaving)) {
       throw Refusal.conflict(
           "A backup is restored only into a new cluster that shares the old one's keepers."
               + " Use `shredlog local restore`, or `shredlog cluster init --keepers-of`.");
     }
-    tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(backup, true));
-    return true;
   }
 
-  private static Restoring mark(Rows rows) {
+  static Restoring mark(Rows rows) {
     Restoring restoring = Restoring.find(rows);
     if (restoring == null) {
       throw Refusal.conflict("This cluster is not being restored. See `shredlog backup restore`.");
@@ -114,48 +168,77 @@ final class Drills {
     return restoring;
   }
 
-  /** Plaintext is declared before any secret is asked for, so a revocation can't miss this copy. */
-  private CompletableFuture<Void> prepare(
-      RestoreRoutes.Begin request,
-      BackupInfo backup,
-      Identity identity,
-      List<BackupFact.Held> held) {
-    List<String> plaintext =
-        request.streams().stream()
-            .map(StreamInfo::name)
-            .filter(backup.plaintext()::contains)
-            .toList();
+  /**
+   * Plaintext is declared before any secret is asked for, so a revocation can't miss this copy. A
+   * declaration only grows, and keeps the epoch of the first. The owner lists the other streams
+   * itself, if they come to be plaintext.
+   */
+  private CompletableFuture<Void> declare(
+      Catalogue catalogue, Identity identity, String backup, List<Held> held) {
+    String cluster = node.settings().clusterId();
+    BackupFact.Drill before =
+        catalogue.drill(cluster).orElseGet(() -> drill(backup, identity.epoch(), List.of()));
+    Rows rows = node.metadata().image();
+    var others = new ArrayList<>(before.held());
+    var plaintext = new ArrayList<String>();
+    for (Held one : held) {
+      if (others.contains(one)) {
+        continue;
+      }
+      if (catalogue.plaintext(one, rows)) {
+        plaintext.add(one.stream());
+      } else {
+        others.add(one);
+      }
+    }
     String description =
         "cluster %s, a drill with plaintext of %s from backup %s"
-            .formatted(node.settings().clusterId(), String.join(", ", plaintext), backup.id());
-    List<String> names = request.streams().stream().map(StreamInfo::name).toList();
-    List<BackupFact.Held> others =
+            .formatted(cluster, String.join(", ", plaintext), backup);
+    return (plaintext.isEmpty() ? Futures.done() : note(description))
+        .thenCompose(_ -> Catalogue.write(ledger, drill(backup, before.epoch(), others)));
+  }
+
+  /** A stream that has since been found to hold personal data holds it here too. */
+  private CompletableFuture<Void> classify(Catalogue catalogue, List<Held> held) {
+    Rows rows = node.metadata().image();
+    List<StreamRoutes.Classification> due =
         held.stream()
-            .filter(one -> names.contains(one.stream()) && !plaintext.contains(one.stream()))
+            .filter(one -> catalogue.plaintext(one, rows))
+            .map(one -> StreamInfo.require(rows, one.stream()))
+            .filter(s -> s.policy() == null && s.contents() != StreamInfo.Contents.PLAINTEXT)
+            .map(s -> new StreamRoutes.Classification(s.name(), StreamInfo.Contents.PLAINTEXT))
             .toList();
-    return declare(plaintext.isEmpty() ? "" : description)
-        .thenCompose(_ -> Catalogue.write(ledger, drill(backup.id(), identity, others)))
-        .thenCompose(_ -> node.metadata().awaitSpread())
-        .thenCompose(
-            _ -> Repeat.forEach(node.env().threads().live(), request.streams(), this::create))
-        .thenCompose(
-            _ ->
-                node.metadata()
-                    .update(
-                        tx -> {
-                          held.forEach(stream -> RestoredGenerations.restored(tx, stream));
-                          request.streams().forEach(stream -> LostOffsets.mark(tx, stream.id()));
-                          for (ConsumerInfo consumer : request.consumers()) {
-                            tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0));
-                          }
-                        }));
+    return Repeat.forEach(
+        node.env().threads().live(),
+        due,
+        one -> node.admin().call("restore", StreamRoutes.CLASSIFY, one));
   }
 
-  private BackupFact.Drill drill(String backup, Identity identity, List<BackupFact.Held> held) {
-    return new BackupFact.Drill(node.settings().clusterId(), backup, identity.epoch(), held);
+  private void prepare(
+      Transaction tx, RestoreRoutes.Begin request, List<Held> held, List<String> settled) {
+    for (Held one : held) {
+      String id = one.streamId();
+      LostOffsets.mark(tx, id);
+      byte[] feed = request.feeds().get(id);
+      if (request.takeover() && feed != null) {
+        imports.restore(tx, feed);
+      }
+      if (!settled.contains(id)) {
+        RestoredGenerations.restored(tx, one);
+        ConsumerInfo.of(tx, StreamInfo.require(tx, one.stream()))
+            .forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));
+        request.consumers().stream()
+            .filter(consumer -> consumer.streamId().equals(id))
+            .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0)));
+      }
+    }
   }
 
-  private CompletableFuture<Void> declare(String plaintext) {
+  private BackupFact.Drill drill(String backup, int epoch, List<Held> held) {
+    return new BackupFact.Drill(node.settings().clusterId(), backup, epoch, held);
+  }
+
+  private CompletableFuture<Void> note(String plaintext) {
     return ledger.note(Ledger.DRILL_NOTES + node.settings().clusterId(), plaintext.getBytes(UTF_8));
   }
 

@@ -68,7 +68,7 @@ final class PartitionCalls {
   }
 
   CompletableFuture<Bounds> bounds(Place place) {
-    return call(place, BOUNDS, place);
+    return requireStream(place).thenCompose(_ -> call(place, BOUNDS, place));
   }
 
   CompletableFuture<Events> read(EventsFrom read) {
@@ -78,7 +78,23 @@ final class PartitionCalls {
     if (now != null && now.newestGeneration() > then.newestGeneration()) {
       throw ChunkReader.changed(then);
     }
-    return call(place, READ, read);
+    return requireStream(place).thenCompose(_ -> call(place, READ, read));
+  }
+
+  /** Refuses a stream that has been deleted as not found, so that a backup can go on without it. */
+  private CompletableFuture<Void> requireStream(Place place) {
+    StreamInfo stream = place.stream().info();
+    if (StreamInfo.withId(node.metadata().image(), stream.id()) != null) {
+      return Futures.done();
+    }
+    return node.metadata()
+        .latest()
+        .thenAccept(
+            rows -> {
+              if (StreamInfo.withId(rows, stream.id()) == null) {
+                throw Refusal.notFound("Stream '" + stream.name() + "' has been deleted.");
+              }
+            });
   }
 
   CompletableFuture<Nothing> load(LoadEvents load) {
@@ -140,7 +156,7 @@ final class PartitionCalls {
   }
 
   private void requireRestoring() {
-    if (!Restoring.hidesEvents(node.metadata().image())) {
+    if (!Restoring.isLoading(node.metadata().image())) {
       throw Refusal.conflict("Events are loaded only into a cluster that is being restored.");
     }
   }

@@ -18,6 +18,11 @@ record RestoredGenerations(int shift) {
     return lineage == null ? 0 : lineage.shift;
   }
 
+  /** The stream's newest generation, as the ledger numbers it. */
+  static int newest(Rows rows, StreamInfo stream) {
+    return shift(rows, stream) + stream.newestGeneration();
+  }
+
   static void restored(Transaction tx, BackupFact.Held stream) {
     if (stream.generation() > 1) {
       tx.put(TABLE, stream.streamId(), new RestoredGenerations(stream.generation() - 1));

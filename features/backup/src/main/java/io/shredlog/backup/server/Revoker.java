@@ -86,7 +86,12 @@ final class Revoker {
       return false;
     }
     int oldest = RestoredGenerations.shift(rows, stream) + stream.oldestGeneration();
-    return oldest > held.generation() && catalogue.covers(stream.id(), oldest);
+    if (oldest > held.generation()) {
+      return catalogue.covers(stream.id(), other -> other.generation() >= oldest);
+    }
+    return !stream.migrating()
+        && catalogue.laterPolicy(held).isPresent()
+        && catalogue.covers(stream.id(), other -> catalogue.laterPolicy(other).isEmpty());
   }
 
   private CompletableFuture<Void> revoke(Begun backup, Held held) {

@@ -2,23 +2,32 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.quarantine.Quarantines;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The steps by which a drill becomes the keepers' owner. */
 final class Takeover {
+  private static final Duration SEALING_WAIT = Duration.ofSeconds(15);
+
   private final NodeContext node;
   private final KeyTables tables;
   private final Ledger ledger;
@@ -39,7 +48,9 @@ final class Takeover {
   CompletableFuture<Void> fence(RestoreRoutes.Fence request) {
     return Catalogue.read(ledger)
         .thenAcceptBoth(tables.identity(), this::requireNoTakeoverSince)
-        .thenCompose(_ -> listAndFence(request));
+        .thenCompose(_ -> ledger.notes(Ledger.WRITE_OFF_NOTES))
+        .thenApply(notes -> notes.values().stream().map(PlaintextCopy.NOTE::decode).toList())
+        .thenCompose(writtenOff -> listAndFence(request, writtenOff));
   }
 
   /**
@@ -47,8 +58,7 @@ final class Takeover {
    */
   private void requireNoTakeoverSince(Catalogue catalogue, Identity identity) {
     boolean overtaken =
-        catalogue.all(BackupFact.Drill.class).stream()
-            .filter(drill -> drill.cluster().equals(node.settings().clusterId()))
+        catalogue.drill(node.settings().clusterId()).stream()
             .anyMatch(drill -> drill.epoch() < identity.epoch());
     if (overtaken && !identity.owner()) {
       throw Refusal.conflict(
@@ -56,11 +66,13 @@ final class Takeover {
     }
   }
 
-  private CompletableFuture<Void> listAndFence(RestoreRoutes.Fence request) {
+  private CompletableFuture<Void> listAndFence(
+      RestoreRoutes.Fence request, List<PlaintextCopy> writtenOff) {
     return node.metadata()
         .update(
             tx -> {
               Drills.requireLoaded(tx);
+              writtenOff.forEach(copy -> inherit(copy, tx));
               request.copies().forEach(copy -> inherit(copy, tx));
               inherit(unknownPlaintext(), tx);
             })
@@ -85,7 +97,12 @@ final class Takeover {
     }
     boolean disk = copy.disk() != null;
     boolean kept =
-        List.of(BackupCopies.KIND, BackupCopies.DRILL, Quarantines.KIND).contains(copy.kind());
+        List.of(
+                BackupCopies.KIND,
+                BackupCopies.DRILL,
+                Quarantines.KIND,
+                PlaintextCopy.IMPORT_SOURCE)
+            .contains(copy.kind());
     String id = kept ? copy.id() : "old-" + copy.id();
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
       tx.put(
@@ -140,7 +157,58 @@ final class Takeover {
       return CompletableFuture.completedFuture(List.of());
     }
     Drills.requireLoaded(rows);
-    return unaccounted(identity).thenCompose(lost -> destroy(identity, lost));
+    return unaccounted(identity)
+        .thenCompose(
+            lost ->
+                Catalogue.read(ledger)
+                    .thenCompose(catalogue -> prepareStreams(catalogue, identity))
+                    .thenCompose(_ -> destroy(identity, lost)));
+  }
+
+  /** The old cluster is fenced, so the ledger has all that it will ever say of the streams. */
+  private CompletableFuture<Void> prepareStreams(Catalogue catalogue, Identity identity) {
+    BackupFact.OffsetEra era = OffsetEras.forTakeover(catalogue, identity);
+    return Catalogue.write(ledger, era)
+        .thenCompose(_ -> node.metadata().transact(tx -> beginLastStep(tx, catalogue, era.era())))
+        .thenCompose(this::sealNewEvents);
+  }
+
+  /** Gives the streams that are masked by a later policy. */
+  private static List<StreamInfo> beginLastStep(Transaction tx, Catalogue catalogue, long era) {
+    Drills.requireLoaded(tx);
+    Restoring drill = Drills.mark(tx);
+    if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
+      throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
+    }
+    tx.put(
+        Restoring.TABLE, Restoring.KEY, new Restoring(drill.backup(), false, drill.loaded(), true));
+    List<StreamInfo> streams =
+        tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
+    streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
+    return streams.stream().filter(StreamInfo::migrating).toList();
+  }
+
+  /** The old cluster may have been sealing by those policies, so nothing is stored by less. */
+  private CompletableFuture<Void> sealNewEvents(List<StreamInfo> streams) {
+    return Repeat.forEach(
+            node.env().threads().live(),
+            streams,
+            stream ->
+                node.admin()
+                    .call(
+                        "takeover", MigrationRoutes.WRITERS, new MigrationRoutes.Of(stream.name())))
+        .thenCompose(
+            _ ->
+                Repeat.until(
+                    node.env().threads().controlLoop(),
+                    SEALING_WAIT,
+                    () -> streams.stream().allMatch(this::sealsNewEvents),
+                    "Some partitions don't yet seal new events. Run the takeover again."));
+  }
+
+  private boolean sealsNewEvents(StreamInfo stream) {
+    Migration migration = Migration.find(node.metadata().image(), stream.id());
+    return migration != null && !migration.stage().isBefore(Stage.MARKED);
   }
 
   private CompletableFuture<List<Unaccounted>> destroy(Identity identity, List<Unaccounted> lost) {

@@ -86,10 +86,10 @@ final class Steps {
     if (Restoring.find(tx) == null) {
       throw conflict("is not in a drill. Use `shredlog policy apply` or `shredlog migrate run`.");
     }
-    if (policy.text().equals(stream.policy())) {
+    declare(ConsumerInfo.Reads.OPEN, false);
+    if (stream.migrating() && policy.text().equals(stream.policy())) {
       return;
     }
-    declare(ConsumerInfo.Reads.OPEN, false);
     Migration migration = Migration.find(tx, stream.id());
     if (migration == null) {
       begin(policy);
@@ -117,7 +117,8 @@ final class Steps {
   }
 
   void writers() {
-    if (Restoring.find(tx) != null) {
+    Restoring restoring = Restoring.find(tx);
+    if (restoring != null && !restoring.takingOver()) {
       throw conflict("is in a drill, which seals nothing. Take over first.");
     }
     Migration migration = after(Stage.ATTACHED);

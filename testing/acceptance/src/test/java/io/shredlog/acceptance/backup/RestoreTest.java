@@ -11,7 +11,14 @@ import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** Backups of real processes, restored by the commands that an operator would use. */
@@ -69,6 +76,35 @@ class RestoreTest {
             .isFalse();
         heir.shredlog().run("backup", "create", backup);
         heir.shredlog().run("backup", "verify", backup);
+      }
+    }
+  }
+
+  @Test
+  void groupsWaitWhileADrillIsClosedAndHaveTheBackupsOffsetsAfterItsTakeover() throws Exception {
+    try (var old = Clusters.start()) {
+      Diary.create(old).write("ada", "ben", "cat").commit(1);
+      Path backup = old.scratch().resolve("backup");
+      old.shredlog().run("backup", "create", backup);
+
+      try (var heir = old.restore(backup);
+          var admin = Admin.create(Map.of("bootstrap.servers", heir.bootstrap()))) {
+        new Diary(heir.bootstrap()).commit(3);
+        var tried = Map.of(new TopicPartition("diary", 0), new OffsetAndMetadata(3));
+        admin.alterConsumerGroupOffsets("rehearsal", tried).all().get();
+
+        old.keepers().forEach(Server::freeze);
+        Thread.sleep(Duration.ofSeconds(4));
+        var briefly = new ListConsumerGroupOffsetsOptions().timeoutMs(2000);
+        var asked = admin.listConsumerGroupOffsets("biographers", briefly).all();
+        assertThatThrownBy(asked::get).hasCauseInstanceOf(TimeoutException.class);
+        old.keepers().forEach(Server::thaw);
+        heir.shredlog().run("backup", "restore", backup, "--takeover", "--yes");
+
+        assertThat(new Diary(heir.bootstrap()).committed()).isEqualTo(1);
+        assertThat(
+                admin.listConsumerGroupOffsets("rehearsal").partitionsToOffsetAndMetadata().get())
+            .isEmpty();
       }
     }
   }

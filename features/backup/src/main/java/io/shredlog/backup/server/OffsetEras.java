@@ -1,0 +1,67 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.server.BackupFact.OffsetEra;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Loop;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.Partitions;
+import java.time.Duration;
+
+/**
+ * Tells the ledger how far this node's partitions have skipped. A backup knows nothing of later
+ * skips, and a takeover from it must go past them all.
+ */
+final class OffsetEras {
+  private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** No run of skips gets further. An imported topic may begin anywhere. */
+  private static final long LAST_ERA = 1_000_000;
+
+  private final Keys keys;
+  private final Partitions partitions;
+  private final Loop loop;
+  private long noted;
+  private boolean noting;
+
+  OffsetEras(NodeContext node, Keys keys, Partitions partitions) {
+    this.keys = keys;
+    this.partitions = partitions;
+    this.loop = node.env().threads().sharedLoop();
+  }
+
+  void start() {
+    loop.every(PERIOD, this::look);
+  }
+
+  /** The era for the takeover that began this epoch. Releases before 0.3.0 noted none. */
+  static OffsetEra forTakeover(Catalogue catalogue, Identity identity) {
+    long used =
+        catalogue.all(OffsetEra.class).stream()
+            .filter(era -> era.takeover() != identity.epoch())
+            .mapToLong(OffsetEra::era)
+            .max()
+            .orElse(0);
+    return new OffsetEra(Math.max(used + 1, identity.epoch()), identity.epoch());
+  }
+
+  private void look() {
+    long reached =
+        partitions.hosted().stream()
+            .mapToLong(partition -> partition.state().endOffset() / LostOffsets.SKIP)
+            .filter(era -> era <= LAST_ERA)
+            .max()
+            .orElse(0);
+    if (reached > noted && !noting && keys.leased() && !keys.readOnly()) {
+      noting = true;
+      loop.when(
+          Catalogue.write(keys.tables().ledger(), new OffsetEra(reached, 0)),
+          _ -> {
+            noted = reached;
+            noting = false;
+          },
+          _ -> noting = false);
+    }
+  }
+}

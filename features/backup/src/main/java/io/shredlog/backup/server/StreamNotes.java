@@ -1,0 +1,121 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.server.BackupFact.Begun;
+import io.shredlog.backup.server.BackupFact.Classified;
+import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.backup.server.BackupFact.PolicyAttached;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Refusal;
+import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.sealing.Policy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what the ledger must note of the streams, so that restores and drills learn what has
+ * become of them since a backup.
+ *
+ * @param rows read after the catalogue, so that no stream is older than its notes
+ */
+record StreamNotes(Catalogue catalogue, Rows rows) {
+  /** What it lacks for the streams of every backup. A revoked one may still have drills. */
+  List<BackupFact> due() {
+    Map<String, List<Held>> copies =
+        catalogue.all(Begun.class).stream()
+            .flatMap(backup -> backup.held().stream())
+            .collect(Collectors.groupingBy(Held::streamId));
+    var due = new ArrayList<BackupFact>();
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      List<Held> held = copies.get(stream.id());
+      if (held != null) {
+        due.addAll(due(stream, held));
+      }
+    }
+    return due;
+  }
+
+  /** What it lacks for a stream that has those copies. */
+  List<BackupFact> due(StreamInfo stream, List<Held> copies) {
+    Optional<? extends BackupFact> fact =
+        stream.policy() == null ? classification(stream, copies) : policy(stream, copies);
+    return fact.stream().filter(one -> !catalogue.has(one)).<BackupFact>map(one -> one).toList();
+  }
+
+  /** A stream as a backup that begins now holds it. */
+  Held held(StreamInfo stream) {
+    return Held.of(stream, rows, revision(stream));
+  }
+
+  private Optional<Classified> classification(StreamInfo stream, List<Held> copies) {
+    boolean personal = stream.contents() == StreamInfo.Contents.PLAINTEXT;
+    boolean matters =
+        catalogue.has(new Classified(stream.id(), true))
+            || (personal && copies.stream().anyMatch(held -> !held.personal()));
+    return Optional.of(new Classified(stream.id(), personal)).filter(_ -> matters);
+  }
+
+  private Optional<PolicyAttached> policy(StreamInfo stream, List<Held> copies) {
+    int generation = RestoredGenerations.newest(rows, stream);
+    String text = Objects.requireNonNull(stream.policy());
+    boolean matters =
+        copies.stream().anyMatch(held -> held.generation() < generation)
+            || noted(stream).isPresent()
+            || isMisplaced(stream)
+            || !text.equals(beganWith(stream));
+    return matters
+        ? Optional.of(
+            new PolicyAttached(
+                stream.id(), generation, text, revision(stream), isMisplaced(stream)))
+        : Optional.empty();
+  }
+
+  private int revision(StreamInfo stream) {
+    if (stream.policy() == null) {
+      return 0;
+    }
+    PolicyAttached noted = noted(stream).orElse(null);
+    Integer counted = noted == null ? null : noted.revision();
+    int found = isMisplaced(stream) && (noted == null || !noted.misplaced()) ? 1 : 0;
+    return noted == null || counted == null
+        ? Math.max(found, step(beganWith(stream), stream))
+        : counted + Math.max(found, step(noted.policy(), stream));
+  }
+
+  private boolean isMisplaced(StreamInfo stream) {
+    return MisplacedValues.copyOf(rows, stream.id()) != null;
+  }
+
+  private Optional<PolicyAttached> noted(StreamInfo stream) {
+    return catalogue.policyOf(stream.id(), RestoredGenerations.newest(rows, stream));
+  }
+
+  private @Nullable String beganWith(StreamInfo stream) {
+    OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
+    String began = ordered == null ? null : ordered.beganWith();
+    return began != null ? began : stream.foundingPolicy();
+  }
+
+  /** 1 if what an earlier text sealed may be out of an erasure's reach under the stream's, or 0. */
+  private int step(@Nullable String earlier, StreamInfo stream) {
+    OrderedPolicy ordered = OrderedPolicy.inForce(rows, stream);
+    if (earlier == null || ordered == null || earlier.equals(stream.policy())) {
+      return 0;
+    }
+    try {
+      Policy before = Policy.parse(earlier);
+      Policy now = Policy.parse(ordered.policy().text());
+      now.checkAmends(before);
+      return now.effectOn(before, ordered.quarantined()).reattribution() == null ? 0 : 1;
+    } catch (Refusal _) {
+      // An earlier release allowed more, and images that are put back undo amendments.
+      return 1;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.keeper.ErasureState.ERASED;
+import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.records.EventBatch;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A courier's phone was undeclared, and so sealed as the visitor's, until an amendment. */
+class AmendedBackupsTest {
+  private static final String AMENDED = POLICY + "      - {id: $.courier.id, owns: [$.courier]}\n";
+
+  private final MemoryStore store = new MemoryStore();
+
+  private static Site withCourier(long seed, Step through) {
+    Site site = Site.owner(seed, null).visit("ben");
+    site.migrate(POLICY, Step.READERS, through);
+    site.tryAppend(
+        List.of(
+            "{\"type\":\"visit\",\"id\":\"ada\",\"courier\":{\"id\":\"cy\",\"phone\":\"555\"}}"));
+    return site;
+  }
+
+  private static void amend(Site site, String policy) {
+    site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, policy));
+  }
+
+  private static boolean showsPhone(Site site) {
+    return site.read().getLast().valueText().contains("555");
+  }
+
+  @Test
+  void aBackupFromBeforeItIsWaitedForMaskedAndInTheEndRevoked() {
+    Site owner = withCourier(1, Step.READERS);
+    owner.backUp(store);
+    amend(owner, AMENDED);
+    owner.migrate(AMENDED, Step.WRITERS, Step.RETIRE);
+
+    owner.eraseAndSeeHeld("cy");
+
+    assertThat(owner.kindsOfCopy()).containsExactly("backup");
+    assertThat(showsPhone(owner.attached().restore(store))).isFalse();
+    assertThat(owner.backUp(store).backup().plaintext()).isEmpty();
+    assertThat(new Repository(store).newest().manifest().outline().streams())
+        .noneMatch(stream -> stream.continued());
+    owner.writeOff("drill").awaitErasure("cy", ERASED);
+    assertThat(showsPhone(owner.attached().restore(store))).isFalse();
+  }
+
+  @Test
+  void aDrillFromBeforeItStopsAndTakesOverWithIt() {
+    Site owner = withCourier(2, Step.READERS);
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    amend(owner, AMENDED);
+    owner.erase("cy", KEY_DESTROYED);
+    owner.sleep(Duration.ofSeconds(2));
+
+    assertThat(drill.hasAlarm("drill-outdated")).isTrue();
+    assertThat(showsPhone(drill.restoreAndTakeOver(store))).isFalse();
+    assertThat(drill.backUp(new MemoryStore()).backup().plaintext()).isEmpty();
+  }
+
+  @Test
+  void aLaterBackupSealsAfreshWhatTheClusterHadSealedBeforeIt() {
+    Site owner = withCourier(3, Step.WRITERS);
+    amend(owner, AMENDED);
+    assertThat(owner.backUp(store).backup().plaintext()).isEmpty();
+    Site drill = owner.attached().restore(store);
+    assertThat(showsPhone(drill)).isTrue();
+
+    owner.erase("cy", KEY_DESTROYED);
+
+    assertThat(showsPhone(drill)).isFalse();
+  }
+
+  @Test
+  void oneThatMovesNoValueOutdatesNothingAndSurvivesATakeover() {
+    String wider = POLICY.replace("$.city]", "$.city, $.weather]");
+    Site owner = Site.owner(4, POLICY).visit("ada");
+    owner.backUp(store);
+    amend(owner, wider);
+    owner.erase("ada", ERASED);
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    StreamInfo stream = StreamInfo.require(heir.node().metadata().image(), Site.STREAM);
+    assertThat(stream.policy()).isEqualTo(wider);
+    assertThat(stream.migrating()).isFalse();
+  }
+
+  @Test
+  void aBackupStoresEventsUnderTheTypeThatAnAmendmentGaveThem() {
+    String any = "  \"*\":\n    clear: [key, $.type]\n";
+    Site owner = Site.owner(5, POLICY + any).visit("ada");
+    owner.tryAppend(List.of("{\"type\":\"gift\"}"));
+    amend(owner, POLICY + any + any.replace("\"*\"", "gift"));
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    String id = StreamInfo.require(drill.node().metadata().image(), Site.STREAM).id();
+    var gifts =
+        new ConsumerInfo("reader", id, true, ConsumerInfo.Reads.OPEN, List.of("gift"), 60_000, 0);
+
+    drill.world.await(
+        drill.node().metadata().update(tx -> tx.put(ConsumerInfo.TABLE, gifts.key(), gifts)));
+    drill.sleep(Duration.ofSeconds(1));
+
+    assertThat(drill.fetch(drill.leader(), 0).batches())
+        .flatMap(batch -> new EventBatch().read(batch.duplicate()).events())
+        .anyMatch(event -> event.valueText().contains("gift"));
+  }
+}
