@@ -1,5 +1,8 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.env.Refusal;
+import java.util.function.Function;
+import java.util.Arrays;
 import io.shredlog.env.Nothing;
 import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.client.LedgerClient;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Has the ledger erase, hold and release people. Each answer is of one moment. */
 record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
+  /** Enough for the longest list of ordinary ids. Some ids have twenty key ids. */
+  private static final int IDS_PER_COMMAND = 2 * ErasureRoutes.MOST_IDS;
+
   /**
    * Where a request left its people.
    *
@@ -28,6 +34,12 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   record Done(long position, byte[] standings) {
     static Done of(Outcome outcome) {
       return new Done(outcome.position(), Objects.requireNonNull(outcome.people()));
+    }
+
+    Done followedBy(Done next) {
+      byte[] all = Arrays.copyOf(standings, standings.length + next.standings.length);
+      System.arraycopy(next.standings, 0, all, standings.length, next.standings.length);
+      return new Done(Math.max(position, next.position), all);
     }
 
     /** The people whose standing has any of these bits. */
@@ -40,6 +52,27 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> erase(Named named, @Nullable String ref, String principal) {
+    return inParts(named, part -> erasePart(part, ref, principal));
+  }
+
+  private static CompletableFuture<Done> inParts(Named named, Function<Named, CompletableFuture<Done>> command) {
+    List<Named> parts = named.parts(IDS_PER_COMMAND);
+    CompletableFuture<Done> done = command.apply(parts.getFirst());
+    for (Named part : parts.subList(1, parts.size())) {
+      done =
+          done.thenCompose(
+              before -> command.apply(part).handle((next, error) -> {
+                if (error != null) {
+                  throw Refusal.timedOut(
+                      "Only the first part of the list is known to be accepted. " + Refusal.of(error).getMessage());
+                }
+                return before.followedBy(next);
+              }));
+    }
+    return done;
+  }
+
+  private CompletableFuture<Done> erasePart(Named named, @Nullable String ref, String principal) {
     return notices
         .contextFor(named)
         .thenCompose(
@@ -75,9 +108,9 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> hold(Named named, String ref, String principal) {
-    return ledger.knowsPeople()
-        ? submit(new Command.HoldPeople(named.grouped(), ref, principal))
-        : byIds().submit(named, new Command.Hold(named.ids(), ref, principal));
+    return inParts(named, part -> ledger.knowsPeople()
+        ? submit(new Command.HoldPeople(part.grouped(), ref, principal))
+        : byIds().submit(part, new Command.Hold(part.ids(), ref, principal)));
   }
 
   CompletableFuture<Done> release(Named named, @Nullable String ref) {

@@ -194,6 +194,21 @@ class HeldPeopleTest {
     assertThat(registry.world.await(reader.latest()).people()).hasSize(29_999);
   }
 
+  @Test
+  void aListWithVeryManyKeyIdsIsCommittedInPartsAndAnsweredAsOne() {
+    List<String> ids = IntStream.range(0, 30_000).mapToObj(n -> "Vanessa.Gro\u00dfmann-H\u00e4\u00dfler" + n).toList();
+    hold("case-1", ids.getFirst(), ids.getLast());
+
+    var accepted = registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(ids, "T-1", null));
+
+    assertThat(accepted.held()).isEqualTo(2);
+    assertThat(registry.call(ErasureRoutes.LIST, new ErasureRoutes.Page(null, "T-1")).erasures())
+        .hasSize(2)
+        .satisfies(runs -> assertThat(runs.getFirst().people() + runs.getLast().people()).isEqualTo(29_998))
+        .last()
+        .satisfies(run -> assertThat(run.lastPosition()).isEqualTo(accepted.position()));
+  }
+
   private void create(StreamInfo.Contents contents, String policy) {
     var stream = new Streams.NewStream("orders", 1, contents, policy, 0, 0);
     registry.world.await(registry.cluster.context(1).streams().create(stream));
