@@ -6,8 +6,8 @@
 
 **Cause.** Requests were limited by people, and each of these has about twenty key ids. Look-ups and the commit each went in one call, with a fixed time limit.
 
-**Fix.** Look-ups and commits are split by key ids, and a commit's time limit grows with its size. More time alone was tried first: the command then outgrew the largest entry that a log takes.
+**Fix.** Look-ups and commits are split by key ids, and a commit's time limit grows with its size. More time alone was tried first: the command then outgrew the largest entry that a log takes. With that split, one request still outlasted the API's limit on a busy machine, so the command also sends fewer such ids at a time.
 
-**Test.** `HeldPeopleTest.aListWithVeryManyKeyIdsIsCommittedInPartsAndAnsweredAsOne`.
+**Test.** `HeldPeopleTest.aListWithVeryManyKeyIdsIsCommittedInPartsAndAnsweredAsOne`; `IdOptionsTest`.
 
 **Cost.** Such a list gets several receipts. If a later part fails, the answer is 504.

@@ -7,11 +7,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Unicode's canonical caseless matching, by which {@code ids: ignore-case} compares ids. */
 public final class CaseFolding {
   private static final int DOTLESS_I = 0x131;
   private static final int MOST_DOUBLE_S_VARIED = 3;
+
+  private static final Pattern DOUBLE_S = Pattern.compile("[sS][sS]|ß");
 
   private CaseFolding() {}
 
@@ -37,6 +40,14 @@ public final class CaseFolding {
   /** Whether text has both a composed and a decomposed spelling. */
   static boolean decomposes(String folded) {
     return !isAscii(folded) && !Normalizer.isNormalized(folded, Form.NFD);
+  }
+
+  /**
+   * About how many spellings of an id an erasure must cover. It is much quicker than listing them.
+   */
+  public static int roughSpellings(String text) {
+    long doubleS = DOUBLE_S.matcher(text).results().limit(MOST_DOUBLE_S_VARIED).count();
+    return (isAscii(text) ? 1 : 2) << doubleS;
   }
 
   /** The usual spellings that match this one, and that plain lower case may tell apart. */

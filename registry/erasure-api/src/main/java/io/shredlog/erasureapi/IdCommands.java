@@ -30,7 +30,8 @@ record IdCommands(LedgerClient ledger, People people) {
         .thenCompose(
             outcome ->
                 outcome.held() == 0
-                    ? CompletableFuture.completedFuture(new Done(outcome.position(), new byte[named.count()]))
+                    ? CompletableFuture.completedFuture(
+                        new Done(outcome.position(), new byte[named.count()]))
                     : read(named));
   }
 

@@ -72,7 +72,7 @@ public final class People {
     private Named slice(int first, int end) {
       return new Named(
           typed.subList(first, end),
- spelt.subList(first, end),
+          spelt.subList(first, end),
           IntStream.range(first, end).mapToObj(this::textsOf).flatMap(List::stream).toList(),
           IntStream.rangeClosed(first, end).map(p -> starts[p] - starts[first]).toArray(),
           ids.slice(starts[first], starts[end]),

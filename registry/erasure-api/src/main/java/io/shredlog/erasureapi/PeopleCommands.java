@@ -1,9 +1,7 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.env.Refusal;
-import java.util.function.Function;
-import java.util.Arrays;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -12,11 +10,13 @@ import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Standing;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,19 +55,25 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
     return inParts(named, part -> erasePart(part, ref, principal));
   }
 
-  private static CompletableFuture<Done> inParts(Named named, Function<Named, CompletableFuture<Done>> command) {
+  private static CompletableFuture<Done> inParts(
+      Named named, Function<Named, CompletableFuture<Done>> command) {
     List<Named> parts = named.parts(IDS_PER_COMMAND);
     CompletableFuture<Done> done = command.apply(parts.getFirst());
     for (Named part : parts.subList(1, parts.size())) {
       done =
           done.thenCompose(
-              before -> command.apply(part).handle((next, error) -> {
-                if (error != null) {
-                  throw Refusal.timedOut(
-                      "Only the first part of the list is known to be accepted. " + Refusal.of(error).getMessage());
-                }
-                return before.followedBy(next);
-              }));
+              before ->
+                  command
+                      .apply(part)
+                      .handle(
+                          (next, error) -> {
+                            if (error != null) {
+                              throw Refusal.timedOut(
+                                  "Only the first part of the list is known to be accepted. "
+                                      + Refusal.of(error).getMessage());
+                            }
+                            return before.followedBy(next);
+                          }));
     }
     return done;
   }
@@ -108,9 +114,12 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> hold(Named named, String ref, String principal) {
-    return inParts(named, part -> ledger.knowsPeople()
-        ? submit(new Command.HoldPeople(part.grouped(), ref, principal))
-        : byIds().submit(part, new Command.Hold(part.ids(), ref, principal)));
+    return inParts(
+        named,
+        part ->
+            ledger.knowsPeople()
+                ? submit(new Command.HoldPeople(part.grouped(), ref, principal))
+                : byIds().submit(part, new Command.Hold(part.ids(), ref, principal)));
   }
 
   CompletableFuture<Done> release(Named named, @Nullable String ref) {

@@ -196,7 +196,10 @@ class HeldPeopleTest {
 
   @Test
   void aListWithVeryManyKeyIdsIsCommittedInPartsAndAnsweredAsOne() {
-    List<String> ids = IntStream.range(0, 30_000).mapToObj(n -> "Vanessa.Gro\u00dfmann-H\u00e4\u00dfler" + n).toList();
+    List<String> ids =
+        IntStream.range(0, 30_000)
+            .mapToObj(n -> "Vanessa.Gro\u00dfmann-H\u00e4\u00dfler" + n)
+            .toList();
     hold("case-1", ids.getFirst(), ids.getLast());
 
     var accepted = registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(ids, "T-1", null));
@@ -204,7 +207,9 @@ class HeldPeopleTest {
     assertThat(accepted.held()).isEqualTo(2);
     assertThat(registry.call(ErasureRoutes.LIST, new ErasureRoutes.Page(null, "T-1")).erasures())
         .hasSize(2)
-        .satisfies(runs -> assertThat(runs.getFirst().people() + runs.getLast().people()).isEqualTo(29_998))
+        .satisfies(
+            runs ->
+                assertThat(runs.getFirst().people() + runs.getLast().people()).isEqualTo(29_998))
         .last()
         .satisfies(run -> assertThat(run.lastPosition()).isEqualTo(accepted.position()));
   }

@@ -4,13 +4,13 @@ import io.shredlog.cli.idlist.Escapes;
 import io.shredlog.cli.idlist.IdList;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.sealing.CaseFolding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -91,8 +91,23 @@ final class IdOptions {
         .toList();
   }
 
-  /** The ids, in lists that fit one request each. */
+  /**
+   * The ids, in lists that fit one request each. One with many spellings takes the room of many.
+   */
   static List<List<String>> batches(List<String> ids) {
-    return ids.stream().gather(Gatherers.windowFixed(ErasureRoutes.MOST_IDS)).toList();
+    var batches = new ArrayList<List<String>>();
+    int first = 0;
+    int weight = 0;
+    for (int next = 0; next < ids.size(); next++) {
+      int own = CaseFolding.roughSpellings(ids.get(next));
+      if (weight + own > ErasureRoutes.MOST_IDS) {
+        batches.add(ids.subList(first, next));
+        first = next;
+        weight = 0;
+      }
+      weight += own;
+    }
+    batches.add(ids.subList(first, ids.size()));
+    return batches;
   }
 }
