@@ -14,4 +14,4 @@
 
 **Wrong guess.** We expected kafkajs to commit past a marker. It resolves the offset, but commits an answer with no events only if `autoCommitInterval` or `autoCommitThreshold` is set. The test waited in vain.
 
-**Still open.** kafkajs, and programs that commit only the events that they are given, depend on the leader's memory. After a change of leader they are out of range as before. Serving them from the log's start would hide a real loss from a consumer that asks to be told. Sending the stretches to followers fails too: the new leader doesn't know what lies between the last that it heard and where the consumer goes on. What is left to try is to note each type's last deleted offset in the log at a trim.
+That left kafkajs, and programs that commit only the events that they are given, to depend on the leader's memory. wire-5 has the rest of the fix.

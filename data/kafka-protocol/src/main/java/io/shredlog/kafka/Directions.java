@@ -1,6 +1,7 @@
 package io.shredlog.kafka;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Reply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +26,14 @@ public final class Directions {
   }
 
   /**
-   * The reply to a client that asked for leaders.
+   * The reply to a client that asked for leaders. One that gives no name may be kafkajs, which
+   * would take a closed connection as final.
    *
    * @param leadNowhere whether none of those that it asked for was found
    */
   public static CompletableFuture<Reply> give(
-      NodeContext node, ApiMessage answer, boolean leadNowhere) {
-    return leadNowhere
+      NodeContext node, Peer client, ApiMessage answer, boolean leadNowhere) {
+    return leadNowhere && !client.library().isEmpty()
         ? reachesController(node).thenApply(near -> near ? Reply.of(answer) : new Reply.HangUp())
         : CompletableFuture.completedFuture(Reply.of(answer));
   }

@@ -37,8 +37,8 @@ class SkippingTest {
     assertThat(withMarkers(log, 3)).map(BatchHeader::isControl).containsExactly(false);
   }
 
-  @Test
-  void aConsumerThatCommitsOnlyItsEventsResumesPastDeletedOnesThatItDidNotWant() {
+  /** The consumer has kept up, and what it passed has been deleted. It wants offset 5 next. */
+  private static LogWorld trimmedBehindAConsumer() {
     var log = LogWorld.sealed(2);
     log.declare("refunds", OPEN, 1, "refund");
     log.append(event("refund", "ada"));
@@ -48,9 +48,33 @@ class SkippingTest {
     }
     log.world.await(log.replica(log.leader()).commands().dropBefore(5));
     log.append(event("refund", "ben"));
+    return log;
+  }
+
+  @Test
+  void aConsumerThatCommitsOnlyItsEventsResumesPastDeletedOnesThatItDidNotWant() {
+    var log = trimmedBehindAConsumer();
 
     assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
     assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void itDoesSoUnderAnotherLeaderToo() {
+    var log = trimmedBehindAConsumer();
+    log.world.runFor(Duration.ofSeconds(1));
+    LogWorld.NODES.forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).cutPower());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
+    assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+
+    log.append(order("ada"));
+    log.world.await(log.replica(log.leader()).commands().dropBefore(7));
+    assertThat(log.fetch("refunds", 6).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.fetch("refunds", 5).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 
   @Test

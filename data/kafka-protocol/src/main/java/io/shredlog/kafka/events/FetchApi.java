@@ -183,7 +183,8 @@ public final class FetchApi {
       long partitionRoom = fetch.wants().get(fitted.size()).maxBytes();
       int kept = 0;
       for (ByteBuffer batch : part.batches()) {
-        if (batch.remaining() > (kept == 0 ? room : Math.min(room, partitionRoom))
+        if (batch.remaining()
+                > (kept == 0 || BatchHeader.isControl(batch) ? room : Math.min(room, partitionRoom))
             && !(first && (batch.remaining() <= spare || replies.hasSpare(consumer)))) {
           break;
         }

@@ -81,9 +81,8 @@ public final class MembershipApi {
                     .setHost(only.host())
                     .setPort(only.port());
               }
-              // kafkajs, which gives no name, would crash for good, and tries another node anyway.
-              boolean named = !request.peer().library().isEmpty();
-              return Directions.give(node, response, named && !keys.isEmpty() && leaders.isEmpty());
+              return Directions.give(
+                  node, request.peer(), response, !keys.isEmpty() && leaders.isEmpty());
             });
   }
 

@@ -90,7 +90,8 @@ public final class MetadataApi {
               listBrokers(image, dead, response);
               streams.forEach(
                   stream -> response.topics().add(describe(image, stream, leaders, dead)));
-              return Directions.give(node, response, !groups.isEmpty() && leaders.isEmpty());
+              return Directions.give(
+                  node, request.peer(), response, !groups.isEmpty() && leaders.isEmpty());
             })
         .thenCompose(reply -> reply);
   }

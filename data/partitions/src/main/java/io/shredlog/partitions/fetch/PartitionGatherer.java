@@ -59,7 +59,8 @@ final class PartitionGatherer {
     policies = feed.partition.state().policies().size();
     types = policies == 0 ? List.of() : route.types();
     progress = feed.audience.of(consumer);
-    firstOffset = progress.resume(want.offset(), types, policies, nanos);
+    firstOffset =
+        progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
     next = firstOffset;
   }
 
@@ -139,7 +140,8 @@ final class PartitionGatherer {
   }
 
   private boolean outOfRange(PartitionState state) {
-    return firstOffset < state.startOffset() || feed.partition.isPastEnd(want.offset());
+    return feed.partition.skipDeleted(firstOffset, types) < state.startOffset()
+        || feed.partition.isPastEnd(want.offset());
   }
 
   private @Nullable OpenedPage pageAtNext(PartitionState state) {

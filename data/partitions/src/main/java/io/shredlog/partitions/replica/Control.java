@@ -13,6 +13,7 @@ import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A command that takes no offsets. One that is repeated, or out of order, changes nothing. */
@@ -145,6 +146,25 @@ sealed interface Control {
       return BatchHeader.split(ByteBuffer.wrap(batches)).stream()
           .map(batch -> new StoredBatch(batch, Form.SEALED))
           .toList();
+    }
+  }
+
+  /**
+   * Says, before a trim, from which offset on there is no event of each of some entity types, up to
+   * another. See {@link DeletedTypes}.
+   */
+  record Absent(Map<String, Long> fromByType, long to) implements Control {
+    static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0);
+
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+
+    /** Whether no event of these types lies from one offset up to another. */
+    boolean covers(List<String> types, long from, long end) {
+      return end <= to
+          && types.stream().allMatch(type -> fromByType.getOrDefault(type, Long.MAX_VALUE) <= from);
     }
   }
 

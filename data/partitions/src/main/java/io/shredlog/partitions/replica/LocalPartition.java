@@ -152,6 +152,14 @@ public final class LocalPartition implements Partition {
     return leader != null && leader.isPastEnd(offset, this::awaitsLoad);
   }
 
+  /** The log's start, if no event of these types was deleted from an offset on; or that offset. */
+  public long skipDeleted(long offset, List<String> types) {
+    long start = state().startOffset();
+    return offset < start && !types.isEmpty() && machine.absent().covers(types, offset, start)
+        ? start
+        : offset;
+  }
+
   private boolean awaitsLoad() {
     Image image = host.node.metadata().image();
     return id.stream().startsWith(StreamInfo.OWN_PREFIX)

@@ -10,6 +10,7 @@ import io.shredlog.raft.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +40,15 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       byte[] history,
       boolean forgotProducers,
       @Nullable List<Control.Assign> assignments,
-      Producers.@Nullable Tenure tenure) {}
+      Producers.@Nullable Tenure tenure,
+      Control.@Nullable Absent absent) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
 
   private final Owner owner;
   private volatile Applied applied;
+  private volatile Control.Absent absent = Control.Absent.NOTHING_KNOWN;
   private volatile Assignments assignments = new Assignments(List.of());
   private final AtomicLong assignmentChanges = new AtomicLong();
   private final Producers producers;
@@ -69,6 +72,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   /** Any thread may ask. It rises after the change. */
   long assignmentChanges() {
     return assignmentChanges.get();
+  }
+
+  /** Any thread may ask. */
+  Control.Absent absent() {
+    return absent;
   }
 
   Producers producers() {
@@ -96,6 +104,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     } else if (control instanceof Control.Assign assign) {
       assignments.add(assign, before.state());
       assignmentChanges.incrementAndGet();
+    } else if (control instanceof Control.Absent found) {
+      absent = found;
     } else if (control instanceof Control.Forget forget) {
       producers.forgetIdleSince(forget.offset());
     }
@@ -116,7 +126,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             owner.history().snapshot(),
             producers.mayHaveForgotten(),
             assignments.all(),
-            producers.tenure());
+            producers.tenure(),
+            absent);
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -127,6 +138,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       producers.restore(saved.producers(), saved.forgotProducers(), saved.tenure());
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       assignmentChanges.incrementAndGet();
+      absent = Objects.requireNonNullElse(saved.absent(), Control.Absent.NOTHING_KNOWN);
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

@@ -58,6 +58,7 @@ final class Trimmer {
   private final long smallCopyBytes;
 
   private final Retention retention;
+  private final DeletedTypes deletedTypes;
 
   /** What every kept event is kept for, if that is known. */
   private @Nullable Keeping keptFor;
@@ -82,6 +83,7 @@ final class Trimmer {
     this.node = node;
     env = node.env();
     retention = new Retention(new UndatedEvents(partition, env.threads().bulk()));
+    deletedTypes = new DeletedTypes(node, partition, machine, sequencer);
     this.partition = partition;
     this.machine = machine;
     this.sequencer = sequencer;
@@ -272,6 +274,10 @@ final class Trimmer {
         return review(0);
       }
       Control.Trim trim = due.get();
+      return deletedTypes.noteBefore(trim.offset()).thenComposeAsync(_ -> trimTo(trim), loop);
+    }
+
+    private CompletableFuture<Void> trimTo(Control.Trim trim) {
       if (held.isEmpty()) {
         return review(0).thenCompose(_ -> propose(trim));
       }
