@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -231,11 +232,17 @@ public final class FolderDisk implements Disk {
     try {
       return access.run();
     } catch (IOException e) {
-      boolean full = String.valueOf(e.getMessage()).contains("No space left");
-      throw full || freeBytes() < FULL_BYTES
+      throw meansFull(e) || freeBytes() < FULL_BYTES
           ? new DiskFullException(path)
           : new UncheckedIOException(e);
     }
+  }
+
+  /** Java gives no error number. A quota leaves the file system free space, but none for us. */
+  static boolean meansFull(IOException failure) {
+    String words = String.valueOf(failure.getMessage());
+    return words.contains("No space left")
+        || words.toLowerCase(Locale.ROOT).contains("quota exceeded");
   }
 
   private final class OpenFile implements DiskFile {

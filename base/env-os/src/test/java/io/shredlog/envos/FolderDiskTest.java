@@ -152,4 +152,10 @@ class FolderDiskTest {
       assertThat(root).isEmptyDirectory();
     }
   }
+
+  @Test
+  void aQuotaCountsAsAFullDisk() {
+    assertThat(FolderDisk.meansFull(new IOException("Disk quota exceeded"))).isTrue();
+    assertThat(FolderDisk.meansFull(new IOException("Input/output error"))).isFalse();
+  }
 }

@@ -5,6 +5,7 @@ import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.PrivateFiles;
 import io.shredlog.envos.SystemEntropy;
@@ -15,6 +16,7 @@ import io.shredlog.node.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +95,10 @@ public record ClusterFolder(Path path) {
   }
 
   void markRemoved(String node) throws IOException {
-    Files.move(configFile(node), configFile(node).resolveSibling(node + REMOVED));
+    // A name may be used again, and the ids of all who had it stay taken.
+    NodeId id = NodeConfig.read(configFile(node)).node().id();
+    Path marked = configFile(node).resolveSibling(node + "-" + id + REMOVED);
+    Files.move(configFile(node), marked, StandardCopyOption.REPLACE_EXISTING);
   }
 
   /** Where the ids of a cluster that borrows this one's keepers start: clear of any it will use. */

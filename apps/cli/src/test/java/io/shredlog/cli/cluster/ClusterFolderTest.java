@@ -42,6 +42,18 @@ class ClusterFolderTest {
         .doesNotContainAnyElementsOf(lender.keepers().stream().map(NodeInfo::id).toList());
   }
 
+  @Test
+  void aNameCanBeRemovedTwice() throws IOException {
+    ClusterFolder folder = found();
+    String settings = Files.readString(folder.configFile("node-3"));
+    folder.markRemoved("node-3");
+    Files.writeString(folder.configFile("node-3"), settings);
+
+    folder.markRemoved("node-3");
+
+    assertThat(folder.nodes()).extracting(NodeInfo::name).doesNotContain("node-3");
+  }
+
   private ClusterFolder found() throws IOException {
     return found(ClusterSettings.local("test", 3, 4, 9092, false));
   }

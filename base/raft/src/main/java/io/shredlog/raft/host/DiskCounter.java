@@ -334,6 +334,13 @@ final class DiskCounter {
 
   private void heard(NodeId node, Witness.Answer answer) {
     asking.remove(node);
+    if (answer.runCount() > stored.count()) {
+      // The next start finds the disk old, since its count is behind too.
+      throw env.halt()
+          .now(
+              "This process has gone back in time, as if resumed from a snapshot",
+              new IllegalStateException("node " + node + " has heard a later count from it"));
+    }
     told.add(node);
     rollbacks = Math.max(rollbacks, answer.rollbacks());
     // Counting goes on during the doubt, so an old disk may have passed the count that it lacks.

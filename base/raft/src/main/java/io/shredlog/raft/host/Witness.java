@@ -92,6 +92,7 @@ final class Witness {
    * @param silence given if it vouches for a disk whose process it did not see end: who has been
    *     running since that fell silent
    * @param cut given to a disk in doubt, if the witness vouches because everything stopped together
+   * @param runCount the highest that it has heard from this very run; 0 before release 0.3.0
    */
   record Answer(
       long earlierCount,
@@ -99,10 +100,15 @@ final class Witness {
       long rollbacks,
       boolean vouches,
       @Nullable Roll silence,
-      @Nullable Roll cut) {
+      @Nullable Roll cut,
+      long runCount) {
+    Answer withRunCount(long count) {
+      return new Answer(earlierCount, trustedCount, rollbacks, vouches, silence, cut, count);
+    }
+
     /** From a witness that vouches for any disk of which it knows no higher count. */
     static Answer former(long earlierCount) {
-      return new Answer(earlierCount, 0, 0, true, null, null);
+      return new Answer(earlierCount, 0, 0, true, null, null, 0);
     }
   }
 
@@ -171,7 +177,12 @@ final class Witness {
   }
 
   CompletableFuture<Answer> hear(NodeId from, Report report) {
-    return loop.submit(() -> answer(from.value(), report));
+    return loop.submit(
+        () -> {
+          Answer answer = answer(from.value(), report);
+          Heard known = lastHeard(from.value(), report.disk());
+          return answer.withRunCount(known.run() == report.run().id() ? known.count() : 0);
+        });
   }
 
   /** Takes a bare count, and gives the highest known, but for those that this run has reported. */
@@ -231,11 +242,12 @@ final class Witness {
         rollbacks,
         true,
         silentNanos == null ? null : rollSince(silentNanos),
-        arrival.gap() == Gap.SHARED ? lastStop : null);
+        arrival.gap() == Gap.SHARED ? lastStop : null,
+        0);
   }
 
   private Answer withoutVouching(long earlierCount, Heard known) {
-    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null);
+    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null, 0);
   }
 
   private @Nullable Long silenceBefore(int node, Run run) {
