@@ -26,6 +26,11 @@ public record LostOffsets(String streamId, long era) {
     }
   }
 
+  /** Marks a stream that has lost partitions, which may have skipped for an earlier mark. */
+  public static void markAfresh(Transaction tx, String streamId) {
+    mark(tx, streamId, skipsFrom(tx, streamId, 0) + 1);
+  }
+
   /** How many skips come before the first append to a partition that ends there. */
   public static long skipsFrom(Rows rows, String streamId, long endOffset) {
     LostOffsets lost = rows.get(TABLE, streamId);

@@ -95,6 +95,22 @@ class RestoredTogetherTest {
     assertThat(LostOffsets.marked(image, StreamInfo.require(image, Site.STREAM).id())).isTrue();
   }
 
+  @Test
+  void suchAPartitionSkipsFurtherEachTimeThatTheImagesArePutBack() {
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, 3, null, null, null, null));
+    long skipped = 0;
+    for (int round = 0; round < 2; round++) {
+      site.sleep(Duration.ofSeconds(3));
+      site.putBack(images);
+      Image image = site.world.await(site.node().metadata().witnessed());
+
+      long skips = LostOffsets.skipsFrom(image, StreamInfo.require(image, Site.STREAM).id(), 0);
+
+      assertThat(skips).isGreaterThan(skipped);
+      skipped = skips;
+    }
+  }
+
   private void expectStop() {
     site.sleep(Duration.ofSeconds(20));
     assertThat(site.logNodes()).noneMatch(site::leads);

@@ -11,6 +11,7 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.env.NodeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Fits the newest metadata to nodes that were put back to images, and have less than it says. */
@@ -19,15 +20,17 @@ public final class Restoration {
 
   /** {@code restored} is the metadata as of the images. */
   public static void mend(Transaction tx, Rows restored) {
+    var lacking = new TreeSet<String>();
     for (Placement placement : tx.all(Placement.TABLE)) {
       Placement then = Placement.find(restored, placement.group());
       String streamId = placement.streamId();
       if (then == null && streamId != null) {
-        LostOffsets.mark(tx, streamId);
+        lacking.add(streamId);
       } else if (then != null && placement.kind() != GroupKind.LEDGER) {
         keepHosts(tx, restored, placement, then.hosts());
       }
     }
+    lacking.forEach(streamId -> LostOffsets.markAfresh(tx, streamId));
     relistDisks(tx, restored);
   }
 
