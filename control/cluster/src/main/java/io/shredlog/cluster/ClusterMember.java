@@ -14,8 +14,8 @@ import io.shredlog.cluster.health.LeaderlessWatch;
 import io.shredlog.cluster.health.ReleaseSwitch;
 import io.shredlog.cluster.health.RoleReach;
 import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.cluster.metadata.Controller;
 import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.cluster.metadata.ControllerSeat;
 import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
@@ -42,6 +42,7 @@ import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.LogStore;
+import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Makes a process a member of its cluster, which is all that its services then need. */
 public final class ClusterMember {
@@ -74,7 +74,7 @@ public final class ClusterMember {
   private final Leaders leaders;
   private final MetadataClient metadata;
   private final HealthReporter health;
-  private final @Nullable Controller foundingController;
+  private final ControllerSeat controller;
 
   /** Starts the node's Raft host, and follows the controller. Blocks on the disk. */
   public ClusterMember(Env env, Setup setup) {
@@ -109,7 +109,11 @@ public final class ClusterMember {
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
     var hosts = placed != null ? placed.hosts() : settings.foundersWith(Role.CONTROLLER);
-    this.foundingController = hosts.contains(env.self()) ? openController() : null;
+    this.controller =
+        new ControllerSeat(env, groups, settings.foundersWith(Role.CONTROLLER), metadata);
+    if (hosts.contains(env.self())) {
+      controller.open();
+    }
     if (setup.self().has(Role.CONTROLLER)) {
       User first = User.administrator(ClusterSettings.ADMINISTRATOR, setup.administrator());
       Founding.start(loop, metadata, settings, first);
@@ -117,6 +121,12 @@ public final class ClusterMember {
       Balancer.start(loop, metadata, board, leaders);
       LeaderTable.start(loop, metadata, board);
       ReleaseSwitch.start(loop, metadata, board);
+      metadata.whileLeading(
+          loop,
+          () ->
+              loop.every(
+                  HealthBoard.DOWN_AFTER,
+                  () -> board.silentFor(HealthBoard.DOWN_AFTER).forEach(metadata::seedIfEmpty)));
       LeaderlessWatch.start(env, groups, metadata, leaders, health);
     }
   }
@@ -232,10 +242,6 @@ public final class ClusterMember {
                     : CompletableFuture.failedFuture(Futures.cause(error)));
   }
 
-  private Controller openController() {
-    return new Controller(env, groups, setup.settings().foundersWith(Role.CONTROLLER), metadata);
-  }
-
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
     var hosting = new ReplicaKeeper(env, groups, metadata, leaders);
@@ -247,7 +253,10 @@ public final class ClusterMember {
     }
     hosting.register(
         GroupKind.CONTROLLER,
-        (_, _) -> (foundingController != null ? foundingController : openController())::replica);
+        (_, _) -> {
+          Replica<?> replica = controller.open();
+          return () -> replica;
+        });
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);

@@ -51,6 +51,10 @@ public record ConsumerInfo(
     return new ConsumerInfo(name, streamId, declared, reads, types, maxStallMillis, newGeneration);
   }
 
+  public ConsumerInfo undeclared() {
+    return new ConsumerInfo(name, streamId, false, reads, types, maxStallMillis, generation);
+  }
+
   public ConsumerInfo declaredAs(Reads newReads) {
     return new ConsumerInfo(name, streamId, true, newReads, types, maxStallMillis, generation);
   }

@@ -54,6 +54,11 @@ public final class Guard implements Passwords {
     return grants.isCurrent();
   }
 
+  @Override
+  public boolean isInTouch() {
+    return grants.isInTouch();
+  }
+
   /**
    * The error, which clients take as final, unless this node may only be late to hear of a right.
    */

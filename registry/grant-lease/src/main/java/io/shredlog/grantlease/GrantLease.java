@@ -27,6 +27,8 @@ public final class GrantLease {
   /** Less than the silence after which a command stops waiting for a node to hear of its change. */
   private static final long CURRENT_FOR_NANOS = Duration.ofMillis(2500).toNanos();
 
+  private static final long SETTLING_NANOS = Duration.ofMillis(500).toNanos();
+
   /** A revocation, as the name of a note. One name a version, so that racing writers all count. */
   private record Revocation(String user, long version) {
     static Revocation parse(String name) {
@@ -48,6 +50,7 @@ public final class GrantLease {
   private volatile long renewedAtNanos;
 
   private volatile long currentAtNanos;
+  private volatile long caughtUpAtNanos;
   private int askingController;
 
   private GrantLease(NodeContext node) {
@@ -90,9 +93,19 @@ public final class GrantLease {
     }
   }
 
-  /** Whether the controller has lately given this node its metadata. Only then may it deny. */
+  /**
+   * Whether the controller has lately given this node its metadata. Only then may it deny. Callers
+   * ask after a look-up has failed, so a node that has only just caught up does not count.
+   */
   public boolean isCurrent() {
-    return !secure || clock.nanos() - currentAtNanos < CURRENT_FOR_NANOS;
+    long now = clock.nanos();
+    return !secure
+        || (now - currentAtNanos < CURRENT_FOR_NANOS && now - caughtUpAtNanos > SETTLING_NANOS);
+  }
+
+  /** Whether the controller or the keepers have lately answered. */
+  public boolean isInTouch() {
+    return !secure || clock.nanos() - renewedAtNanos < CURRENT_FOR_NANOS;
   }
 
   /** Refuses, retriably, unless this node {@link #isCurrent}. */
@@ -143,6 +156,9 @@ public final class GrantLease {
           metadata.latest().whenCompleteAsync((_, _) -> askingController--, loop),
           _ -> {
             renewedAt(askedAtNanos);
+            if (clock.nanos() - currentAtNanos >= CURRENT_FOR_NANOS) {
+              caughtUpAtNanos = clock.nanos();
+            }
             if (askedAtNanos - currentAtNanos > 0) {
               currentAtNanos = askedAtNanos;
             }

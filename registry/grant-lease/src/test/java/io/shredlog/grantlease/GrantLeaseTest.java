@@ -57,6 +57,18 @@ class GrantLeaseTest {
   }
 
   @Test
+  void aNodeThatHasJustCaughtUpDeniesNobodyOnALookUpFromBefore() {
+    world.network().isolate(new NodeId(4));
+    world.runFor(Duration.ofSeconds(6));
+    world.network().heal();
+    world.runUntil("it has a lease", () -> cluster.services(4).covers("ada"));
+
+    assertThat(cluster.services(4).isCurrent()).isFalse();
+    world.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.services(4).isCurrent()).isTrue();
+  }
+
+  @Test
   void aNodeThatHearsNobodyHasStoppedServingWhenARemovalIsReported() {
     world.network().partition(CONTROLLERS, OUTLYING);
     world.runFor(Duration.ofSeconds(10));

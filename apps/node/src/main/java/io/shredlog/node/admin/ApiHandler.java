@@ -1,11 +1,7 @@
 package io.shredlog.node.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
-import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -13,17 +9,14 @@ import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Rpc;
 import io.shredlog.env.Words;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +25,6 @@ public final class ApiHandler implements HttpHandler {
   public static final String PREFIX = "/v1/";
 
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
-  private static final int LARGEST_BODY = 32 << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /**
@@ -41,19 +33,11 @@ public final class ApiHandler implements HttpHandler {
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
       Set.of(StatusRoutes.STATUS, StatusRoutes.ALARMS);
 
-  /** These carry what a backup holds, and that came from its node in one message. */
-  private static final Set<Route<?, ?>> LARGE =
-      Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
-
-  private static final long MOST_DISCARDED = 1L << 30;
-  private static final int ROOM = 2 * LARGEST_BODY;
-
   private final NodeContext context;
   private final GrantLease grants;
   private final Tokens tokens;
 
-  /** Bytes of request bodies that may be in memory at once. */
-  private final Semaphore room = new Semaphore(ROOM, true);
+  private final Bodies bodies = new Bodies();
 
   public ApiHandler(NodeContext context, GrantLease grants) {
     this.grants = grants;
@@ -80,7 +64,7 @@ public final class ApiHandler implements HttpHandler {
       case "session" -> respond(exchange, 200, Session.of(context, principal));
       default -> {
         Object reply = call(exchange, principal, route(exchange));
-        Encoding encoding = encodingOf(exchange);
+        Encoding encoding = Bodies.encodingOf(exchange);
         AdminServer.respond(
             exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
       }
@@ -106,7 +90,7 @@ public final class ApiHandler implements HttpHandler {
   private <Q> Object call(HttpExchange exchange, String principal, Route<Q, ?> route)
       throws IOException {
     admit(exchange, route);
-    Q request = request(exchange, route);
+    Q request = bodies.read(exchange, principal, route);
     boolean granted = admit(exchange, route);
     var reply = AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
@@ -131,48 +115,6 @@ public final class ApiHandler implements HttpHandler {
               .formatted(principal, Words.of(route.grant())));
     }
     return granted;
-  }
-
-  private <Q> Q request(HttpExchange exchange, Route<Q, ?> route) throws IOException {
-    Class<Q> type = route.request();
-    int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST_BODY;
-
-    boolean chunked = exchange.getRequestHeaders().containsKey("Transfer-Encoding");
-    long length = chunked ? largest : declaredLength(exchange);
-    if (length > largest && length <= MOST_DISCARDED) {
-      // A client that is still sending would see a broken connection, and never the reason.
-      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-    }
-    requireSmall(length, largest);
-    int needed = (int) Math.min(length, ROOM);
-    room.acquireUninterruptibly(needed);
-    try {
-      byte[] body = exchange.getRequestBody().readNBytes((int) length + 1);
-      requireSmall(body.length, largest);
-      return body.length == 0
-          ? Encoding.JSON.read("{}".getBytes(UTF_8), type)
-          : encodingOf(exchange).read(body, type);
-    } finally {
-      room.release(needed);
-    }
-  }
-
-  private static long declaredLength(HttpExchange exchange) {
-    // The server has already refused a length that isn't a number.
-    String declared = exchange.getRequestHeaders().getFirst("Content-Length");
-    return declared == null ? 0 : Long.parseLong(declared);
-  }
-
-  private static Encoding encodingOf(HttpExchange exchange) {
-    String type = exchange.getRequestHeaders().getFirst("Content-Type");
-    return Encoding.CBOR.mediaType.equals(type) ? Encoding.CBOR : Encoding.JSON;
-  }
-
-  private static void requireSmall(long length, int largest) {
-    if (length > largest) {
-      throw Refusal.invalid(
-          "A request is at most %d MiB. Send it in parts.".formatted(largest >> 20));
-    }
   }
 
   static void respond(HttpExchange exchange, int status, Object body) throws IOException {

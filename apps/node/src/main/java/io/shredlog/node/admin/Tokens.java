@@ -22,11 +22,12 @@ record Tokens(Metadata metadata, GrantLease grants) {
 
   /** Throws {@link Unknown}, or a refusal if this node can't tell. */
   String principalOf(HttpExchange exchange) {
+    boolean current = grants.isCurrent();
     String principal =
         Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
             .filter(header -> header.startsWith(SCHEME))
             .flatMap(h -> Users.principalOfToken(metadata.image(), h.substring(SCHEME.length())))
-            .orElseThrow(() -> grants.isCurrent() ? new Unknown() : GrantLease.outOfTouch());
+            .orElseThrow(() -> current ? new Unknown() : GrantLease.outOfTouch());
     if (grants.lacksRevocationOf(principal)) {
       throw GrantLease.outOfTouch();
     }

@@ -2,9 +2,11 @@ package io.shredlog.cluster.access;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
@@ -134,6 +136,13 @@ public final class UserAdmin {
     if (user != null) {
       tx.delete(User.TABLE, name);
       keepAnAdministrator(tx, user);
+      // A later user of that name must not inherit them.
+      for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+        ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
+        if (consumer != null) {
+          tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared());
+        }
+      }
     }
     return NOTHING;
   }

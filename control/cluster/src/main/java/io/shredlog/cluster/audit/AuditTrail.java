@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class AuditTrail {
   private static final GroupId GROUP = GroupKind.AUDIT.group(0);
   private static final int PAGE_BYTES = 1 << 20;
-  private static final StoredFormat<Event> FORMAT =
-      new StoredFormat<>("SLAU", 1, Codec.cbor(Event.class));
+  static final StoredFormat<Event> FORMAT = new StoredFormat<>("SLAU", 1, Codec.cbor(Event.class));
   private static final Method<Event, Nothing> RECORD =
       Method.of("audit.record", Method.Lane.APPEND, Event.class, Nothing.class);
   private static final Method<Position, Page> READ =
@@ -84,6 +83,7 @@ public final class AuditTrail {
             (_, position) ->
                 PendingEvents.whenAllMoved(node)
                     .thenCompose(_ -> node.leaders().call(GROUP, READ, position)));
+    OwedEvents.resume(node);
     if (node.self().has(Role.CONTROLLER)) {
       PendingEvents.start(node);
     }

@@ -1,5 +1,7 @@
 package io.shredlog.cluster.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Transaction;
@@ -8,6 +10,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
 import io.shredlog.env.Words;
 import java.util.Set;
 import java.util.SortedMap;
@@ -31,6 +34,7 @@ public final class AuditedCall {
           "contents",
           "from",
           "grants",
+          "group",
           "groups",
           "host",
           "keeper",
@@ -76,6 +80,8 @@ public final class AuditedCall {
               || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
             String text = value.isString() ? value.asString() : value.toString();
             details.put(name, text.substring(0, Math.min(text.length(), LONGEST_DETAIL)));
+          } else if (name.equals("policy") && value.isString()) {
+            details.put("policy_sha256", Sha256.hex(value.asString().getBytes(UTF_8)));
           } else if (value.isArray()) {
             details.put(name, value.size() + " given");
           }
@@ -100,10 +106,11 @@ public final class AuditedCall {
     var call = new AuditedCall(node, principal, route, request);
     if (route.equals(PartitionRecovery.RECOVER_CONTROLLER) || route.equals(Vouching.VOUCH)) {
       // It is what makes the trail writable again, so it can only be recorded afterwards.
-      return node.admin()
-          .call(principal, route, request)
+      AuditTrail.Event asked = call.event("asked");
+      return OwedEvents.keep(node, asked)
+          .thenCompose(_ -> node.admin().call(principal, route, request))
           .whenComplete(
-              (_, error) -> call.record("asked").thenRun(() -> call.record(outcome(error))));
+              (_, error) -> OwedEvents.pay(node, asked).thenRun(() -> call.record(outcome(error))));
     }
     if (node.admin().recordsItself(route)) {
       return call.recordedWithChange(route, request);

@@ -11,12 +11,10 @@ import io.shredlog.cluster.placement.Restoration;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
-import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
-import io.shredlog.env.Rpc;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
@@ -38,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * <p>Its log may also end in changes that a later leader replaced, and which the recovery commits
  * under versions that other changes had. So its own image is taken whole or not at all.
  */
-public final class Controller {
+final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
   private final Env env;
@@ -48,6 +46,7 @@ public final class Controller {
   private final MetadataMachine machine;
   private final Replica<Boolean> replica;
   private final Watchers watchers;
+  private final Confirmations confirmations;
   private final MetadataClient client;
   private long term;
   private long signedTerm;
@@ -55,7 +54,7 @@ public final class Controller {
   private boolean leading;
 
   /** Opens the replica, so blocks on the disk. Tells the client when it starts or stops leading. */
-  public Controller(Env env, GroupHost groups, List<NodeId> founders, MetadataClient client) {
+  Controller(Env env, GroupHost groups, List<NodeId> founders, MetadataClient client) {
     this.client = client;
     this.groups = groups;
     this.foundOld = groups.whenDiskFoundOld();
@@ -81,29 +80,10 @@ public final class Controller {
             ? GroupSpec.bootstrap(ControllerCalls.GROUP, founders, machine)
             : GroupSpec.of(ControllerCalls.GROUP, founders, false, machine);
     this.replica = groups.open(spec.asPrompt());
-    var confirmations = new Confirmations(env.clock(), replica);
-    serve(ControllerCalls.WATCH, this::watch);
-    serve(ControllerCalls.OFFER, (_, offer) -> take(offer));
-    serve(
-        ControllerCalls.LEAVE,
-        (from, nothing) -> {
-          watchers.forget(from);
-          return CompletableFuture.completedFuture(nothing);
-        });
-    serve(
-        ControllerCalls.LATEST,
-        (_, asker) ->
-            confirmations
-                .confirm(machine.chronicle().image().sizeOf(NodeInfo.TABLE))
-                .thenApply(_ -> updateFor(asker)));
-    serve(ControllerCalls.COMMIT, (_, proposal) -> commit(proposal));
-    serve(
-        ControllerCalls.COMMIT_HURRIED,
-        (_, proposal) -> commit(proposal).whenCompleteAsync((_, _) -> watchers.hurry(), loop));
-    serve(ControllerCalls.SPREAD, (_, since) -> spread(since.version()));
+    this.confirmations = new Confirmations(env.clock(), replica);
   }
 
-  public Replica<?> replica() {
+  Replica<?> replica() {
     return replica;
   }
 
@@ -222,7 +202,7 @@ public final class Controller {
   }
 
   /** A leader that has been deposed is behind too, so only one that is confirmed has gone back. */
-  private CompletableFuture<Update> watch(NodeId from, ControllerCalls.Watch watch) {
+  CompletableFuture<Update> watch(NodeId from, ControllerCalls.Watch watch) {
     return Lineage.covers(image(), watch.stamp())
         ? watchers.watch(from, watch).thenApply(update -> update.unlessLarge(watch.relayed()))
         : replica
@@ -234,7 +214,7 @@ public final class Controller {
                         : new Update(0, List.of(), null, true));
   }
 
-  private CompletableFuture<Nothing> take(ControllerCalls.Offer offer) {
+  CompletableFuture<Nothing> take(ControllerCalls.Offer offer) {
     StoredImage later = StoredImage.of(offer.image());
     long inTerm = term;
     if (!Lineage.covers(image(), later.stamp())) {
@@ -249,19 +229,27 @@ public final class Controller {
     }
   }
 
-  private <Q, R> void serve(Method<Q, R> method, Rpc.Handler<Q, R> handler) {
-    env.rpc()
-        .serve(
-            method,
-            (from, request) ->
-                loop.compose(
-                    () -> {
-                      if (request instanceof ControllerCalls.Addressed addressed) {
-                        addressed.requireOf(client.cluster());
-                      }
-                      requireLeading();
-                      return handler.handle(from, request);
-                    }));
+  /** Does a call's work on the loop, if this replica leads. */
+  <R> CompletableFuture<R> ifLeading(Supplier<CompletableFuture<R>> work) {
+    return loop.compose(
+        () -> {
+          requireLeading();
+          return work.get();
+        });
+  }
+
+  CompletableFuture<Nothing> leave(NodeId node) {
+    watchers.forget(node);
+    return CompletableFuture.completedFuture(Nothing.NOTHING);
+  }
+
+  CompletableFuture<Update> latest(NodeId from, Asker asker) {
+    watchers.heardFrom(from, asker.version());
+    return confirmations.confirm(image().sizeOf(NodeInfo.TABLE)).thenApply(_ -> updateFor(asker));
+  }
+
+  CompletableFuture<Outcome> commitHurried(Proposal proposal) {
+    return commit(proposal).whenCompleteAsync((_, _) -> watchers.hurry(), loop);
   }
 
   private void requireLeading() {
@@ -279,7 +267,7 @@ public final class Controller {
     return machine.chronicle().since(asker.stamp()).unlessLarge(asker.relayed());
   }
 
-  private CompletableFuture<Outcome> commit(Proposal proposal) {
+  CompletableFuture<Outcome> commit(Proposal proposal) {
     requireCovers(proposal.asker());
     if (machine
         .chronicle()
@@ -293,7 +281,7 @@ public final class Controller {
   }
 
   /** A leader that was deposed meanwhile has lost its watchers, and so knows nothing of them. */
-  private CompletableFuture<Nothing> spread(long version) {
+  CompletableFuture<Nothing> spread(long version) {
     long askedIn = term;
     return watchers
         .spread(version)

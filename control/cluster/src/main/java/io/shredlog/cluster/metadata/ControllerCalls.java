@@ -62,7 +62,7 @@ public final class ControllerCalls {
     }
   }
 
-  /** An image that the controller lacks. */
+  /** An image that the receiver lacks. */
   record Offer(String cluster, StoredImage.Whole image) implements Addressed {}
 
   /**
@@ -128,6 +128,10 @@ public final class ControllerCalls {
   /** Asks any node for the stamp of its own image. */
   static final Method<Since, Stamp> STAMP =
       Method.of("metadata.stamp", Lane.CONTROL, Since.class, Stamp.class);
+
+  /** Gives a node that has no image the controller's. */
+  static final Method<Offer, Nothing> SEED =
+      Method.of("metadata.seed", Lane.BULK, Offer.class, Nothing.class);
 
   static final Method<Offer, Nothing> OFFER =
       Method.of("metadata.offer", Lane.BULK, Offer.class, Nothing.class);

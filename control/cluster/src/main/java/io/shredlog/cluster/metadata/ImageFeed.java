@@ -93,6 +93,16 @@ final class ImageFeed {
                     ? cache.stored().stamp()
                     : StoredImage.EMPTY.stamp()));
     rpc.serve(
+        ControllerCalls.SEED,
+        (_, seed) -> {
+          seed.requireOf(cluster);
+          return loop.run(
+                  () ->
+                      cache.apply(
+                          new Update(seed.image().version(), List.of(), seed.image(), false)))
+              .thenApply(_ -> Nothing.NOTHING);
+        });
+    rpc.serve(
         ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,

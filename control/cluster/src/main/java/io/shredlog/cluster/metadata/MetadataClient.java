@@ -90,6 +90,23 @@ public final class MetadataClient implements Metadata {
     return newestSeen(own);
   }
 
+  /** A node on an empty folder knows only the nodes in its settings, which may all have gone. */
+  public void seedIfEmpty(NodeId node) {
+    new KeepersWord(env, cluster)
+        .stampOf(node)
+        .thenAcceptAsync(
+            stamp -> {
+              if (stamp.version() == 0) {
+                env.rpc()
+                    .send(
+                        node,
+                        ControllerCalls.SEED,
+                        new ControllerCalls.Offer(cluster, cache.stored().whole()));
+              }
+            },
+            loop);
+  }
+
   @Override
   public Image image() {
     return cache.image();

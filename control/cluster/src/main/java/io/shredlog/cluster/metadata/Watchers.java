@@ -39,7 +39,7 @@ final class Watchers {
   /** In a run of changes, such as cutovers, telling everyone of each would delay the next. */
   private static final long LEAST_GATHER_NANOS = Duration.ofMillis(25).toNanos();
 
-  private record Contact(Watch last, long atNanos) {}
+  private record Contact(boolean relays, long version, long atNanos) {}
 
   private record Parked(long version, Stamp stamp, CompletableFuture<Update> reply) {}
 
@@ -84,7 +84,7 @@ final class Watchers {
 
   /** Answers when there is something newer, or after a while. */
   CompletableFuture<Update> watch(NodeId from, Watch watch) {
-    contacts.put(from, new Contact(watch, env.clock().nanos()));
+    contacts.put(from, new Contact(watch.relays(), watch.version(), env.clock().nanos()));
     var reply = new CompletableFuture<Update>();
     parked.add(new Parked(watch.version(), watch.stamp(), reply));
     if (watch.version() < hurriedVersion) {
@@ -94,6 +94,14 @@ final class Watchers {
     }
     checkSpreads();
     return reply;
+  }
+
+  /** An answer to another call lets a node deny rights for a while, so it counts as in touch. */
+  void heardFrom(NodeId node, long version) {
+    contacts.computeIfPresent(
+        node,
+        (_, last) ->
+            new Contact(last.relays, Math.max(last.version, version), env.clock().nanos()));
   }
 
   /** The node now watches another. */
@@ -135,7 +143,7 @@ final class Watchers {
     var relays = new ArrayList<CompletableFuture<Nothing>>();
     contacts.forEach(
         (node, contact) -> {
-          if (contact.last.relays() && isInTouch(contact)) {
+          if (contact.relays && isInTouch(contact)) {
             relays.add(
                 env.rpc()
                     .call(
@@ -188,7 +196,7 @@ final class Watchers {
     contacts.values().removeIf(contact -> !isInTouch(contact) && !isNew);
     // Whoever comes later is sent this node's image, so that must have the version too.
     return contacts.values().stream()
-        .mapToLong(contact -> contact.last.version())
+        .mapToLong(contact -> contact.version)
         .reduce(chronicle.image().version(), Math::min);
   }
 

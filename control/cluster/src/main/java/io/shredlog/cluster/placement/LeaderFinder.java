@@ -49,6 +49,9 @@ public final class LeaderFinder implements Leaders {
   /** When a leader dies every node is retrying, and must not drown the replicas that are voting. */
   private static final long PAUSE_NANOS_PER_NODE = 400_000;
 
+  /** Longer than a leader keeps its place without a turn of its loop. */
+  private static final long STUCK_NANOS = Duration.ofSeconds(3).toNanos();
+
   private record Question(List<GroupId> groups) {}
 
   private record Answer(List<Sighting> sightings) {}
@@ -67,6 +70,8 @@ public final class LeaderFinder implements Leaders {
   private final Map<GroupId, Known> known = new ConcurrentHashMap<>();
   private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
 
+  private volatile long raftTurnedAtNanos;
+
   public LeaderFinder(
       Env env,
       GroupHost host,
@@ -80,6 +85,10 @@ public final class LeaderFinder implements Leaders {
     this.settings = settings;
     this.cache = cache;
     open = new OpenTries(env.clock());
+    raftTurnedAtNanos = env.clock().nanos();
+    env.threads()
+        .raftLoop()
+        .every(Duration.ofSeconds(1), () -> raftTurnedAtNanos = env.clock().nanos());
     env.rpc()
         .serve(
             WHO_LEADS,
@@ -198,7 +207,11 @@ public final class LeaderFinder implements Leaders {
     return new Answer(groups.stream().flatMap(g -> Stream.ofNullable(ownSighting(g))).toList());
   }
 
+  /** A loop that is blocked, as by a frozen disk, leaves its replicas' last word standing. */
   private @Nullable Sighting ownSighting(GroupId group) {
+    if (env.clock().nanos() - raftTurnedAtNanos > STUCK_NANOS) {
+      return null;
+    }
     ReplicaStatus status = host.find(group).map(Replica::status).orElse(null);
     NodeId leader = status == null ? null : status.leader();
     return status == null || leader == null ? null : new Sighting(group, leader, status.term());

@@ -115,8 +115,16 @@ public final class ReplicaKeeper implements Hosting {
             opening = false;
             openAgain = true;
             haltUnlessPassing("A replica can't be opened", error);
+            // A deletion may be what makes room for it.
+            cleanIfDue();
           });
-    } else if (cleanAgain) {
+    } else {
+      cleanIfDue();
+    }
+  }
+
+  private void cleanIfDue() {
+    if (cleanAgain) {
       cleanAgain = false;
       cleaning = true;
       loop.when(

@@ -40,6 +40,7 @@ public final class PartitionRecovery {
    * One replica. The rest is absent or 0 if it did not answer.
    *
    * @param voters how many the group has, as far as this replica knows
+   * @param votes it is one of them
    * @param usable it has entries, and its log reaches its snapshot
    */
   public record ReplicaView(
@@ -48,6 +49,7 @@ public final class PartitionRecovery {
       @Nullable Standing standing,
       boolean hasLeader,
       int voters,
+      boolean votes,
       boolean usable,
       long lastTerm,
       long lastIndex) {}
@@ -203,13 +205,14 @@ public final class PartitionRecovery {
         .thenApply(recovered -> recovered.toArray(Survey[]::new));
   }
 
-  /** Whether the group has no leader, and too few sound replicas answer to elect one. */
+  /** Whether the group has no leader, and too few sound voters answer to elect one. */
   public static boolean lostMajority(Survey survey) {
     List<ReplicaView> views = survey.replicas();
     // The lone voter that a recovery left may be unable to elect itself, however sound its learners
     // are.
     boolean alone = views.stream().anyMatch(view -> view.voters() == 1);
-    return (alone || sound(views) <= views.size() / 2)
+    int voters = ranked(views).stream().findFirst().map(ReplicaView::voters).orElse(views.size());
+    return (alone || sound(views) <= voters / 2)
         && views.stream().noneMatch(ReplicaView::hasLeader);
   }
 
@@ -224,7 +227,7 @@ public final class PartitionRecovery {
   }
 
   private static long sound(List<ReplicaView> views) {
-    return views.stream().filter(view -> view.standing() == Standing.SOUND).count();
+    return views.stream().filter(view -> view.votes() && view.standing() == Standing.SOUND).count();
   }
 
   /** Makes the best replica of a group that has lost its majority the only voter. */
@@ -271,11 +274,12 @@ public final class PartitionRecovery {
                   status.standing(),
                   status.leader() != null,
                   status.membership().voters().size(),
+                  status.membership().voters().contains(node),
                   usable,
                   status.lastTerm(),
                   status.lastIndex());
             })
-        .exceptionally(_ -> new ReplicaView(node, name, null, false, 0, false, 0, 0));
+        .exceptionally(_ -> new ReplicaView(node, name, null, false, 0, false, false, 0, 0));
   }
 
   private Replica<?> hosted(GroupId group) {

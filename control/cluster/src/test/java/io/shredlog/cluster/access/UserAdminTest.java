@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Named;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
@@ -20,6 +24,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimWorld;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -147,6 +152,57 @@ class UserAdminTest {
           .isInstanceOfSatisfying(
               Refusal.class, refusal -> assertThat(refusal.kind()).isEqualTo(kind));
     }
+  }
+
+  @Test
+  void aNewUserDoesNotInheritARemovedOnesDeclaration() {
+    add("ada");
+    Metadata metadata = cluster.context(1).metadata();
+    var stream =
+        new StreamInfo(
+            "s",
+            "f".repeat(32),
+            0,
+            StreamInfo.Contents.NO_PERSONAL_DATA,
+            null,
+            null,
+            0,
+            0,
+            0,
+            0,
+            false,
+            Map.of(),
+            List.of());
+    var declared =
+        new ConsumerInfo("ada", stream.id(), true, ConsumerInfo.Reads.OPEN, List.of(), 1, 0);
+    world.await(
+        metadata.update(
+            tx -> {
+              tx.put(StreamInfo.TABLE, "s", stream);
+              tx.put(ConsumerInfo.TABLE, declared.key(), declared);
+            }));
+
+    call(UserRoutes.REMOVE, new Named("ada"));
+
+    assertThat(metadata.image().get(ConsumerInfo.TABLE, declared.key()).declared()).isFalse();
+  }
+
+  @Test
+  void theAuditTrailSaysWhichGroupsWereGranted() {
+    NodeContext node = cluster.context(1);
+    UserAdmin.serve(node.admin(), node.env(), node.metadata(), _ -> Futures.done());
+    add("ada");
+
+    world.await(
+        AuditedCall.call(node, "test", UserRoutes.GRANT, new Change("ada", null, null, "search*")));
+
+    assertThat(
+            world
+                .await(node.admin().call("test", AuditTrail.LIST, new AuditTrail.Position(0)))
+                .events()
+                .getFirst()
+                .details())
+        .containsEntry("group", "search*");
   }
 
   private Issued add(String name) {

@@ -18,6 +18,7 @@ import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Standing;
 import io.shredlog.raft.StateMachine;
 import java.io.InputStream;
 import java.time.Duration;
@@ -109,5 +110,22 @@ class PartitionRecoveryTest {
     public Runnable restore(long index, InputStream in) {
       return () -> {};
     }
+  }
+
+  @Test
+  void learnersMakeNoMajority() {
+    var voter =
+        new PartitionRecovery.ReplicaView(
+            new NodeId(1), "a", Standing.SOUND, false, 3, true, true, 1, 9);
+    var learner =
+        new PartitionRecovery.ReplicaView(
+            new NodeId(2), "b", Standing.SOUND, false, 3, false, true, 1, 9);
+    var lost =
+        new PartitionRecovery.ReplicaView(new NodeId(3), "c", null, false, 0, false, false, 0, 0);
+    var survey =
+        new PartitionRecovery.Survey(
+            GroupKind.KEY_SHARD.group(0), List.of(voter, learner, learner, lost, lost), "a");
+
+    assertThat(PartitionRecovery.lostMajority(survey)).isTrue();
   }
 }

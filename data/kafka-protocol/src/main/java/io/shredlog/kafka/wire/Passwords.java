@@ -14,4 +14,9 @@ public interface Passwords {
   default boolean isCurrent() {
     return true;
   }
+
+  /** False if this node hears from nobody, so that a client had better log in at another. */
+  default boolean isInTouch() {
+    return true;
+  }
 }

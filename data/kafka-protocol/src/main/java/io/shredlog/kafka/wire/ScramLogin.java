@@ -21,9 +21,12 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirs
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFinalMessage;
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One connection's SASL/SCRAM exchange. A connection gets one try. */
 final class ScramLogin {
+  private static final Logger LOG = LoggerFactory.getLogger(ScramLogin.class);
   private static final List<String> MECHANISMS =
       Arrays.stream(ScramMechanism.values()).map(ScramMechanism::mechanismName).toList();
 
@@ -64,6 +67,10 @@ final class ScramLogin {
     if (!MECHANISMS.contains(request.mechanism())) {
       return new Reply.Last(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
     }
+    if (!passwords.isInTouch()) {
+      // kafkajs tries another node after this, but not after a failure inside the exchange.
+      throw Refusal.unavailable("This node is out of touch with its cluster.");
+    }
     mechanism = ScramMechanism.forMechanismName(request.mechanism());
     bareTokens = version == 0;
     return Reply.of(response);
@@ -94,13 +101,21 @@ final class ScramLogin {
 
   private Optional<byte[]> answer(byte[] token) {
     if (mechanism == null || proven != null) {
-      return Optional.empty();
+      return refuse("it came out of turn");
     }
     try {
       return opening == null ? open(mechanism, token) : finish(opening, token);
-    } catch (SaslException | GeneralSecurityException | IllegalArgumentException e) {
-      return Optional.empty();
+    } catch (SaslException | IllegalArgumentException e) {
+      return refuse("a token is malformed (" + e.getClass().getSimpleName() + ")");
+    } catch (GeneralSecurityException e) {
+      LOG.error("A login could not be checked", e);
+      throw Refusal.unavailable("This node could not check the password.");
     }
+  }
+
+  private static Optional<byte[]> refuse(String why) {
+    LOG.info("A login failed: {}.", why);
+    return Optional.empty();
   }
 
   private Optional<byte[]> open(ScramMechanism chosen, byte[] token)
@@ -110,7 +125,7 @@ final class ScramLogin {
     String actingAs = Objects.requireNonNullElse(hello.authorizationId(), "");
     Optional<ScramCredential> found = passwords.find(user, chosen);
     if (found.isEmpty() || !(actingAs.isEmpty() || actingAs.equals(user))) {
-      return Optional.empty();
+      return refuse(found.isEmpty() ? "there is no such user" : "it asks to act as another user");
     }
     var scram = new ScramFormatter(chosen);
     ScramCredential credential = found.get();
@@ -128,12 +143,12 @@ final class ScramLogin {
     // The proof covers our fresh nonce either way.
     String nonce = begun.challenge.nonce();
     if (!answer.nonce().equals(nonce) && !answer.nonce().equals(begun.hello.nonce() + nonce)) {
-      return Optional.empty();
+      return refuse("the nonce is wrong");
     }
     byte[] storedKey = begun.credential.storedKey();
     byte[] signature = begun.scram.clientSignature(storedKey, begun.hello, begun.challenge, answer);
     if (!MessageDigest.isEqual(storedKey, begun.scram.storedKey(signature, answer.proof()))) {
-      return Optional.empty();
+      return refuse("the password of " + begun.user + " is wrong");
     }
     byte[] ours =
         begun.scram.serverSignature(

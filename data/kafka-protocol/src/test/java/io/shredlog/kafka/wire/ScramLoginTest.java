@@ -72,6 +72,26 @@ class ScramLoginTest {
   }
 
   @Test
+  void aNodeThatHearsFromNobodyClosesTheConnectionBeforeTheExchange() {
+    var login =
+        new ScramLogin(
+            new Passwords() {
+              @Override
+              public Optional<ScramCredential> find(String user, ScramMechanism mechanism) {
+                return Optional.empty();
+              }
+
+              @Override
+              public boolean isInTouch() {
+                return false;
+              }
+            });
+    var request = new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512");
+
+    assertThatThrownBy(() -> login.handshake(request, (short) 1)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
   void aRecordedLoginCannotBeReplayed() throws Exception {
     byte[] recorded = answer(begin(), secrets.password(), nonce -> nonce);
     ScramLogin replay = begin();

@@ -3,6 +3,8 @@ package io.shredlog.acceptance.clients;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
@@ -388,6 +390,21 @@ class AccessTest {
 
     assertThat(http.postAsAdmin("/v1/restore/events", padded).body()).doesNotContain("at most");
     assertThat(http.postAsAdmin("/v1/user/list", padded).body()).contains("at most 32 MiB");
+  }
+
+  @Test
+  void oneUsersStalledUploadsHoldUpNobodyElse() throws Exception {
+    String large = "{" + " ".repeat((32 << 20) - 2) + "}";
+    Runnable others =
+        () -> assertTimeoutPreemptively(Duration.ofSeconds(30), () -> call("user/list", Map.of()));
+
+    http.postSlowly(
+        token("all"),
+        "/v1/user/list",
+        large,
+        () ->
+            assertDoesNotThrow(
+                () -> http.postSlowly(token("all"), "/v1/user/list", large, others)));
   }
 
   private static String everythingFetchedBy(String user, String topic) throws Exception {
