@@ -16,6 +16,7 @@ import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -411,6 +413,20 @@ class HoldsTest {
     var amendment = new MigrationRoutes.Amend(STREAM, sharing);
     assertTrue(quayside.refusal(MigrationRoutes.AMEND, amendment).contains("version: 2"));
     quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, sharing + "version: 1"));
+  }
+
+  @Test
+  @Disabled("known-10")
+  void underVersion1AnUndeclaredFieldOutlivesTheErasureOfSomeoneElseInItsEvent() {
+    var quayside = quarantining(17);
+    hold(quayside, 8, "CASE-8");
+    String sale =
+        "{\"type\":\"order\",\"buyer\":{\"id\":7},\"seller\":{\"id\":8},\"seller_iban\":\"GB29\"}";
+    quayside.append(0, List.of(Orders.event(0, sale)));
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+
+    assertEquals(sale, quayside.read("app", 0, 0).getFirst().valueText());
   }
 
   private static Quayside quarantining(long seed) {

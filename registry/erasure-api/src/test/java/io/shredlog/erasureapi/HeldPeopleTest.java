@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Holds, releases and erasures that meet, on people who have several ids. */
@@ -79,6 +80,19 @@ class HeldPeopleTest {
 
     assertThat(holds()).extracting(HoldRow::ref).containsExactly("case-1", "case-2");
     assertThat(registry.stateOf("17")).isEqualTo(HELD);
+  }
+
+  @Test
+  @Disabled("erasure-5")
+  void aHoldThatArrivesAgainAfterItsReleaseIsNotPlacedAgain() {
+    var hold =
+        new Command.HoldPeople(new PersonIds(idsOf("17"), new int[] {0, 1}), "case-1", "counsel");
+    submit(hold);
+    release("case-1", "17");
+
+    submit(hold);
+
+    assertThat(holds()).isEmpty();
   }
 
   @Test
