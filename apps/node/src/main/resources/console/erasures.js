@@ -95,5 +95,7 @@ export async function erasures(redraw) {
   ];
   const whenEmpty = page.next ? "No reference matches so far. Older requests remain to be searched." : text ? "No request has such a reference, or a person with this id." : "No erasures.";
   const listed = own.note && rows.length === 0 ? [] : table(["Reference", "People", "Accepted (UTC)", "State", "", "Waits for"], rows, whenEmpty);
-  return [element("p", "", own.note), element("div", "scroll", ...listed), element("p", "paging", ...paging)];
+  const byReferenceOnly = text && !own.note && rows.length > 0 && pages.length === 0;
+  const note = byReferenceOnly ? "Nobody has asked to erase a person with this id. These requests match only by their reference." : own.note;
+  return [element("p", "", note), element("div", "scroll", ...listed), element("p", "paging", ...paging)];
 }

@@ -27,10 +27,10 @@ function pace(status) {
   const measured = (last.verified - first.verified) / (last.at - first.at);
   const slowerThanLimit = steps.length > 2 && last.at - first.at > SETTLED_S && measured < 0.8 * status.max_rate;
   const rate = status.max_rate && !slowerThanLimit ? status.max_rate : measured;
-  const stalled = now - last.at > RATE_WINDOW_S && !status.max_rate;
+  const stalled = now - last.at > RATE_WINDOW_S;
   if (!rate || stalled) return { rate: "unknown", left: "unknown" };
   const left = (status.events_total - verified) / rate - Math.min(now - last.at, LONGEST_STEP_S);
-  return { rate: count(rate), left: duration(Math.max(left, 1)) };
+  return { rate: rate === status.max_rate ? `at most ${count(rate)}` : count(rate), left: duration(Math.max(left, 1)) };
 }
 
 export async function migration() {

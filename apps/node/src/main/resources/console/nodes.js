@@ -1,3 +1,4 @@
+import { alarms } from "./alarms.js";
 import { call } from "./api.js";
 import { byId, count, element, matches, patch, table, tile } from "./view.js";
 
@@ -32,7 +33,9 @@ function effects({ nodes, groups }) {
       (leaderless("key-shard") && ["bad", "wait at accepted, as a key shard has no leader"]) ||
       unknown ||
       (keepersDown > 1 && ["warn", "are masked on read, but may wait at accepted for the keepers that are down"]) ||
-      (thin("partition") ? ["warn", "go on, but wait at key-destroyed if a node that is down holds plaintext"] : going(thin("ledger", "key-shard"))),
+      (thin("partition") && ["warn", "go on, but wait at key-destroyed if a node that is down holds plaintext"]) ||
+      (alarms.some((alarm) => /^erasure-(blocked|held-by)/.test(alarm.kind)) && ["warn", "go on, but can't finish: see the alarms"]) ||
+      going(thin("ledger", "key-shard")),
   };
 }
 

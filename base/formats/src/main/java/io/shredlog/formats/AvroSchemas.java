@@ -9,8 +9,10 @@ import io.shredlog.sealing.schema.Type.Kind;
 import io.shredlog.sealing.schema.Type.Meaning;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.AvroRuntimeException;
@@ -32,12 +34,12 @@ final class AvroSchemas {
 
   /** Parses each reference once those that it uses have been. */
   private static List<org.apache.avro.Schema> named(List<Reference> references) {
-    var known = new ArrayList<org.apache.avro.Schema>();
+    var known = new LinkedHashSet<org.apache.avro.Schema>();
     var left = new ArrayList<>(references.stream().distinct().toList());
     for (int failed = 0; !left.isEmpty(); ) {
       Reference next = left.removeFirst();
       try {
-        known.add(parse(next.text(), known));
+        addNamed(parse(next.text(), List.copyOf(known)), known);
         failed = 0;
       } catch (Refusal refusal) {
         left.add(next);
@@ -46,7 +48,23 @@ final class AvroSchemas {
         }
       }
     }
-    return known;
+    return List.copyOf(known);
+  }
+
+  /** A registry lets a schema use every type that a reference defines, however deep in it. */
+  private static void addNamed(org.apache.avro.Schema avro, Set<org.apache.avro.Schema> known) {
+    switch (avro.getType()) {
+      case RECORD -> {
+        if (known.add(avro)) {
+          avro.getFields().forEach(field -> addNamed(field.schema(), known));
+        }
+      }
+      case ENUM, FIXED -> known.add(avro);
+      case UNION -> avro.getTypes().forEach(branch -> addNamed(branch, known));
+      case ARRAY -> addNamed(avro.getElementType(), known);
+      case MAP -> addNamed(avro.getValueType(), known);
+      default -> {}
+    }
   }
 
   /** As lenient as a registry is with names and defaults, which change no encoding. */

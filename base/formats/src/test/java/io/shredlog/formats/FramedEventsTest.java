@@ -21,10 +21,12 @@ import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.block.BlockWriter;
 import io.shredlog.sealing.schema.SchemaId;
+import io.shredlog.sealing.schema.Schemas;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -519,5 +521,32 @@ class FramedEventsTest {
             EventBatch.of(List.of(stream.erase("1").open(sealed))), new EventBatch());
 
     assertThat(stream.flaw(served.event(0))).isNull();
+  }
+
+  @Test
+  void aSchemaIsMissedOnlyIfItsEventIsToBeRead() {
+    var missed = new ArrayList<SchemaId>();
+    var lacking =
+        new Schemas() {
+          @Override
+          public io.shredlog.sealing.schema.Schema find(SchemaId id) {
+            missed.add(id);
+            return null;
+          }
+
+          @Override
+          public io.shredlog.sealing.schema.Schema peek(SchemaId id) {
+            return null;
+          }
+        };
+    EventBatch events = EventBatch.of(List.of(keyed(new byte[] {'1'}, hex(77, "00"))));
+    String whole = "{version: 2, entities: {e: {people: [{id: key, owns: [value]}]}}}";
+
+    new SealPlan()
+        .scan(new FramedStream(whole).rules.with(lacking), events, Form.PRODUCED, new KeyBatch());
+    assertThat(missed).isEmpty();
+    new SealPlan()
+        .scan(new FramedStream(POLICY).rules.with(lacking), events, Form.PRODUCED, new KeyBatch());
+    assertThat(missed).containsExactly(SchemaId.of(77));
   }
 }

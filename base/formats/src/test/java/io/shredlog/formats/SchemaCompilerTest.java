@@ -161,4 +161,11 @@ class SchemaCompilerTest {
         PROTOBUF, "message A { optional int32 a = 1; optional int32 b = 1; }", "number 1");
     assertRefused(PROTOBUF, "message A { ".repeat(100_000), "nested too deeply");
   }
+
+  @Test
+  void avroTakesTypesThatAreDefinedInsideAReference() {
+    String either = "[\"null\", {\"type\":\"array\",\"items\":" + MONEY + "}]";
+    Schema line = compile(AVRO, LINE, new Reference("either", either));
+    assertThat(view(line, "06")).isEqualTo("shop.Line {\"price\":{\"cents\":3}}");
+  }
 }

@@ -309,8 +309,9 @@ public final class SealPlan {
     findings.add(
         new Finding(event, events.offset(event), type(event), reason, found.reasonPath, kept));
     refused.set(event, !kept);
-    if (found.unknownSchema != null) {
-      unknownSchemas.add(found.unknownSchema);
+    if (found.unknownSchema != null && unknownSchemas.add(found.unknownSchema)) {
+      // Only now is it known to be needed, and worth fetching.
+      rules().schemas().find(found.unknownSchema);
     }
     nameless.set(event, named.size() == 0);
     damaged.set(event, reason.isDamage() || found.mayHideSomeone);

@@ -112,6 +112,11 @@ public final class MissingSchemas {
       return found;
     }
 
+    @Override
+    public @Nullable Schema peek(SchemaId id) {
+      return held.find(id);
+    }
+
     private void missed(String name) {
       if (misses.size() < MOST_OF_A_STREAM || misses.containsKey(name)) {
         misses.computeIfAbsent(name, _ -> new Miss(now())).lastNanos = now();

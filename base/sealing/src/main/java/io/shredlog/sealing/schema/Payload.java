@@ -73,7 +73,7 @@ public final class Payload {
   private Encoding readId(byte[] bytes, int from, int end, boolean isPrefix) {
     if (schema == null || !Framing.names(bytes, from, schemaId())) {
       id = Framing.id(bytes, from);
-      schema = Objects.requireNonNull(schemas).find(id);
+      schema = Objects.requireNonNull(schemas).peek(id);
     }
     if (schema == null) {
       return Encoding.UNKNOWN_SCHEMA;

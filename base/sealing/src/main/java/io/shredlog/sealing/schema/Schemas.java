@@ -11,4 +11,9 @@ public interface Schemas {
 
   /** The schema, or null if it is not held yet. */
   @Nullable Schema find(SchemaId id);
+
+  /** The same, for bytes that may only look like framing, so that nobody misses their schema. */
+  default @Nullable Schema peek(SchemaId id) {
+    return find(id);
+  }
 }

@@ -125,7 +125,9 @@ class ConsoleJobsTest {
     signInAs(officer);
     type("erasures-filter", "ket-T");
     browser.awaitText("erasures", "TICKET-two");
-    assertThat(browser.text("erasures")).contains("TICKET-three").doesNotContain("TICKET-one");
+    assertThat(browser.text("erasures"))
+        .contains("TICKET-three", "match only by their reference")
+        .doesNotContain("TICKET-one");
     for (String text : List.of("kept", "case-")) {
       type("erasures-filter", text);
       browser.awaitText("erasures", "TICKET-kept1-heldthe release of legal hold " + HOLD);
@@ -177,6 +179,7 @@ class ConsoleJobsTest {
     choose("events");
     http.post("migrate/backfill", Map.of("stream", "events", "max_rate", 400));
     browser.awaitText("migration", "backfill: running");
+    assertThat(browser.text("migration")).contains("at most 400events a second");
 
     var figure = Pattern.compile("events a second([\\d.]+) stime left");
     var said = new LinkedHashMap<Long, Double>();

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** The console, when more events wait for a consumer than one refresh can count. */
+/** The console, when consumers or erasures are held up. */
 class ConsoleLagTest {
   private static final String POLICY =
       """
@@ -46,5 +46,19 @@ class ConsoleLagTest {
     Path file = Folders.write(cluster.scratch().resolve("lines"), lines);
     Shredlog.execute("kcat", "-b", cluster.bootstrap(), "-t", "orders", "-P", "-l", file.toString())
         .orThrow();
+  }
+
+  @Test
+  void erasuresAreNotSaidToGoOnWhileNoneCanFinish() throws IOException {
+    try (var cluster = Clusters.start();
+        var browser = new Browser(cluster.scratch())) {
+      cluster.shredlog().run("stream", "create", "orders", "--partitions", 1, "--plaintext");
+      produce(cluster, ORDER);
+      cluster.shredlog().attempt("erase", 1, "--yes", "--timeout", 1);
+
+      browser.driver.get(cluster.profile().adminUrls().getFirst());
+      browser.signIn(cluster.profile().token());
+      browser.awaitText("effects", "Erasures go on, but can't finish");
+    }
   }
 }
