@@ -8,8 +8,6 @@
 
 **Fix.** Every stream that has a policy at the switch is searched whole, once. The search opens each event as if everyone were erased, and asks the policy whether anything personal is left. What it finds is listed as a copy, and the same policy then starts a migration.
 
-**Test.** `AmendmentTest.whatAnEarlierReleaseLeftInTheClearHoldsErasuresUntilTheSamePolicyMigratesIt`.
+**Test.** `AmendmentTest.whatAnEarlierReleaseLeftInTheClearHoldsErasuresUntilTheSamePolicyMigratesIt` and `erasuresWaitForTheSearchOfWhatAnEarlierReleaseSealed`.
 
-**Cost.** One background read and decryption of every sealed stream after the upgrade.
-
-**Still open.** Erasures don't wait for that search, which would have stopped them for hours on a large cluster. Readers get such values until the stream is migrated. A backup of an earlier release that is restored on this one is not searched.
+**Cost.** One background read and decryption of every sealed stream after the upgrade, during which erasures wait at `key-destroyed`. The first version didn't make them wait, and so could still say `erased` falsely. Readers get the values that are found until the stream is migrated. A backup of an earlier release that is restored on this one is not searched.

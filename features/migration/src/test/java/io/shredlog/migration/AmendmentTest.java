@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** What was sealed or scrubbed under a policy is trusted only for that version of it. */
@@ -207,18 +208,7 @@ entities:
     quayside.amend(COURIERS).cluster.startAll();
     quayside.erase(ErasureState.ERASED, "3");
 
-    var pages = new ArrayList<List<Event>>();
-    for (int node : Quayside.LOG_NODES) {
-      var page = new EventPage();
-      quayside.world.await(
-          quayside
-              .partitions(node)
-              .hosted()
-              .getFirst()
-              .readInto(page, new View(0, true, true), 0, 2, 1 << 20));
-      pages.add(page.events().events());
-    }
-    assertThat(pages).containsOnly(pages.getFirst());
+    assertReplicasServeTheSame(quayside);
     assertThat(quayside.backfill().cutover().retire().mismatches()).isZero();
     assertThat(served(quayside, "app"))
         .contains(Orders.secretOf(4))
@@ -309,14 +299,84 @@ entities:
   }
 
   private static Event sealedWithNothingHidden(Event event) {
+    return sealedBy("entities: {order: {clear: [key, $]}}", event);
+  }
+
+  private static Event sealedBy(String policy, Event event) {
     var hasher = new PersonHasher(new byte[16]);
-    var rules =
-        new StreamRules(
-            Policy.parse("entities: {order: {clear: [key, $]}}"), hasher, hasher.quarantine("", 0));
+    var rules = new StreamRules(Policy.parse(policy), hasher, hasher.quarantine("", 0));
     var plan = new SealPlan();
     var sealed = new EventBatch();
     plan.scan(rules, EventBatch.of(List.of(event)), Form.PRODUCED, new KeyBatch());
     plan.seal(new SplittableRandom(1), sealed);
     return sealed.event(0);
+  }
+
+  private static void assertReplicasServeTheSame(Quayside quayside) {
+    var pages = new ArrayList<List<Event>>();
+    for (int node : Quayside.LOG_NODES) {
+      var page = new EventPage();
+      quayside.world.await(
+          quayside
+              .partitions(node)
+              .hosted()
+              .getFirst()
+              .readInto(page, new View(0, true, true), 0, 2, 1 << 20));
+      pages.add(page.events().events());
+    }
+    assertThat(pages).containsOnly(pages.getFirst());
+  }
+
+  @Test
+  @Disabled("core-4")
+  void aReplicaThatWasSentScrubbedPlaintextServesWhatTheOthersDo() {
+    var quayside = new Quayside(120, 1).readers(BUYERS);
+    quayside.machine(3).kill();
+    quayside.append(0, Collections.nCopies(2, delivered(1, 2)));
+    quayside.erase(ErasureState.KEY_DESTROYED, "1");
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    quayside.amend(COURIERS).world.runFor(Duration.ofSeconds(1));
+
+    assertReplicasServeTheSame(quayside);
+  }
+
+  @Test
+  @Disabled("migration-6")
+  void aRecordWithNoValueThatTheFirstReleaseSealedHasItsHeadersType() {
+    String rules = "entities: {order: {clear: [key, \"header:t\"]}}";
+    var quayside =
+        new Quayside(
+            125,
+            new Streams.NewStream(
+                STREAM, 1, StreamInfo.Contents.SEALED, "type: header:t\n" + rules, 0, 0));
+    quayside.load(
+        0, 0, 1, List.of(sealedBy(rules, Event.of(0, "k", null).withHeader("t", "order"))), true);
+    inherit(quayside);
+    quayside.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("app", STREAM, Reads.OPEN, List.of("order"), null));
+
+    assertThat(quayside.read("app", 0, 0)).hasSize(1);
+  }
+
+  @Test
+  void erasuresWaitForTheSearchOfWhatAnEarlierReleaseSealed() {
+    var quayside =
+        new Quayside(
+            126, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, COURIERS, 0, 0));
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    quayside.load(0, 0, 1, List.of(sealedWithNothingHidden(delivered(3, 4))), true);
+    inherit(quayside);
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
   }
 }

@@ -6,6 +6,9 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Assignment;
@@ -158,5 +161,19 @@ class QuarantineTest {
     assertThat(auctions.read("app", 0, 0).getFirst().valueText())
         .contains("guest")
         .doesNotContain("Ada");
+  }
+
+  @Test
+  void aScrubDoesNotUndoTheKeysWriteOff() {
+    PlaintextCopy key =
+        quayside.copies().stream()
+            .filter(copy -> copy.kind().equals("quarantine"))
+            .findAny()
+            .orElseThrow();
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff(key.id(), "harmless"));
+
+    quayside.erase(ErasureState.ERASED, "8");
+
+    assertThat(quayside.copies()).filteredOn(copy -> copy.kind().equals("quarantine")).hasSize(1);
   }
 }

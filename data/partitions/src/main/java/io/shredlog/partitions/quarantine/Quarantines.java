@@ -74,6 +74,15 @@ public final class Quarantines {
         });
   }
 
+  /**
+   * As {@link #declare}, for events that the stream has had all along. A write-off covers those.
+   */
+  public CompletableFuture<Void> declareStored(String streamId, KeyId key) {
+    return metadata.image().get(PlaintextCopy.TABLE, ID_PREFIX + key.hex()) != null
+        ? Futures.done()
+        : declare(streamId, key);
+  }
+
   private static boolean isOutstanding(@Nullable PlaintextCopy copy) {
     return copy != null && copy.writtenOff() == null;
   }

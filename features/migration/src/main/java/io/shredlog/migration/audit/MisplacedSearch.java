@@ -23,6 +23,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.UnopenableException;
+import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -136,7 +137,9 @@ public final class MisplacedSearch {
     boolean kept = next < state.storedFrom(generation);
     boolean inHistory = !kept && next < state.marker(generation);
     boolean sealed = !inHistory || isAudited();
-    if (!sealed || (!everything && partition.amendedAt(generation, next).reattribution() == null)) {
+    // An assigned event is under no quarantine key, so a further person in it counts too.
+    Amendment.Effect effect = partition.amendedAt(generation, next);
+    if (!sealed || !(everything || effect.reattribution() != null || effect.namesMore())) {
       next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : end;
       return Futures.done();
     }

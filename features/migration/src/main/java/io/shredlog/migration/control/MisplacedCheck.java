@@ -66,7 +66,12 @@ public final class MisplacedCheck {
 
   private void noteInheritance(Image image) {
     if (Releases.allows(image, Release.V0_3) && !MisplacedValues.knowsInheritance(image)) {
-      occupy("", () -> node.metadata().update(MisplacedValues::noteInheritance));
+      occupy(
+          "",
+          () ->
+              node.metadata()
+                  .update(MisplacedValues::noteInheritance)
+                  .thenRunAsync(this::tick, loop));
     }
   }
 
@@ -78,6 +83,11 @@ public final class MisplacedCheck {
     }
     restUntilNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
 
+    for (String id : MisplacedValues.unsearched(image)) {
+      if (StreamInfo.withId(image, id) == null) {
+        occupy(id, () -> node.metadata().update(tx -> MisplacedValues.endWait(tx, id)));
+      }
+    }
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
       OrderedPolicy ordered = OrderedPolicy.inForce(image, stream);
       if (ordered != null && (ordered.amended() || isInherited(image, stream))) {
@@ -166,6 +176,7 @@ public final class MisplacedCheck {
         MisplacedValues.TABLE,
         stream.id(),
         new MisplacedValues(version, found && isInherited(tx, stream)));
+    MisplacedValues.endWait(tx, stream.id());
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());
     } else if (MisplacedValues.copyOf(tx, stream.id()) == null) {

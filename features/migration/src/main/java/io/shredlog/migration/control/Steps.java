@@ -111,6 +111,7 @@ final class Steps {
     }
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());
+    MisplacedValues.endWait(tx, stream.id());
     tx.delete(MisplacedValues.TABLE, stream.id());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
     save(Migration.begin(stream.id(), migrating.newestGeneration()), "began the readers step");

@@ -5,6 +5,8 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
 
   private static final String ID_PREFIX = KIND + "-";
 
+  /** The kind of the copy that stands for an inherited stream until its first search has ended. */
+  private static final String UNSEARCHED = "unsearched";
+
   /** No stream has this id. */
   private static final String INHERITANCE_NOTED = "inheritance-noted";
 
@@ -45,6 +50,15 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
+        String id = UNSEARCHED + "-" + stream.id();
+        String description =
+            "events of %s that an earlier release sealed, until the cluster has searched them"
+                .formatted(stream.name());
+        tx.put(
+            PlaintextCopy.TABLE,
+            id,
+            new PlaintextCopy(
+                id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
       }
     }
     tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false));
@@ -70,6 +84,20 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
   public static void unlist(Transaction tx, String streamId) {
     if (copyOf(tx, streamId) != null) {
       tx.delete(PlaintextCopy.TABLE, ID_PREFIX + streamId);
+    }
+  }
+
+  /** The ids of the inherited streams whose first search has not ended. */
+  public static List<String> unsearched(Rows rows) {
+    return rows.withPrefix(PlaintextCopy.TABLE, UNSEARCHED + "-").stream()
+        .flatMap(copy -> Stream.ofNullable(copy.streamId()))
+        .toList();
+  }
+
+  /** Erasures need wait for a stream's first search no longer. */
+  public static void endWait(Transaction tx, String streamId) {
+    if (tx.get(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId) != null) {
+      tx.delete(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId);
     }
   }
 }

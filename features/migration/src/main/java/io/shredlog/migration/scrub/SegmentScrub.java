@@ -153,7 +153,7 @@ final class SegmentScrub {
   /** No scrub reaches an event that names nobody, so something else must hold erasures for it. */
   private CompletableFuture<?> declareIf(boolean namesNobody) {
     return namesNobody
-        ? quarantines.declare(partition.streamId(), rules.quarantineKey())
+        ? quarantines.declareStored(partition.streamId(), rules.quarantineKey())
         : Futures.done();
   }
 
