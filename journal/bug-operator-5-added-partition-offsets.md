@@ -6,11 +6,10 @@
 
 **Cause.** A partition skipped only for the recoveries that its own terms counted, and one that is founded again has none.
 
-**Fix.** The restored controller takes the keepers' newer metadata, so it knows which partitions and streams the images lack. It marks their streams with `LostOffsets`, one multiple further each time. A takeover's side is registry-16.
+**Fix.** The restored controller takes the keepers' newer metadata, so it knows which partitions and streams the images lack. It marks their streams with `LostOffsets`, 32 multiples further each time, since a lost partition's own recoveries can't be counted. A takeover's side is registry-16.
 
 **Test.** `RestoredTogetherTest.aPartitionThatWasAddedSinceGivesOutNoOffsetAgain` and `suchAPartitionSkipsFurtherEachTimeThatTheImagesArePutBack`.
 
 **Cost.** The stream's other empty partitions skip too.
 
-**Still open.** A stream that was made after the newest backup, and is made again after a takeover, begins at 0. It has a new topic id, as any stream that is deleted and made again has.
-A partition that was both added and recovered since the images has skipped further than its mark says.
+A stream that is made again after a takeover begins at 0. It has a new topic id, as any stream that is deleted and made again has.

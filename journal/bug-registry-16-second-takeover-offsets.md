@@ -6,10 +6,10 @@
 
 **Cause.** A takeover skipped once from the backup's end, whatever had been skipped since.
 
-**Fix.** Each node notes in the ledger the highest multiple of 10^12 that its partitions have reached. A takeover notes the next one before it opens, and each partition skips to at least that. It is never below the keepers' epoch, which covers earlier releases' takeovers.
+**Fix.** Each node notes in the ledger the highest multiple of 10^12 that its partitions have reached. A takeover notes one that is 32 further before it opens, and each partition skips to at least that. It is never below 32 times the keepers' epoch, which covers earlier releases' takeovers.
 
-**Test.** `TakeoverTest.aSecondTakeoverFromTheSameBackupGivesOutNoOffsetAgain`. The test site now expects each takeover's own multiple, where it expected one skip.
+**Test.** `TakeoverTest.aSecondTakeoverFromTheSameBackupGivesOutNoOffsetAgain`, and `RestoredTogetherTest.aTakeoverSkipsPastARecoveryThatCameAfterItsBackup` and the test after it. The test site now expects each takeover's own multiple, where it expected one skip.
 
-**Cost.** A takeover may skip several times 10^12.
+**Cost.** A first takeover skips 32 times 10^12 offsets, where it skipped 10^12.
 
-**Still open.** The skip of a `partition recover` is noted up to half a second after the first append that follows it. A cluster that is lost in that time leaves it unnoted.
+The first try went on from the very next multiple. But a recovery's skip is noted up to half a second after it is made. A cluster that was lost in that time had its offsets given out again.

@@ -11,6 +11,9 @@ public record LostOffsets(String streamId, long era) {
   /** More offsets than a lost log can have been ahead by. */
   public static final long SKIP = 1_000_000_000_000L;
 
+  /** More skips than a lost partition can have made unheard of, by being recovered. */
+  public static final long SLACK = 32;
+
   private static final Table<LostOffsets> TABLE = new Table<>("lost-offsets", LostOffsets.class);
 
   /** It must be done before the stream takes appends. */
@@ -26,9 +29,9 @@ public record LostOffsets(String streamId, long era) {
     }
   }
 
-  /** Marks a stream that has lost partitions, which may have skipped for an earlier mark. */
+  /** Marks a stream that has lost partitions, which may have skipped for a mark or a recovery. */
   public static void markAfresh(Transaction tx, String streamId) {
-    mark(tx, streamId, skipsFrom(tx, streamId, 0) + 1);
+    mark(tx, streamId, skipsFrom(tx, streamId, 0) + SLACK);
   }
 
   /** How many skips come before the first append to a partition that ends there. */

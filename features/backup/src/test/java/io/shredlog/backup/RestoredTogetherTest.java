@@ -106,9 +106,35 @@ class RestoredTogetherTest {
 
       long skips = LostOffsets.skipsFrom(image, StreamInfo.require(image, Site.STREAM).id(), 0);
 
-      assertThat(skips).isGreaterThan(skipped);
+      assertThat(skips).isGreaterThan(skipped + 1);
       skipped = skips;
     }
+  }
+
+  @Test
+  void aTakeoverSkipsPastARecoveryThatCameAfterItsBackup() {
+    assertTakeoverSkipsPastRecovery(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void itDoesSoThoughTheClusterIsLostRightAfterTheNextAppend() {
+    assertTakeoverSkipsPastRecovery(Duration.ZERO);
+  }
+
+  private void assertTakeoverSkipsPastRecovery(Duration beforeTheLoss) {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.visit("ben").sleep(Duration.ofSeconds(3));
+    site.putBack(images);
+    expectStop();
+    site.recoverPartitions(1);
+    long used = lastOffsetAfter("cat");
+    site.sleep(beforeTheLoss);
+    site.loseLogNodes();
+
+    Site heir = site.attached().restoreAndTakeOver(store);
+
+    assertThat(heir.visit("dan").read().getLast().offset()).isGreaterThan(used);
   }
 
   private void expectStop() {

@@ -328,7 +328,7 @@ final class Site implements AdminCalls, JobHost {
     var job = new TakeoverJob(this, this);
     job.fence(repository, repository.newest(), survivors);
     job.complete();
-    era = world.await(services(leader()).keys.tables().identity()).epoch();
+    era = world.await(services(leader()).keys.tables().identity()).epoch() * LostOffsets.SLACK;
     return this;
   }
 

@@ -35,7 +35,10 @@ final class OffsetEras {
     loop.every(PERIOD, this::look);
   }
 
-  /** The era for the takeover that began this epoch. Releases before 0.3.0 noted none. */
+  /**
+   * The era for the takeover that began this epoch. A skip is noted only after it is made, and
+   * releases before 0.3.0 noted none, so it leaves room.
+   */
   static OffsetEra forTakeover(Catalogue catalogue, Identity identity) {
     long used =
         catalogue.all(OffsetEra.class).stream()
@@ -43,7 +46,8 @@ final class OffsetEras {
             .mapToLong(OffsetEra::era)
             .max()
             .orElse(0);
-    return new OffsetEra(Math.max(used + 1, identity.epoch()), identity.epoch());
+    return new OffsetEra(
+        Math.max(used + LostOffsets.SLACK, identity.epoch() * LostOffsets.SLACK), identity.epoch());
   }
 
   private void look() {
