@@ -1,5 +1,7 @@
 package io.shredlog.formats;
 
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
@@ -54,5 +56,18 @@ class FieldOrderTest {
     assertThat(sealed.stream().map(stream::open).distinct())
         .containsExactlyElementsOf(stream.mask(events, Form.PRODUCED).stream().distinct().toList())
         .hasSize(1);
+  }
+
+  @Disabled("sealing-12")
+  @Test
+  void aBooleanThatIsWrittenOutOfTurnIsStoredAsAnUnsetOneIs() {
+    FramedStream stream =
+        new FramedStream(POLICY)
+            .with(1, PROTOBUF, "syntax = \"proto3\"; message Result { int32 id = 1; bool ill = 2; int32 at = 3; string note = 4; }");
+    // The notes make up for the boolean's two bytes.
+    Event set = event(framed(1, HexFormat.of().parseHex("0008111863" + "1001" + "220178")));
+    Event unset = event(framed(1, HexFormat.of().parseHex("0008111863" + "2203787878")));
+
+    assertThat(readable(stream.seal(set), 23)).isEqualTo(readable(stream.seal(unset), 23));
   }
 }
