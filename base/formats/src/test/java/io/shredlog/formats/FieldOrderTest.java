@@ -1,7 +1,5 @@
 package io.shredlog.formats;
 
-import org.junit.jupiter.api.Disabled;
-import org.junit.jupiter.api.Test;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
@@ -12,6 +10,8 @@ import io.shredlog.sealing.Form;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,7 +63,10 @@ class FieldOrderTest {
   void aBooleanThatIsWrittenOutOfTurnIsStoredAsAnUnsetOneIs() {
     FramedStream stream =
         new FramedStream(POLICY)
-            .with(1, PROTOBUF, "syntax = \"proto3\"; message Result { int32 id = 1; bool ill = 2; int32 at = 3; string note = 4; }");
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message Result { int32 id = 1; bool ill = 2; int32 at = 3; string note = 4; }");
     // The notes make up for the boolean's two bytes.
     Event set = event(framed(1, HexFormat.of().parseHex("0008111863" + "1001" + "220178")));
     Event unset = event(framed(1, HexFormat.of().parseHex("0008111863" + "2203787878")));
