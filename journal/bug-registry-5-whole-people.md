@@ -9,8 +9,7 @@
 **Fix.** `ErasePeople`, `HoldPeople` and `ReleasePeople` group ids by person, and `Requests` applies them. A person with any held id gets no tombstone. A hold records the exact id that placed it, and a release lifts only its own.
 The outcome says where each person stands. The old commands do what they did, and are sent until the switch to 0.3.0 (`IdCommands`).
 
-A hold from an earlier release names no exact id. Its case-blind part goes with an exact hold of the same reference, unless the lower-case spelling still has one, or when no exact hold of that reference is left.
-Two spellings that were held under one reference by an earlier release, neither in lower case, can't be told apart. Placing them again mends that.
+A hold from an earlier release names no exact id. Its case-blind part [stays while in doubt](bug-ledger-2-old-holds-of-two-spellings.md).
 
 **Test.** `HeldPeopleTest.releasingOneSpellingLeavesTheHoldOfAnother` and `aHoldFromAnEarlierReleaseOutlivesTheReleaseOfAnotherSpelling`; `LedgerStateTest.aSnapshotKeepsWhoPlacedEachHoldAndWhatWaitsForIt`.
 

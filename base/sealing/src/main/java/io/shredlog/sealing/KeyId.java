@@ -31,6 +31,11 @@ public record KeyId(long hi, long lo) implements Comparable<KeyId> {
     return new KeyId(hi, lo & ~CASE_BLIND);
   }
 
+  /** The other way round. */
+  public KeyId blind() {
+    return new KeyId(hi, lo | CASE_BLIND);
+  }
+
   public void write(ByteBuffer to) {
     to.putLong(hi).putLong(lo);
   }

@@ -136,8 +136,12 @@ public final class ErasureRoutes {
    */
   public record Reached(ErasureState state, List<String> waitingFor, List<String> readableIn) {}
 
-  /** The people in the order asked, and what the least advanced of their erasures waits for. */
-  public record Shown(List<Person> people, List<String> waitingFor) {}
+  /**
+   * The people in the order asked, and what the least advanced of their erasures waits for.
+   *
+   * @param asOf this moment, for a {@link ReleaseHold}; absent until every node has release 0.3.0
+   */
+  public record Shown(List<Person> people, List<String> waitingFor, @Nullable Long asOf) {}
 
   /**
    * One person.
@@ -168,8 +172,18 @@ public final class ErasureRoutes {
 
   public record AddHold(@PeoplesIds List<String> ids, String ref) {}
 
-  /** Without a reference, every hold on these people is released. */
-  public record ReleaseHold(@PeoplesIds List<String> ids, @Nullable String ref) {}
+  /**
+   * Without a reference, every hold on these people is released.
+   *
+   * @param asOf from {@link Shown}. Holds that were placed later stay, however long the request
+   *     takes to reach a node.
+   */
+  public record ReleaseHold(
+      @PeoplesIds List<String> ids, @Nullable String ref, @Nullable Long asOf) {
+    public ReleaseHold(List<String> ids, @Nullable String ref) {
+      this(ids, ref, null);
+    }
+  }
 
   /**
    * The people of a request, by where it left them.

@@ -89,7 +89,7 @@ public final class HoldHandler {
     }
     return people
         .name(request.ids())
-        .thenCompose(named -> commands.release(named, request.ref()))
+        .thenCompose(named -> commands.release(named, request.ref(), request.asOf()))
         .thenApply(HoldHandler::released);
   }
 

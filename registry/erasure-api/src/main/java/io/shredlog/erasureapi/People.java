@@ -180,7 +180,7 @@ public final class People {
               return (last > own
                       ? ledger.call(LedgerQueries.PROGRESS, furthest)
                       : CompletableFuture.completedFuture(part.progress()))
-                  .thenApply(progress -> new Found(positions, progress));
+                  .thenApply(progress -> new Found(positions, progress, part.version()));
             });
   }
 

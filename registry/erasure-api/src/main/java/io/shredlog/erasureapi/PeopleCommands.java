@@ -122,7 +122,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
                 : byIds().submit(part, new Command.Hold(part.ids(), ref, principal)));
   }
 
-  CompletableFuture<Done> release(Named named, @Nullable String ref) {
+  CompletableFuture<Done> release(Named named, @Nullable String ref, @Nullable Long asOf) {
     if (!ledger.knowsPeople()) {
       return notices
           .contextFor(named)
@@ -131,6 +131,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
     }
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)
+        .thenApply(now -> asOf == null ? now : Math.clamp(asOf, 0, now))
         .thenCombine(
             notices.contextFor(named),
             (version, context) -> new Command.ReleasePeople(named.grouped(), ref, version, context))

@@ -190,6 +190,42 @@ class HeldPeopleTest {
   }
 
   @Test
+  void twoSpellingsThatAnEarlierReleaseHeldUnderOneReferenceAreBothNeededToFreeHer() {
+    for (String other : List.of("jo", "JO")) {
+      submit(new Command.Hold(idsOf(ANY_CASE + "jo", "Jo", other), "case-1", "counsel"));
+      release("case-1", other);
+      assertThat(erase("T-1", other).state()).isEqualTo(HELD);
+    }
+
+    release("case-1", "Jo");
+
+    registry.until("she is erased", () -> registry.stateOf("jo") == ERASED);
+  }
+
+  @Test
+  void aRequestThatAnEarlierReleaseKeptReachesTheIdsThatItDidNotKnow() {
+    registry.enrol("\"u-17\"", "u-17");
+    submit(new Command.Hold(idsOf("\"u-17\""), "case-1", "counsel"));
+    submit(new Command.Erase(idsOf("\"u-17\""), "T-1", "clerk", Command.Context.NONE));
+
+    release("case-1", "\"u-17\"");
+    registry.erase(ERASED, "someone later");
+
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  void aReleaseThatANodeReadsLateLiftsNoLaterHold() {
+    hold("case-1", "17");
+    var late = new ErasureRoutes.ReleaseHold(List.of("17"), null, registry.show("17").asOf());
+    hold("case-2", "17");
+
+    registry.call(ErasureRoutes.HOLD_RELEASE, late);
+
+    assertThat(holds()).extracting(HoldRow::ref).containsExactly("case-2");
+  }
+
+  @Test
   void holdsOfManyPagesAreReadWholeAndOnlyWhenTheyHaveChanged() {
     hold("case-1", IntStream.range(0, 30_000).mapToObj(String::valueOf).toArray(String[]::new));
     var reader = new LegalHolds(registry.cluster.context(2));

@@ -70,14 +70,13 @@ final class HoldCommands {
     @Override
     protected void run() throws IOException {
       List<String> all = people.read(this::say);
-      long waiting =
+      List<ErasureRoutes.Shown> shown =
           IdOptions.batches(all).stream()
-              .flatMap(
-                  ids ->
-                      client()
-                          .call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids))
-                          .people()
-                          .stream())
+              .map(ids -> client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids)))
+              .toList();
+      long waiting =
+          shown.stream()
+              .flatMap(some -> some.people().stream())
               .filter(person -> person.state() == ErasureState.HELD)
               .count();
       if (waiting > 0) {
@@ -92,7 +91,8 @@ final class HoldCommands {
               ids ->
                   client()
                       .callPatiently(
-                          ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(ids, ref)));
+                          ErasureRoutes.HOLD_RELEASE,
+                          new ErasureRoutes.ReleaseHold(ids, ref, shown.getFirst().asOf())));
       print(
           changed,
           () ->

@@ -54,7 +54,7 @@ final class StateCommands {
                   first.held(),
                   first.position(),
                   waitingFor)
-              : new Shown(shown, waitingFor),
+              : new Shown(shown, waitingFor, null),
           () ->
               Text.table(
                       List.of("ID", "STATE", "HAS KEY", "HELD"),

@@ -202,7 +202,7 @@ final class LedgerRpcHandler {
             positions[i] = positionOf(ids.hi(i), ids.lo(i));
             last = Math.max(last, positions[i]);
           }
-          return new Found(positions, progressOf(last));
+          return new Found(positions, progressOf(last), state.erasures().version());
         });
   }
 

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +65,6 @@ public final class Holds {
 
   /** How many waiting requests have each id. */
   private final Map<KeyId, Integer> asked = new HashMap<>();
-
-  /** By reference, how many holds on exact ids have no {@code by}. */
-  private final Map<String, Integer> unlinked = new HashMap<>();
 
   /** By reference, how many requests for a person or an id are kept. */
   private final Map<String, Integer> keptUnder = new HashMap<>();
@@ -163,7 +162,10 @@ public final class Holds {
       Hold old = holds.get(i);
       if (old.ref.equals(hold.ref) && (!id.caseBlind() || Objects.equals(old.by, hold.by))) {
         long version = Math.max(old.version, hold.version);
-        holds.set(i, new Hold(old.ref, old.principal, old.atMillis, old.by, version));
+        holds.set(
+            i,
+            new Hold(
+                old.ref, old.principal, old.atMillis, hold.by == null ? old.by : hold.by, version));
         put(entry.with(List.copyOf(holds)));
         return false;
       }
@@ -174,39 +176,50 @@ public final class Holds {
   }
 
   /**
-   * Lifts those of a person's own holds that are wanted, and none that another spelling placed.
+   * Lifts those of people's own holds that are wanted, and none that another spelling placed.
    *
    * @param freed gets each id that has no hold left
    */
-  int lift(List<KeyId> person, Predicate<Hold> wanted, List<HeldId> freed) {
-    List<String> unlinkedRefs =
-        entriesOf(person)
-            .filter(entry -> !entry.id.caseBlind())
-            .flatMap(entry -> entry.holds.stream())
-            .filter(hold -> hold.by == null && wanted.test(hold))
-            .map(Hold::ref)
-            .toList();
+  int lift(List<List<KeyId>> people, Predicate<Hold> wanted, List<HeldId> freed) {
     int lifted = 0;
-    for (KeyId id : person.reversed()) {
+    for (KeyId id : people.stream().flatMap(List::stream).toList()) {
+      lifted += id.caseBlind() ? 0 : lift(id, wanted, freed);
+    }
+    boolean anyUnlinked =
+        people.stream()
+            .flatMap(this::entriesOf)
+            .anyMatch(entry -> unlinkedRefs(entry.id).findAny().isPresent());
+    Set<String> ofAnyone = anyUnlinked ? refsOfUnknownSpellings() : Set.of();
+    for (List<KeyId> person : people) {
+      List<KeyId> blind = person.stream().filter(KeyId::caseBlind).toList();
+      List<String> ofLowerCase = blind.stream().flatMap(id -> unlinkedRefs(id.exact())).toList();
       Predicate<Hold> own =
           hold ->
-              !id.caseBlind()
-                  || (hold.by == null
-                      ? mayLiftUnlinked(id, hold.ref, unlinkedRefs)
-                      : person.contains(hold.by));
-      lifted += lift(id, wanted.and(own), freed);
+              hold.by == null
+                  ? !ofAnyone.contains(hold.ref) && !ofLowerCase.contains(hold.ref)
+                  : person.contains(hold.by);
+      for (KeyId id : blind) {
+        lifted += lift(id, wanted.and(own), freed);
+      }
     }
     return lifted;
   }
 
-  // Such a hold goes with an exact one of its reference, or when no exact one is left that it could
-  // belong to. The one other spelling that can be told from the hashes is the lower case.
-  private boolean mayLiftUnlinked(KeyId blind, String ref, List<String> liftedRefs) {
-    HeldId lowerCase = held.get(blind.exact());
-    return !unlinked.containsKey(ref)
-        || (liftedRefs.contains(ref)
-            && (lowerCase == null
-                || lowerCase.holds.stream().noneMatch(h -> h.by == null && h.ref.equals(ref))));
+  // A hold with no `by` on a case-blind id stays while any exact one of its reference may be a
+  // spelling of it. The hashes tell whose spelling an exact id is only if it is in lower case.
+  private Set<String> refsOfUnknownSpellings() {
+    return held.keySet().stream()
+        .filter(id -> !id.caseBlind())
+        .flatMap(
+            id -> unlinkedRefs(id).filter(ref -> unlinkedRefs(id.blind()).noneMatch(ref::equals)))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<String> unlinkedRefs(KeyId id) {
+    return Stream.ofNullable(held.get(id))
+        .flatMap(entry -> entry.holds.stream())
+        .filter(hold -> hold.by == null)
+        .map(Hold::ref);
   }
 
   /** Lifts the wanted holds on one id, and gives their number. */
@@ -237,11 +250,6 @@ public final class Holds {
       return;
     }
     heapBytes += sign * entry.heapBytes();
-    for (Hold hold : entry.holds) {
-      if (hold.by == null && !entry.id.caseBlind()) {
-        add(unlinked, hold.ref, sign);
-      }
-    }
     if (entry.kept != null) {
       add(keptUnder, entry.kept.ref, sign);
     }

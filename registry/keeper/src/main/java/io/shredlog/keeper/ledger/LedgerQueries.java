@@ -73,8 +73,8 @@ public final class LedgerQueries {
 
   public record Ids(KeyIds ids) {}
 
-  /** For each id, its tombstone's position or one of the constants. */
-  public record Found(long[] positions, Progress progress) {
+  /** For each id, its tombstone's position or one of the constants; and the ledger's version. */
+  public record Found(long[] positions, Progress progress, long version) {
     public static final long NOTHING = 0;
     public static final long HELD = -1;
     public static final long HELD_AND_ASKED = -2;

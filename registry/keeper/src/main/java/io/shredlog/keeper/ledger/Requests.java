@@ -10,7 +10,9 @@ import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -127,11 +129,35 @@ public final class Requests {
     erasures.nextVersion();
     Predicate<Hold> wanted = wanted(request.ref(), request.version());
     var freed = new ArrayList<HeldId>();
-    int lifted = 0;
-    for (int p = 0; p < request.people().count(); p++) {
-      lifted += holds.lift(request.people().of(p), wanted, freed);
+    List<List<KeyId>> people =
+        IntStream.range(0, request.people().count()).mapToObj(request.people()::of).toList();
+    int lifted = holds.lift(people, wanted, freed);
+    return outcome(
+        request.people(), lifted, runKept(madeWhole(freed, people), request.context(), atMillis));
+  }
+
+  /** A request that was kept for bare ids takes in all that the person has gained since. */
+  private static List<HeldId> madeWhole(List<HeldId> freed, List<List<KeyId>> people) {
+    var byId = new HashMap<KeyId, HeldId>();
+    freed.forEach(entry -> byId.put(entry.id(), entry));
+    var result = new ArrayList<HeldId>();
+    for (List<KeyId> person : people) {
+      List<HeldId> own = person.stream().flatMap(id -> Stream.ofNullable(byId.remove(id))).toList();
+      List<Asker> askers =
+          own.stream()
+              .filter(entry -> !entry.id().caseBlind())
+              .flatMap(entry -> Stream.ofNullable(entry.kept()))
+              .toList();
+      for (Asker asker : new LinkedHashSet<>(askers)) {
+        var whole = new Waiting(KeyIds.of(person), asker, null);
+        result.add(new HeldId(person.getLast(), List.of(), null, List.of(whole)));
+      }
+      for (HeldId entry : own) {
+        boolean taken = entry.kept() != null && askers.contains(entry.kept());
+        result.add(taken ? new HeldId(entry.id(), entry.holds(), null, entry.waiting()) : entry);
+      }
     }
-    return outcome(request.people(), lifted, runKept(freed, request.context(), atMillis));
+    return result;
   }
 
   Outcome release(Command.Release request, long atMillis) {
