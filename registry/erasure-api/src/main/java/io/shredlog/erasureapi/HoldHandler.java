@@ -44,8 +44,8 @@ public final class HoldHandler {
     ErasureRoutes.checkRef(request.ref());
     OtherForms.requireTextForms(request.ids(), "");
     return people
-        .name(request.ids())
-        .thenCompose(named -> commands.hold(named, request.ref(), principal))
+        .nameForHold(request.ids())
+.thenCompose(named -> commands.hold(named, request.ref(), principal))
         .thenCompose(done -> Futures.afterCommit(bringIntoForce()).thenApply(_ -> placed(done)));
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import java.util.function.LongPredicate;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
@@ -44,7 +45,7 @@ public final class People {
    * @param spelt the same, or as a hold has it
    * @param forms the texts to announce
    * @param starts where each person's key ids start, and then where the last one's end
-   * @param further which of them a request made under release 0.1.0 did not cover
+   * @param further which of them a request made under an earlier release did not cover
    */
   record Named(
       List<String> typed,
@@ -122,6 +123,15 @@ public final class People {
 
   /** Refuses the whole list if any id is wrong. */
   CompletableFuture<Named> name(List<String> ids) {
+    return name(ids, position -> position < 0);
+  }
+
+  /** The same for a hold, which is too late for someone who was erased in quotes. */
+  CompletableFuture<Named> nameForHold(List<String> ids) {
+    return name(ids, position -> position != 0);
+  }
+
+  private CompletableFuture<Named> name(List<String> ids, LongPredicate quotedCounts) {
     if (ids.isEmpty() || ids.size() > ErasureRoutes.MOST_IDS) {
       throw Refusal.invalid(
           "Give between 1 and " + ErasureRoutes.MOST_IDS + " ids in one request.");
@@ -129,14 +139,14 @@ public final class People {
     Workers live = node.env().threads().live();
     return hasher()
         .thenComposeAsync(
-            h -> asHeld(h, ids).thenApplyAsync(spelt -> name(h, ids, spelt), live), live);
+            h -> asHeld(h, ids, quotedCounts).thenApplyAsync(spelt -> name(h, ids, spelt), live), live);
   }
 
   /**
    * The ids, each in quotes if that is under a hold. Earlier releases named people so by a record
    * key that is a JSON string, and their holds must still keep what is now sealed without them.
    */
-  private CompletableFuture<List<String>> asHeld(PersonHasher hasher, List<String> ids) {
+  private CompletableFuture<List<String>> asHeld(PersonHasher hasher, List<String> ids, LongPredicate quotedCounts) {
     record Quoted(int person, PersonId id) {}
     var quoted = new ArrayList<Quoted>();
     for (int person = 0; person < ids.size(); person++) {
@@ -153,7 +163,7 @@ public final class People {
             found -> {
               var spelt = new ArrayList<>(ids);
               IntStream.range(0, quoted.size())
-                  .filter(n -> found.positions()[n] < 0)
+                  .filter(n -> quotedCounts.test(found.positions()[n]))
                   .forEach(n -> spelt.set(quoted.get(n).person, quoted.get(n).id.text()));
               return spelt;
             });
@@ -192,7 +202,9 @@ public final class People {
     int[] starts = new int[ids.size() + 1];
     var further = new BitSet();
     for (int person = 0; person < ids.size(); person++) {
+      String given = parse(ids.get(person)).text();
       for (PersonId form : formsOf(ids.get(person))) {
+ int first = keys.size();
         forms.add(form.text());
         List<KeyId> more = hasher.furtherIds(form);
         further.set(keys.size(), keys.size() + more.size());
@@ -201,6 +213,10 @@ public final class People {
           keys.add(hasher.hashInLowerCase(form));
         }
         keys.add(hasher.hash(form));
+        // Earlier releases knew only the id as given, and the whole number that it begins with.
+        if (!given.startsWith(form.text()) && given.equals(parse(typed.get(person)).text())) {
+          further.set(first, keys.size());
+        }
       }
       starts[person + 1] = keys.size();
     }

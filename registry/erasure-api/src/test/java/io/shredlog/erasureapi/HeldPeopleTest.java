@@ -215,6 +215,15 @@ class HeldPeopleTest {
   }
 
   @Test
+  void someoneWhomAnEarlierReleaseErasedInQuotesStaysErased() {
+    submit(new Command.Erase(idsOf(ANY_CASE + "\"u-17\"", "\"u-17\""), "T-1", "clerk", Command.Context.NONE));
+    registry.erase(ERASED, "someone later");
+
+    assertThat(registry.stateOf("\"u-17\"")).isEqualTo(ERASED);
+    assertThat(hold("case-1", "u-17").erasing()).isOne();
+  }
+
+  @Test
   void aReleaseThatANodeReadsLateLiftsNoLaterHold() {
     hold("case-1", "17");
     var late = new ErasureRoutes.ReleaseHold(List.of("17"), null, registry.show("17").asOf());

@@ -107,9 +107,12 @@ public record IdList(List<String> ids, List<String> remarks) {
       String id = row.cell(layout.column);
       boolean repeatsHeader =
           header != null && header.filled() > 1 && row.cells().equals(header.cells());
-      if (index <= layout.headerRow || id.isEmpty() || repeatsHeader) {
+      boolean misshapen = severalColumns && row.cells().size() != model.cells().size();
+      // A stray delimiter may have shifted an empty cell into the column. A lone cell is a remark.
+      boolean noId = id.isEmpty() && !(misshapen && row.filled() > 1);
+      if (index <= layout.headerRow || noId || repeatsHeader) {
         remarks.add("Skipped line " + row.line() + ": " + String.join(", ", row.cells()));
-      } else if (severalColumns && row.cells().size() != model.cells().size()) {
+      } else if (misshapen) {
         throw Refusal.invalid(
             "Line %d has %s columns than %s, so --column can't be trusted. Correct the file."
                 .formatted(
