@@ -45,7 +45,7 @@ public final class HoldHandler {
     OtherForms.requireTextForms(request.ids(), "");
     return people
         .nameForHold(request.ids())
-.thenCompose(named -> commands.hold(named, request.ref(), principal))
+        .thenCompose(named -> commands.hold(named, request.ref(), principal))
         .thenCompose(done -> Futures.afterCommit(bringIntoForce()).thenApply(_ -> placed(done)));
   }
 

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import java.util.function.LongPredicate;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
@@ -19,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,14 +139,16 @@ public final class People {
     Workers live = node.env().threads().live();
     return hasher()
         .thenComposeAsync(
-            h -> asHeld(h, ids, quotedCounts).thenApplyAsync(spelt -> name(h, ids, spelt), live), live);
+            h -> asHeld(h, ids, quotedCounts).thenApplyAsync(spelt -> name(h, ids, spelt), live),
+            live);
   }
 
   /**
    * The ids, each in quotes if that is under a hold. Earlier releases named people so by a record
    * key that is a JSON string, and their holds must still keep what is now sealed without them.
    */
-  private CompletableFuture<List<String>> asHeld(PersonHasher hasher, List<String> ids, LongPredicate quotedCounts) {
+  private CompletableFuture<List<String>> asHeld(
+      PersonHasher hasher, List<String> ids, LongPredicate quotedCounts) {
     record Quoted(int person, PersonId id) {}
     var quoted = new ArrayList<Quoted>();
     for (int person = 0; person < ids.size(); person++) {
@@ -204,7 +206,7 @@ public final class People {
     for (int person = 0; person < ids.size(); person++) {
       String given = parse(ids.get(person)).text();
       for (PersonId form : formsOf(ids.get(person))) {
- int first = keys.size();
+        int first = keys.size();
         forms.add(form.text());
         List<KeyId> more = hasher.furtherIds(form);
         further.set(keys.size(), keys.size() + more.size());

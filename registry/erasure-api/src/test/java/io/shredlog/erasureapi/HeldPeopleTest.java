@@ -216,7 +216,9 @@ class HeldPeopleTest {
 
   @Test
   void someoneWhomAnEarlierReleaseErasedInQuotesStaysErased() {
-    submit(new Command.Erase(idsOf(ANY_CASE + "\"u-17\"", "\"u-17\""), "T-1", "clerk", Command.Context.NONE));
+    submit(
+        new Command.Erase(
+            idsOf(ANY_CASE + "\"u-17\"", "\"u-17\""), "T-1", "clerk", Command.Context.NONE));
     registry.erase(ERASED, "someone later");
 
     assertThat(registry.stateOf("\"u-17\"")).isEqualTo(ERASED);

@@ -52,7 +52,7 @@ class IdListTest {
         arguments("address,user_id,notes\nQuay,5,\nView, 12,17,\n", "Line 3 has more columns"),
         arguments("address,user_id,phone\nQuay,5,555\n17,556\n", "Line 3 has fewer columns"),
         arguments("name,note,user_id\nBob,x,16\nLovelace, Ada,,17\n", "Line 3 has more columns"),
- arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
+        arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
         arguments("PK\3\4\0\0", "not text"),
         arguments("id\n\n", "no ids"),
         arguments("", "no ids"));
