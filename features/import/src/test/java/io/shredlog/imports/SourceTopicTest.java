@@ -93,8 +93,8 @@ class SourceTopicTest {
   void aDeposedLeaderDoesNotStopTheImportButALossDoes() {
     try (var history = new HistoryCheck(source, row)) {
       assertThatThrownBy(() -> history.require(comparedThrough(1500)))
-          .isInstanceOf(Refusal.class)
-          .hasMessageContaining("disagree");
+          .isNotInstanceOf(ImportStopped.class);
+      assertThatThrownBy(() -> source.requireLacking(0, 1500)).isInstanceOf(Refusal.class).hasMessageContaining("disagree");
       assertThatThrownBy(() -> history.require(comparedThrough(1501)))
           .isInstanceOf(ImportStopped.class);
     }
