@@ -13,4 +13,4 @@ The other cure is to ignore refused connections. A trial of that by the finder p
 
 **Cost.** A restarted node can't help a group that lacks another voter, while most witnesses are out of its reach.
 
-**Still open.** A firewall that rejects connections makes a running node look dead, and an image from that moment is believed. A witness can't tell the two apart, so only the cure above would close it.
+**Still open.** A firewall that rejects connections makes a running node look dead, and an image from that moment is believed. A witness can't tell the two apart, so only the cure above would close it. `RejectingFirewallTest` shows it.

@@ -6,7 +6,7 @@
 
 **Cause.** A removed node's file was renamed by its name alone.
 
-**Fix.** The new name has the node's id, and replaces any such file.
+**Fix.** The new name has the node's id, and replaces any such file. The reviewer's script then showed a cost of [storage-4](bug-storage-4-foreign-folder.md): the second node of that name refused the first one's folder. So a local `node add` renames that folder.
 
 **Test.** `ClusterFolderTest.aNameCanBeRemovedTwice`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** They are numbered clear of the lender's nodes, unless its keepers have a local cluster's ids, from 101 on.
 
-**Test.** `ClusterFolderTest.aLocalBorrowerTakesNoIdOfAKeeper`.
+**Test.** `ClusterFolderTest.aLocalBorrowerTakesNoIdOfAKeeper`. The reviewer's script reads a secure cluster as a consumer that it never declares, so it can't pass as it is. With `consumer set` added, it does.
 
 **Cost.** None.

@@ -94,7 +94,9 @@ class SourceTopicTest {
     try (var history = new HistoryCheck(source, row)) {
       assertThatThrownBy(() -> history.require(comparedThrough(1500)))
           .isNotInstanceOf(ImportStopped.class);
-      assertThatThrownBy(() -> source.requireLacking(0, 1500)).isInstanceOf(Refusal.class).hasMessageContaining("disagree");
+      assertThatThrownBy(() -> source.requireLacking(0, 1500))
+          .isInstanceOf(Refusal.class)
+          .hasMessageContaining("disagree");
       assertThatThrownBy(() -> history.require(comparedThrough(1501)))
           .isInstanceOf(ImportStopped.class);
     }

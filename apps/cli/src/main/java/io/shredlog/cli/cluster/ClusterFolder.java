@@ -101,6 +101,14 @@ public record ClusterFolder(Path path) {
     Files.move(configFile(node), marked, StandardCopyOption.REPLACE_EXISTING);
   }
 
+  /** A removed node's data folder has its name, and a new node can't start on another's. */
+  void setAsideDataOfNamesake(NodeInfo added) throws IOException {
+    Path data = path.resolve(added.name());
+    if (Files.exists(data.resolve("lock"))) {
+      Files.move(data, data.resolveSibling(added.name() + ".before-" + added.id()));
+    }
+  }
+
   /** Where the ids of a cluster that borrows this one's keepers start: clear of any it will use. */
   int firstBorrowerId() throws IOException {
     return everyNode().stream().mapToInt(node -> node.id().value()).max().orElse(0) + 10_001;

@@ -111,6 +111,9 @@ final class NodeCommands {
       LayoutRules.checkDistinct(
           Stream.concat(members.stream(), Stream.of(machine.node())).toList());
       NodeInfo added = client.callPatiently(NodeRoutes.ADD, machine.node());
+      if (local && data == null) {
+        folder.setAsideDataOfNamesake(added);
+      }
       folder.writeNode(founding, machine, members);
       print(
           added,

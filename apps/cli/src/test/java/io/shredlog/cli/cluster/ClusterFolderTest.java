@@ -54,6 +54,17 @@ class ClusterFolderTest {
     assertThat(folder.nodes()).extracting(NodeInfo::name).doesNotContain("node-3");
   }
 
+  @Test
+  void aNewNodeDoesNotGetTheDataOfARemovedNamesake() throws IOException {
+    ClusterFolder folder = found();
+    Files.createFile(Files.createDirectory(path.resolve("node-3")).resolve("lock"));
+
+    folder.setAsideDataOfNamesake(folder.nodes().getLast());
+
+    assertThat(path.resolve("node-3")).doesNotExist();
+    assertThat(path.resolve("node-3.before-3/lock")).exists();
+  }
+
   private ClusterFolder found() throws IOException {
     return found(ClusterSettings.local("test", 3, 4, 9092, false));
   }

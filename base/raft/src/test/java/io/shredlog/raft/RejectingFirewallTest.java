@@ -1,0 +1,87 @@
+package io.shredlog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.env.Env;
+import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Rpc;
+import io.shredlog.env.RpcEndpoint;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.raft.GroupSpec.Origin;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+
+/** A refused connection does not show that a disk has done nothing since. */
+class RejectingFirewallTest {
+  private final TestGroup group = new TestGroup(1, TestGroup.FOUNDERS);
+  private boolean firewall;
+
+  @Test
+  @Disabled("known-2")
+  void aFirewallRejectsTheWitnessesConnections() {
+    found();
+    firewall = true;
+    group.isolate(3);
+    SimDisk image = group.machine(2).disk().copy();
+
+    commitAndRollBackTo(image);
+  }
+
+  private void found() {
+    IntStream.of(1, 2).forEach(node -> group.start(node, Origin.FOUNDER));
+    group.alteration = this::behindFirewall;
+    group.start(3, Origin.FOUNDER);
+    group.alteration = env -> env;
+    group.commit("old");
+    group.runSeconds(10);
+  }
+
+  private void commitAndRollBackTo(SimDisk image) {
+    group.runSeconds(10);
+    group.commit("acknowledged");
+    group.runSeconds(20);
+    group.machine(2).replaceDisk(image);
+    group.machine(1).pause();
+    firewall = false;
+    group.world.network().heal();
+    group.start(2, Origin.FOUNDER);
+    group.runSeconds(15);
+
+    if (group.leader().isPresent()) {
+      group.commit("new");
+      assertThat(group.journal(group.awaitLeader()).lines).contains("acknowledged");
+    }
+  }
+
+  private Env behindFirewall(Env env) {
+    Rpc rpc =
+        new Rpc() {
+          @Override
+          public <Q, R> CompletableFuture<R> call(
+              NodeId to, Method<Q, R> method, Q request, Duration timeout) {
+            return firewall && !to.equals(env.self())
+                ? CompletableFuture.failedFuture(
+                    Refusal.unavailable(
+                        "Node " + to + " is not running, so it" + RpcEndpoint.UNREACHABLE))
+                : env.rpc().call(to, method, request, timeout);
+          }
+
+          @Override
+          public <Q> void send(NodeId to, Method<Q, ?> method, Q message) {
+            env.rpc().send(to, method, message);
+          }
+
+          @Override
+          public <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler) {
+            env.rpc().serve(method, handler);
+          }
+        };
+    return new Env(
+        env.self(), env.clock(), env.entropy(), env.threads(), env.disk(), rpc, env.halt());
+  }
+}
