@@ -15,4 +15,5 @@ A strict check fails if every key is in a schema's framing and the policy would 
 
 **Cost.** One more read of the ledger for each request that names people. Such keys take the slower way through `IdReader`. A scrub's filters are made again at the switch.
 
-**Still open.** Events that were sealed before the switch stay under the quoted id until the stream is migrated again. Over HTTP, an erasure of the plain id does not warn of them. See amend-4.
+**What 0.2.0 stored** stays under the quoted id, and is served until the stream is migrated again. The search of amend-4 finds it, and erasures wait meanwhile.
+In an upgrade with real processes, the earlier hold and erasure still applied to new events, a later erasure waited, and one more migration ended it.
