@@ -1,5 +1,9 @@
 package io.shredlog.acceptance.upgrade;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+
 import static io.shredlog.acceptance.upgrade.Fixture.CONSUMER;
 import static io.shredlog.acceptance.upgrade.Fixture.ERASED;
 import static io.shredlog.acceptance.upgrade.Fixture.EVENTS;
@@ -25,22 +29,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
-/** This build starts on all that release 0.1.0 stored. {@link Fixture} says what that is. */
+/** This build starts on all that each release stored. {@link Fixture} says what that is. */
 class UpgradeTest {
-  private static final Path ARCHIVE =
-      Clusters.LAUNCHER.resolveSibling("testing/acceptance/fixtures/cluster-0.1.0.tar.xz");
-
-  private static void unpack(Path folder) {
-    Shredlog.execute("tar", "-xJf", ARCHIVE.toString(), "--no-same-owner", "-C", folder.toString())
+  private static void unpack(String release, Path folder) {
+    Path archive = Clusters.LAUNCHER.resolveSibling("testing/acceptance/fixtures/cluster-" + release + ".tar.xz");
+    Shredlog.execute("tar", "-xJf", archive.toString(), "--no-same-owner", "-C", folder.toString())
         .orThrow();
   }
 
-  @Test
-  void dataBackupsAndReceiptsOpenWholeAndItsMigrationFinishes() throws Exception {
-    try (var cluster = LocalCluster.startAt(Clusters.LAUNCHER, Fixture.PORT, UpgradeTest::unpack)) {
+  @ParameterizedTest
+ @ValueSource(strings = {"0.1.0", "0.2.0"})
+ @Execution(ExecutionMode.SAME_THREAD)
+ void dataBackupsAndReceiptsOpenWholeAndItsMigrationFinishes(String release) throws Exception {
+    try (var cluster = LocalCluster.startAt(Clusters.LAUNCHER, Fixture.PORT, folder -> unpack(release, folder))) {
       Shredlog shredlog = cluster.shredlog();
       assertHolds(cluster, EVENTS, Set.of(ERASED));
       assertThat(state(shredlog, ERASED)).isEqualTo("erased");
