@@ -9,11 +9,14 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Table;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Assignment;
 import io.shredlog.migration.api.QuarantineRoutes.At;
 import io.shredlog.migration.api.QuarantineRoutes.Search;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,6 +130,20 @@ class QuarantineTest {
         .hasSizeGreaterThan(1);
     quayside.erase(KEY_DESTROYED, "7");
     assertThat(valueAt(300)).isNull();
+  }
+
+  @Test
+  void anAssignmentThatWasNeverNotedStopsTheKeyBeingLentToo() {
+    quayside.cutover().retire();
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+    Metadata metadata = quayside.anyNode().metadata();
+    var notes = new Table<>("assigned-quarantines", String.class);
+    quayside.world.await(
+        metadata.update(tx -> tx.all(notes).forEach(key -> tx.delete(notes, key))));
+
+    quayside.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(Quarantines.assignedFrom(metadata.image())).hasSize(1);
   }
 
   private static Assignment assignment(long offset, String... ids) {

@@ -11,6 +11,8 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +113,27 @@ public final class Quarantines {
    */
   public static void noteAssignment(Transaction tx, List<KeyId> keys) {
     keys.forEach(key -> tx.put(ASSIGNED_FROM, key.hex(), key.hex()));
+  }
+
+  /**
+   * For a stream that has assigned events. Release 0.2.0 noted none, and nothing tells which key
+   * they were under, so all that the stream has used are noted unless one is already.
+   */
+  public CompletableFuture<Void> noteEarlierAssignments(String streamId) {
+    Rows rows = metadata.image();
+    KeyId current = currentKey(streamId);
+    List<KeyId> used =
+        Stream.concat(
+                IntStream.iterate(0, generation -> generation + 1)
+                    .mapToObj(generation -> keys.hasher().quarantine(streamId, generation))
+                    .takeWhile(key -> !key.equals(current)),
+                Stream.of(current)
+                    .filter(key -> rows.get(PlaintextCopy.TABLE, ID_PREFIX + key.hex()) != null))
+            .toList();
+    return (used.isEmpty()
+            || used.stream().anyMatch(key -> rows.get(ASSIGNED_FROM, key.hex()) != null))
+        ? Futures.done()
+        : metadata.update(tx -> noteAssignment(tx, used));
   }
 
   /** The keys of {@link #noteAssignment}, destroyed or not. */

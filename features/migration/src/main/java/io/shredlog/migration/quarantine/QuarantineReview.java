@@ -5,6 +5,8 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -16,6 +18,7 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Found;
 import io.shredlog.migration.export.EventText;
 import io.shredlog.migration.history.Histories;
+import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
@@ -48,6 +51,7 @@ public final class QuarantineReview {
   private final Keys keys;
   private final HeldSchemas schemas;
   private final Histories histories;
+  private CompletableFuture<?> noting = Futures.done();
 
   public QuarantineReview(NodeContext node, Keys keys, Histories histories) {
     this.node = node;
@@ -57,6 +61,8 @@ public final class QuarantineReview {
   }
 
   public void start() {
+    Loop loop = node.env().threads().sharedLoop();
+    loop.every(Duration.ofSeconds(1), this::noteEarlierAssignments);
     node.admin()
         .serve(
             QuarantineRoutes.LIST,
@@ -71,6 +77,21 @@ public final class QuarantineReview {
             events.assign(
                 request.place().offset(),
                 request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList()));
+  }
+
+  private void noteEarlierAssignments() {
+    if (noting.isDone() && keys.leased()) {
+      var quarantines = new Quarantines(node.metadata(), keys);
+      noting =
+          Futures.all(
+              histories.all().stream()
+                  .filter(history -> !history.partition().assignedOffsets().isEmpty())
+                  .map(History::streamId)
+                  .distinct()
+                  .map(
+                      id -> Futures.done().thenCompose(_ -> quarantines.noteEarlierAssignments(id)))
+                  .toList());
+    }
   }
 
   private CompletableFuture<Found> list(

@@ -1,9 +1,5 @@
 package io.shredlog.acceptance.upgrade;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
-
 import static io.shredlog.acceptance.upgrade.Fixture.CONSUMER;
 import static io.shredlog.acceptance.upgrade.Fixture.ERASED;
 import static io.shredlog.acceptance.upgrade.Fixture.EVENTS;
@@ -31,21 +27,26 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** This build starts on all that each release stored. {@link Fixture} says what that is. */
 class UpgradeTest {
   private static void unpack(String release, Path folder) {
-    Path archive = Clusters.LAUNCHER.resolveSibling("testing/acceptance/fixtures/cluster-" + release + ".tar.xz");
+    Path archive =
+        Clusters.LAUNCHER.resolveSibling(
+            "testing/acceptance/fixtures/cluster-" + release + ".tar.xz");
     Shredlog.execute("tar", "-xJf", archive.toString(), "--no-same-owner", "-C", folder.toString())
         .orThrow();
   }
 
   @ParameterizedTest
- @ValueSource(strings = {"0.1.0", "0.2.0"})
- @Execution(ExecutionMode.SAME_THREAD)
- void dataBackupsAndReceiptsOpenWholeAndItsMigrationFinishes(String release) throws Exception {
-    try (var cluster = LocalCluster.startAt(Clusters.LAUNCHER, Fixture.PORT, folder -> unpack(release, folder))) {
+  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @Execution(ExecutionMode.SAME_THREAD)
+  void dataBackupsAndReceiptsOpenWholeAndItsMigrationFinishes(String release) throws Exception {
+    try (var cluster =
+        LocalCluster.startAt(Clusters.LAUNCHER, Fixture.PORT, folder -> unpack(release, folder))) {
       Shredlog shredlog = cluster.shredlog();
       assertHolds(cluster, EVENTS, Set.of(ERASED));
       assertThat(state(shredlog, ERASED)).isEqualTo("erased");
