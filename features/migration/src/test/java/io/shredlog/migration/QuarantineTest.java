@@ -6,11 +6,11 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Table;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
-import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.Table;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Assignment;

@@ -370,7 +370,7 @@ class AccessTest {
             token,
             "/v1/user/list",
             "{}",
-            () -> cluster.shredlog().run("user", "remove", "latecomer"));
+            () -> cluster.shredlog().run("user", "remove", "latecomer", "--yes"));
 
     assertThat(status).contains(" 401 ");
   }
