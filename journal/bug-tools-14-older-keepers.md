@@ -11,6 +11,8 @@
 
 A keeper that is down holds nothing up. It may be lost for good, and unadopted keepers can't be replaced. If it returns on an older release, it stops until it is upgraded, as any older node does after a switch.
 
+With every keeper on 0.1.0, `local restore` still waits 120 s for its first node, and fences nothing. Its message now says to upgrade the keepers.
+
 **Test.** `OlderKeepersTest`.
 
 **Cost.** Two optional fields. A takeover needs the keepers upgraded first, as the manual already said.

@@ -8,6 +8,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.envos.PeerNetwork;
 import io.shredlog.envos.SystemEntropy;
 import io.shredlog.node.LayoutRules;
@@ -146,11 +147,19 @@ public final class LocalCluster {
           started.removeIf(LocalProcess::wasRemoved);
           if (awaited.isPresent() && System.nanoTime() - deadline > 0) {
             throw Refusal.timedOut(
-                "Still waiting for %s. See %s.".formatted(awaited.get(), files.logs()));
+                "Still waiting for %s. See %s.%s"
+                    .formatted(awaited.get(), files.logs(), adviceOnKeepers()));
           }
           awaited.ifPresent(what -> progress.accept("Waiting for " + what + "..."));
           return awaited.isEmpty();
         });
+  }
+
+  private String adviceOnKeepers() {
+    return files.founding().settings().borrowedKeepers().isEmpty()
+        ? ""
+        : " Its keepers must be running. Upgrade them to release %s first, if they are older."
+            .formatted(Release.CURRENT.version());
   }
 
   // Each process is asked first, since the status goes on calling a killed node up for a while.
