@@ -226,6 +226,22 @@ class MetadataTest {
         .hasMessageContaining("The change is made");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800})
+  void aNodeThatWasCutOffJustBeforeAChangeIsOutlastedToo(int cutAtMillis) {
+    var world = new SimWorld(8);
+    var cluster =
+        new SimCluster<>(world, ClusterSettings.local("sim", 5, 4, 9092, false), Tallies::new);
+    world.runFor(ofSeconds(5).plusMillis(cutAtMillis));
+    world.network().isolate(new NodeId(5));
+
+    world.await(
+        enlist(cluster.context(1), "a")
+            .thenCompose(_ -> cluster.context(1).metadata().awaitEnforced()));
+
+    assertThat(cluster.context(5).metadata().isInformed()).isFalse();
+  }
+
   @Test
   void aHurriedChangeIsNotGatheredWithLaterOnes() {
     var world = new SimWorld(3);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The nodes that have lately missed their reports to the controller. Thread-safe. */
 public final class SilentNodes {
   static final Duration AFTER = Duration.ofSeconds(3);
-  public static final Method<Nothing, NodeId[]> LIST =
+  static final Method<Nothing, NodeId[]> LIST =
       Method.of("health.silent", Method.Lane.LIVE, Nothing.class, NodeId[].class);
 
   private static final Duration WAIT = Duration.ofMillis(200);

@@ -10,7 +10,6 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Transaction;
-import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
@@ -20,7 +19,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
@@ -275,15 +273,24 @@ public final class MetadataClient implements Metadata {
       return awaitSpread();
     }
     return awaitSpread()
-        .thenCompose(_ -> ask(SilentNodes.LIST, Nothing.NOTHING))
-        .thenCompose(
-            silent -> {
-              boolean anyServes =
-                  Stream.of(silent)
-                      .map(id -> NodeInfo.find(image, id))
-                      .anyMatch(node -> node != null && node.has(Role.LOG) && node.disk() != null);
-              return anyServes ? outlastSilentNodes(image) : Futures.done();
-            });
+        .thenCompose(_ -> logNodesHave(image))
+        .thenCompose(all -> all ? Futures.done() : outlastSilentNodes(image));
+  }
+
+  /** Only a node's own word will do: the wait for the spread gives up on one that is silent. */
+  private CompletableFuture<Boolean> logNodesHave(StoredImage image) {
+    var word = new KeepersWord(env, cluster);
+    return Futures.all(
+            NodeInfo.withRole(image, Role.LOG).stream()
+                .filter(node -> node.disk() != null)
+                .map(
+                    node ->
+                        word.stampOf(node.id())
+                            .handle(
+                                (stamp, error) ->
+                                    error == null && stamp.version() >= image.version()))
+                .toList())
+        .thenApply(answers -> !answers.contains(false));
   }
 
   private CompletableFuture<Void> outlastSilentNodes(StoredImage image) {
