@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Key shards that have lost rows: their nodes were restored together, or most disks are gone. */
@@ -71,6 +72,26 @@ class KeyRecoveryTest {
     site.sleep(Duration.ofSeconds(20));
     assertThat(keysDestroyed(site)).isLessThan(position);
     site.beginKeyRecovery(null).complete();
+    site.awaitErasure("ben", ERASED);
+
+    site.logNodes().forEach(node -> site.cluster.machine(node).replaceDisk(later.get(node - 1)));
+    assertThat(new Burglar(site).everyDisk().opens()).containsExactly("ADA");
+  }
+
+  @Test
+  @Disabled("known-13")
+  void aKeyMadeJustBeforeARollbackDoesNotOutliveItsErasure() {
+    Site site = Site.owner(2, POLICY).visit("ada");
+    site.sleep(Duration.ofSeconds(2));
+    List<SimDisk> images = site.images();
+    List<SimDisk> later = site.visit("ben").images();
+    restore(site, images, 1);
+
+    accept(site, "ben");
+    site.sleep(Duration.ofSeconds(20));
+    if (site.hasAlarm("keys-lost")) {
+      site.beginKeyRecovery(null).complete();
+    }
     site.awaitErasure("ben", ERASED);
 
     site.logNodes().forEach(node -> site.cluster.machine(node).replaceDisk(later.get(node - 1)));

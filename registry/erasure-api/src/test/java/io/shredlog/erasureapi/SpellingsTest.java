@@ -11,6 +11,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonId;
 import java.util.List;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Erasures and holds across the spellings of an id, those from release 0.1.0 included. */
@@ -101,6 +102,17 @@ class SpellingsTest {
     registry.call(
         ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("\"u-17\""), "case-1"));
     registry.until("they are erased", () -> registry.stateOf("u-17") == ERASED);
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  @Disabled("erasure-11")
+  void erasureReachesWhatAnEarlierReleaseSealedForACustomerNamedLikeADay() {
+    String namesake = "shredlog-notices:2026-03-01";
+    registry.enrol(SimRegistry.BEFORE_030 + namesake, SimRegistry.BEFORE_030 + "ada", namesake);
+
+    assertThat(registry.erase(ERASED, namesake, "ada").state()).isEqualTo(ERASED);
+
     assertThat(registry.living()).isEmpty();
   }
 }

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,17 @@ class ConsoleJobsTest {
     assertThat((String) browser.driver.executeScript(kept)).doesNotContain("canary");
     assertThat(Shredlog.execute("grep", "-rl", "canary", cluster.folder().toString()).out())
         .isEmpty();
+  }
+
+  @Test
+  @Order(3)
+  @Disabled("console-7")
+  void aHeldPersonWhoIsFoundByTheirIdIsShownWithTheHold() {
+    signInAs(officer);
+    type("erasures-filter", "canary-held");
+    browser.awaitText("erasures", "this id is held");
+
+    assertThat(browser.text("erasures")).contains(HOLD);
   }
 
   @Test

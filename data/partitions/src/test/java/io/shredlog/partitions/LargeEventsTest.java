@@ -1,0 +1,60 @@
+package io.shredlog.partitions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.records.EventBatch;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+
+/** Work that decodes a large event waits for room in its node's budget. */
+class LargeEventsTest {
+  /** Larger than a simulated node's whole budget. */
+  private static final String LARGE =
+      LogWorld.order("ada").replace("Oslo", "o".repeat(LargeEvents.ORDINARY_BYTES * 3 / 2));
+
+  private final LogWorld log = LogWorld.plaintext(3);
+
+  @Test
+  @Disabled("known-11")
+  void aLargeEventIsScrubbedForAPeerOnlyOnceThereIsRoom() {
+    log.append(LARGE);
+    log.attach(1, LogWorld.POLICY);
+    log.startSealing(1);
+    log.erase("ada");
+    log.world.runFor(Duration.ofSeconds(30));
+    int fresh = log.follower();
+    var otherWork = new CompletableFuture<Void>();
+    LogWorld.NODES.stream().filter(n -> n != fresh).forEach(n -> fillBudget(n, otherWork));
+
+    var read = log.replica(log.leader()).read(new View(0, true, true), 0, 1, 1000);
+    log.cluster.machine(fresh).replaceDisk(new SimDisk());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(30));
+    assertThat(read).as("a reader of the same event").isNotDone();
+    assertThat(log.replica(fresh).state().endOffset())
+        .as("events scrubbed and sent while the budget was full")
+        .isZero();
+
+    otherWork.complete(null);
+    log.world.runUntil("it has the event", () -> log.replica(fresh).state().endOffset() == 1);
+  }
+
+  private void fillBudget(int node, CompletableFuture<Void> until) {
+    var admitted = new CompletableFuture<Void>();
+    var _ =
+        log.replica(node)
+            .largeEvents()
+            .run(
+                log.cluster.context(node).env().threads().bulk(),
+                limit -> {
+                  new EventBatch().readWindow(LogWorld.batch(LARGE), 0, Long.MAX_VALUE, limit);
+                  assertThat(limit).isGreaterThan(LargeEvents.ORDINARY_BYTES);
+                  admitted.complete(null);
+                  return until;
+                });
+    log.world.await(admitted);
+  }
+}

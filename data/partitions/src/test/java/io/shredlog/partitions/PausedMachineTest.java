@@ -1,0 +1,54 @@
+package io.shredlog.partitions;
+
+import static io.shredlog.partitions.LogWorld.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.envsim.SimMachine;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.ErasureState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Test;
+
+/** A leader sleeps through an erasure, and a fetch reaches it before any other node does. */
+class PausedMachineTest {
+  @Test
+  void aLeaderWhoseClockWentOnServesNobodyErasedMeanwhile() {
+    assertThat(servedOnWaking(1)).doesNotContain(order("ada"));
+  }
+
+  @Test
+  @Disabled("known-12")
+  void aLeaderWhoseClockStoodStillServesNobodyErasedMeanwhile() {
+    assertThat(servedOnWaking(1e-6)).doesNotContain(order("ada"));
+  }
+
+  private static List<String> servedOnWaking(double clockRateWhilePaused) {
+    var log = LogWorld.sealed(1);
+    log.append(order("ada"));
+    assertThat(log.values("app")).containsExactly(order("ada"));
+    int leader = log.leader();
+    var admin = log.cluster.context(log.follower()).admin();
+    SimMachine machine = log.cluster.machine(leader);
+    log.world.network().isolate(machine.id());
+    machine.pause();
+    machine.driftClock(clockRateWhilePaused);
+    log.world.runFor(Duration.ofSeconds(20));
+    var erase = new ErasureRoutes.Erase(List.of("ada"), null, ErasureState.ERASED);
+    assertThat(log.world.await(admin.call("admin", ErasureRoutes.ERASE, erase)).state())
+        .isEqualTo(ErasureState.ERASED);
+
+    machine.driftClock(1);
+    machine.resume();
+    var served = new ArrayList<String>();
+    var _ =
+        log.partitions(leader)
+            .fetch(LogWorld.fetchOf("app", 0, 1 << 20, false))
+            .thenApply(answer -> LogWorld.events(answer.release().getFirst()))
+            .thenAccept(events -> events.forEach(event -> served.add(event.valueText())));
+    log.world.runFor(Duration.ofSeconds(5));
+    return served;
+  }
+}
