@@ -156,7 +156,7 @@ class RollingUpgradeTest {
   }
 
   private String switchedTo() {
-    return shredlog.json("cluster", "status").get("version").asString();
+    return shredlog.json("cluster", "status").path("version").asString(Release.V0_1.version());
   }
 
   /** Starts it on a folder that this build has used, and then on an empty one. */
