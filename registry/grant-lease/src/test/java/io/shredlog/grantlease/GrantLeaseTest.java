@@ -13,7 +13,9 @@ import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Named;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 1 to 3 are the controller. Nodes 4 and 5 are cut off from it, and hear no hearsay. */
@@ -123,6 +126,42 @@ class GrantLeaseTest {
     assertThatThrownBy(() -> call(UserRoutes.REMOVE, new Named("ada")))
         .hasMessageContaining("no user");
     assertThat(serves(4, "ada")).isFalse();
+  }
+
+  @Test
+  @Disabled("leads-3")
+  void aRecoveryOfTheControllerKeepsOutAUserWhoseRemovalOnlyTheLedgerKnows() {
+    List<Integer> survivors = List.of(3, 4, 5);
+    survivors.forEach(id -> cluster.machine(id).cutPower());
+    world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                method.startsWith("metadata.") && (KEEPERS.contains(from) || KEEPERS.contains(to))
+                    ? null
+                    : Duration.ZERO);
+    world.runFor(Duration.ofSeconds(5));
+    call(UserRoutes.REMOVE, new Named("ada"));
+    List.of(1, 2).forEach(id -> cluster.machine(id).cutPower());
+    world.network().intercept((_, _, _, _) -> Duration.ZERO);
+    survivors.forEach(cluster::start);
+    cluster.awaitJoined();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(serves(3, "ben")).isTrue();
+    assertThat(serves(3, "ada")).as("served before the recovery").isFalse();
+
+    world.await(
+        cluster
+            .context(3)
+            .admin()
+            .call("test", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(serves(3, "ben")).isTrue();
+    assertThat(survivors)
+        .as("the nodes that serve the removed user after the recovery")
+        .filteredOn(id -> serves(id, "ada"))
+        .isEmpty();
   }
 
   private static @Nullable GrantLease start(NodeContext node) {

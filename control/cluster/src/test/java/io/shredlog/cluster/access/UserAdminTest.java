@@ -10,6 +10,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
@@ -18,15 +19,21 @@ import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
+import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimWorld;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Changes are made on node 1, and must hold on node 2 as soon as they are answered. */
@@ -203,6 +210,27 @@ class UserAdminTest {
                 .getFirst()
                 .details())
         .containsEntry("group", "search*");
+  }
+
+  @Test
+  @Disabled("access-9")
+  void theAuditTrailNamesEveryConsumerOfALongDeclaration() {
+    NodeContext node = cluster.context(1);
+    var stream = new Streams.NewStream("s", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0);
+    world.await(node.streams().create(stream));
+    List<String> names = IntStream.range(10, 50).mapToObj(n -> "consumer-" + n).toList();
+    var declarations =
+        new Declarations(
+            names.stream()
+                .map(name -> new Declaration(name, "s", ConsumerInfo.Reads.OPEN, null, null))
+                .toList());
+
+    world.await(AuditedCall.call(node, "test", ConsumerRoutes.APPLY, declarations));
+    world.runFor(Duration.ofSeconds(3));
+
+    var trail = world.await(node.admin().call("test", AuditTrail.LIST, new AuditTrail.Position(0)));
+    assertThat(trail.events().stream().map(AuditTrail.Event::details).toList().toString())
+        .contains(names);
   }
 
   private Issued add(String name) {
