@@ -64,6 +64,7 @@ class GrantLeaseTest {
     world.network().isolate(new NodeId(4));
     world.runFor(Duration.ofSeconds(6));
     world.network().heal();
+    world.network().partition(KEEPERS, OUTLYING);
     world.runUntil("it has a lease", () -> cluster.services(4).covers("ada"));
 
     assertThat(cluster.services(4).isCurrent()).isFalse();
