@@ -61,11 +61,10 @@ class GrantLeaseTest {
 
   @Test
   void aNodeThatHasJustCaughtUpDeniesNobodyOnALookUpFromBefore() {
-    world.network().isolate(new NodeId(4));
+    cluster.machine(4).pause();
     world.runFor(Duration.ofSeconds(6));
-    world.network().heal();
-    world.network().partition(KEEPERS, OUTLYING);
-    world.runUntil("it has a lease", () -> cluster.services(4).covers("ada"));
+    cluster.machine(4).resume();
+    world.runFor(Duration.ofMillis(300));
 
     assertThat(cluster.services(4).isCurrent()).isFalse();
     world.runFor(Duration.ofSeconds(4));
