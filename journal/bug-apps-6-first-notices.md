@@ -12,4 +12,4 @@
 
 **Cost.** A group's first look at its position there needs the topic's leader.
 
-**Still open.** A commit is the consumer's word. One that seeks past notices, or reads ids that have expired, still confirms them.
+**Limit.** A commit is the consumer's word. One that seeks past notices, or reads ids that have expired, still confirms them.

@@ -12,4 +12,4 @@
 
 **Cost.** Nothing that was measured.
 
-**Still open.** A log's growing number of files is not counted, and connections that are already open are not shed when partitions are added.
+**Limit.** A log's growing number of files is not counted, and connections that are already open are not shed when partitions are added.

@@ -8,7 +8,7 @@
 
 **Fix.** A node hangs up only on clients that give a name, so kafkajs fares as it did in 0.2.0: it outlasts a short cut, and fails after its retries in a long one.
 
-**Test.** The script in `testing/bugs`, which is expected to fail.
+**Test.** The script in `testing/bugs`, with a cut of a minute, which is expected to fail. The tester's own, with a cut of 18 s, passed.
 
 **Cost.** Nothing that was measured.
 

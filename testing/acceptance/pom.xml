@@ -18,6 +18,7 @@
     <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-api</artifactId><version>${kafka.version}</version><scope>test</scope></dependency>
     <!-- The libraries above ask for a Jackson 2 parser that is too old for their data binding. -->
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.23.0</version><scope>test</scope></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-env-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -5,12 +5,12 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.Form;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,7 +58,7 @@ class FieldOrderTest {
         .hasSize(1);
   }
 
-  @Disabled("sealing-12")
+  @KnownBug("sealing-12")
   @Test
   void aBooleanThatIsWrittenOutOfTurnIsStoredAsAnUnsetOneIs() {
     FramedStream stream =

@@ -8,12 +8,12 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.RpcEndpoint;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** A refused connection does not show that a disk has done nothing since. */
@@ -22,7 +22,7 @@ class RejectingFirewallTest {
   private boolean firewall;
 
   @Test
-  @Disabled("known-2")
+  @KnownBug("known-2")
   void aFirewallRejectsTheWitnessesConnections() {
     found();
     firewall = true;

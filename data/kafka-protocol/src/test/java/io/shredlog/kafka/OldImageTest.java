@@ -12,6 +12,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.topics.TopicAdminApi;
@@ -35,7 +36,6 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 1 to 3 are the controller. Node 4 keeps its lease by the keepers, but hears no hearsay. */
@@ -47,7 +47,7 @@ class OldImageTest {
       new SimCluster<>(world, ClusterSettings.local("sim", 4, 4, 9092, true), OldImageTest::start);
 
   @Test
-  @Disabled("access-6")
+  @KnownBug("access-6")
   void aNodeThatIsBehindDoesNotSayThatANewStreamIsUnknown() {
     world.runFor(ofSeconds(5));
     world.network().partition(Stream.of(1, 2, 3).map(NodeId::new).toList(), List.of(new NodeId(4)));

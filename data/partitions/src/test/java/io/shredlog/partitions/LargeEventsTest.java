@@ -2,11 +2,11 @@ package io.shredlog.partitions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.records.EventBatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Work that decodes a large event waits for room in its node's budget. */
@@ -18,7 +18,7 @@ class LargeEventsTest {
   private final LogWorld log = LogWorld.plaintext(3);
 
   @Test
-  @Disabled("known-11")
+  @KnownBug("known-11")
   void aLargeEventIsScrubbedForAPeerOnlyOnceThereIsRoom() {
     log.append(LARGE);
     log.attach(1, LogWorld.POLICY);

@@ -3,13 +3,13 @@ package io.shredlog.partitions;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** A leader sleeps through an erasure, and a fetch reaches it before any other node does. */
@@ -20,7 +20,7 @@ class PausedMachineTest {
   }
 
   @Test
-  @Disabled("known-12")
+  @KnownBug("known-12")
   void aLeaderWhoseClockStoodStillServesNobodyErasedMeanwhile() {
     assertThat(servedOnWaking(1e-6)).doesNotContain(order("ada"));
   }

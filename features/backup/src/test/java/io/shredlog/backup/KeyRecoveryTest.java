@@ -11,6 +11,7 @@ import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keyshards.KeyTables;
@@ -23,7 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Key shards that have lost rows: their nodes were restored together, or most disks are gone. */
@@ -79,7 +79,7 @@ class KeyRecoveryTest {
   }
 
   @Test
-  @Disabled("known-13")
+  @KnownBug("known-13")
   void aKeyMadeJustBeforeARollbackDoesNotOutliveItsErasure() {
     Site site = Site.owner(2, POLICY).visit("ada");
     site.sleep(Duration.ofSeconds(2));

@@ -9,6 +9,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
@@ -29,7 +30,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** What was sealed or scrubbed under a policy is trusted only for that version of it. */
@@ -328,7 +328,7 @@ entities:
   }
 
   @Test
-  @Disabled("core-4")
+  @KnownBug("core-4")
   void aReplicaThatWasSentScrubbedPlaintextServesWhatTheOthersDo() {
     var quayside = new Quayside(120, 1).readers(BUYERS);
     quayside.machine(3).kill();
@@ -343,7 +343,7 @@ entities:
   }
 
   @Test
-  @Disabled("migration-6")
+  @KnownBug("migration-6")
   void aRecordWithNoValueThatTheFirstReleaseSealedHasItsHeadersType() {
     String rules = "entities: {order: {clear: [key, \"header:t\"]}}";
     var quayside =

@@ -14,6 +14,7 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -416,7 +416,7 @@ class HoldsTest {
   }
 
   @Test
-  @Disabled("known-10")
+  @KnownBug("known-10")
   void underVersion1AnUndeclaredFieldOutlivesTheErasureOfSomeoneElseInItsEvent() {
     var quayside = quarantining(17);
     hold(quayside, 8, "CASE-8");

@@ -9,6 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
 import io.shredlog.keeper.LegalHolds;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Holds, releases and erasures that meet, on people who have several ids. */
@@ -83,7 +83,7 @@ class HeldPeopleTest {
   }
 
   @Test
-  @Disabled("erasure-5")
+  @KnownBug("erasure-5")
   void aHoldThatArrivesAgainAfterItsReleaseIsNotPlacedAgain() {
     var hold =
         new Command.HoldPeople(new PersonIds(idsOf("17"), new int[] {0, 1}), "case-1", "counsel");

@@ -4,6 +4,7 @@ import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -11,7 +12,6 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonId;
 import java.util.List;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Erasures and holds across the spellings of an id, those from release 0.1.0 included. */
@@ -106,7 +106,7 @@ class SpellingsTest {
   }
 
   @Test
-  @Disabled("erasure-11")
+  @KnownBug("erasure-11")
   void erasureReachesWhatAnEarlierReleaseSealedForACustomerNamedLikeADay() {
     String namesake = "shredlog-notices:2026-03-01";
     registry.enrol(SimRegistry.BEFORE_030 + namesake, SimRegistry.BEFORE_030 + "ada", namesake);

@@ -16,6 +16,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
 import java.time.Duration;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 1 to 3 are the controller. Nodes 4 and 5 are cut off from it, and hear no hearsay. */
@@ -129,7 +129,7 @@ class GrantLeaseTest {
   }
 
   @Test
-  @Disabled("leads-3")
+  @KnownBug("leads-3")
   void aRecoveryOfTheControllerKeepsOutAUserWhoseRemovalOnlyTheLedgerKnows() {
     List<Integer> survivors = List.of(3, 4, 5);
     survivors.forEach(id -> cluster.machine(id).cutPower());

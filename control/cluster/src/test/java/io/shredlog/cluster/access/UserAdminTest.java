@@ -26,6 +26,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** Changes are made on node 1, and must hold on node 2 as soon as they are answered. */
@@ -213,7 +213,7 @@ class UserAdminTest {
   }
 
   @Test
-  @Disabled("access-9")
+  @KnownBug("access-9")
   void theAuditTrailNamesEveryConsumerOfALongDeclaration() {
     NodeContext node = cluster.context(1);
     var stream = new Streams.NewStream("s", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0);

@@ -12,6 +12,7 @@ import io.shredlog.cluster.access.Secrets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Threads;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.KafkaService;
@@ -26,7 +27,6 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /** A simulated node with a real listener. Its Raft loop runs on a machine that can be paused. */
@@ -38,7 +38,7 @@ class StuckNodeTest {
       new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), _ -> true);
 
   @Test
-  @Disabled("disks-12")
+  @KnownBug("disks-12")
   void aNodeWhoseRaftLoopIsBlockedClosesItsClientsConnections() throws IOException {
     NodeContext node = restartWith(world.machine(RAFT_MACHINE).boot().threads().raftLoop());
     InetSocketAddress address = freeAddress();

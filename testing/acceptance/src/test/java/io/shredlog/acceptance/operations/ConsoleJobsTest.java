@@ -10,6 +10,7 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -147,7 +147,7 @@ class ConsoleJobsTest {
 
   @Test
   @Order(3)
-  @Disabled("console-7")
+  @KnownBug("console-7")
   void aHeldPersonWhoIsFoundByTheirIdIsShownWithTheHold() {
     signInAs(officer);
     type("erasures-filter", "canary-held");
