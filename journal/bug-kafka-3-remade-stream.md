@@ -12,4 +12,4 @@
 
 **Cost.** Nothing that was measured.
 
-As on Kafka, a consumer that doesn't fetch until the new log has passed its offset notices nothing.
+**Still open.** A consumer that doesn't fetch until the new log has passed its offset notices nothing. The recorded history's `desk` run showed it for 2 streams in one run and 13 in another. That scenario fills each stream as soon as it is made. A fetch names neither the stream's id nor anything else of its past. What is left to try is to remember, for each consumer's name, that it read a deleted stream of this name.

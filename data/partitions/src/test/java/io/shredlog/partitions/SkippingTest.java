@@ -7,6 +7,9 @@ import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -83,5 +86,23 @@ class SkippingTest {
 
     assertThat(log.fetch("reader", 0).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.fetch("reader", 10).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  @KnownBug("kafka-3")
+  void aConsumerOfAnEarlierStreamOfTheNameSkipsNothingThoughTheNewOneHasPassedItsOffset() {
+    var log = LogWorld.plaintext(4);
+    log.append("old");
+    assertThat(log.values("reader")).containsExactly("old");
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    log.world.await(
+        streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(Duration.ofSeconds(5));
+    log.append("first", "second");
+
+    assertThat(LogWorld.events(log.fetch("reader", 1)))
+        .map(event -> event.valueText())
+        .isNotEqualTo(List.of("second"));
   }
 }

@@ -42,6 +42,7 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -215,7 +216,11 @@ final class SourceTopic implements AutoCloseable {
   /** Why {@link #groups} may leave some out, which Kafka does without a word. */
   Optional<String> doubtAboutGroups() {
     var options = new DescribeClusterOptions().includeAuthorizedOperations(true);
-    Set<AclOperation> allowed = await(admin.describeCluster(options).authorizedOperations());
+    var rights = admin.describeCluster(options).authorizedOperations();
+    if (failsWith(rights, UnsupportedVersionException.class)) {
+      return Optional.of("The source doesn't say what the import's user may see.");
+    }
+    Set<AclOperation> allowed = await(rights);
     if (allowed == null || !allowed.contains(AclOperation.DESCRIBE)) {
       return Optional.of("The import's user lacks Describe on the cluster.");
     }

@@ -23,8 +23,9 @@ import org.apache.kafka.common.requests.RequestUtils;
 /** A Kafka broker on loopback that gives the answers which a test has set. */
 final class MockBroker implements AutoCloseable {
   /** The last version of each in which topics go by name and the cluster lists its rights. */
-  private static final Map<ApiKeys, Integer> NEWEST =
-      Map.of(ApiKeys.METADATA, 10, ApiKeys.FETCH, 12, ApiKeys.LIST_OFFSETS, 7);
+  final Map<ApiKeys, Integer> newest =
+      new ConcurrentHashMap<>(
+          Map.of(ApiKeys.METADATA, 10, ApiKeys.FETCH, 12, ApiKeys.LIST_OFFSETS, 7));
 
   final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> answers = new ConcurrentHashMap<>();
 
@@ -42,8 +43,8 @@ final class MockBroker implements AutoCloseable {
   private ApiMessage versions() {
     var data = new ApiVersionsResponseData();
     for (ApiKeys key : List.copyOf(answers.keySet())) {
-      int newest = NEWEST.getOrDefault(key, (int) key.latestVersion());
-      data.apiKeys().add(new ApiVersion().setApiKey(key.id).setMaxVersion((short) newest));
+      int last = newest.getOrDefault(key, (int) key.latestVersion());
+      data.apiKeys().add(new ApiVersion().setApiKey(key.id).setMaxVersion((short) last));
     }
     return data;
   }

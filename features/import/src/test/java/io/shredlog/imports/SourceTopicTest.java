@@ -119,6 +119,14 @@ class SourceTopicTest {
   }
 
   @Test
+  void aSourceThatCannotListRightsIsDoubtedAndNotTakenForUnreadable() {
+    brokers.forEach(broker -> broker.newest.put(ApiKeys.METADATA, 12));
+    clusterRights = Integer.MIN_VALUE;
+
+    assertThat(source.doubtAboutGroups().orElseThrow()).contains("doesn't say");
+  }
+
+  @Test
   void largeEventsThatCompressWellAreReadAFewAtATime() {
     var large = new SimpleRecord(new byte[500_000]);
     var events = IntStream.range(0, 200).mapToObj(_ -> large).toArray(SimpleRecord[]::new);
