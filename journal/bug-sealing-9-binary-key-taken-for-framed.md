@@ -4,14 +4,23 @@
 
 **How it showed.** Under `type: schema` and `id: key`, the long 25198593 was sealed as person 8192 of some other topic's key schema. Other such keys were refused.
 
-**Cause.** Each key was judged by its first five bytes, and no policy could say that keys are not framed, unless they were numbers or UUIDs.
+**Cause.** Each key was judged by its first five bytes, and no policy had to say whether keys are framed. The eight bytes of that long are exactly those of a valid framed key, so no reading of one key is right for both.
 
-**Fix.** `as: bytes` says so. A draft writes it, or the number's form, when some keys are binary and not framed, and doubts keys of which only some decode. The check fails on those, and a strict one on any unframed binary key. A second migration may add it.
+**Fix.** A new policy must say: `as: schema`, or `as: bytes` or a number's form. Without that, `stream create`, `migrate` and `import` refuse it, and name the line. A draft writes it, and the check tests it against the keys.
+A policy that 0.2.0 attached goes on guessing. The search that follows the upgrade holds erasures up if such a policy took some binary keys for framed ones and others not. A migration to `as: bytes` mends those events, and an amendment to `as: schema` says that they were right.
 
-**Not taken.** Naming a key in hexadecimal whenever it doesn't decode would lose framed keys whose schema has yet to arrive. Sealing under both readings lets one person's erasure destroy the other's values.
+**First try.** `as: bytes` was optional, so a policy that was written without it, and never checked, still misread keys.
 
-**Tests.** `FramedEventsTest.aKeyThatIsReadAsBytesIsNeverTakenForAFramedOne`, and `FramedDraftTest`.
+**Not taken.**
 
-**Cost.** A policy with it needs 0.3.0 on every node.
+- Naming a key in hexadecimal whenever it doesn't decode would lose framed keys whose schema has yet to arrive.
+- Sealing under both readings lets one person's erasure destroy the other's values.
+- Learning the kind from a stream's first keys is wrong when the first is such a key, and for a topic that moves to a registry's serializer.
+- A registry's subjects say which schemas a topic's keys use, but only under one naming strategy, and `schema add` has none.
 
-**Still open.** A policy that is written without `as`, and never checked, still misreads such keys, so the original case still shows. The eight bytes of that long are exactly those of a valid framed key, which the manual promises to decode: no reading of one key is right for both.
+**Tests.** `BinaryKeysTest`, `FramedEventsTest.aKeyThatIsReadAsBytesIsNeverTakenForAFramedOne` and `FramedDraftTest`. The first script's policy is now refused, so `BinaryKeysTest` replaces it.
+
+**Cost.** A policy file of 0.2.0 with `type: schema` and `id: key` needs an `as` before it is attached again, and so needs 0.3.0 on every node.
+
+**Still open.** Under a policy that 0.2.0 attached, a key that looks framed is misread, and holds nothing up, if it is appended after the upgrade's search, or if the search met no plain binary key near it.
+Refusing such keys would stop the producers of framed ones, which 0.2.0's manual promised to decode.

@@ -73,6 +73,10 @@ final class Attribution {
     return walk.found.pathBytes;
   }
 
+  Walk.@Nullable KeyGuess keyGuess() {
+    return walk.keyGuess;
+  }
+
   /** The people that the last event names. */
   KeyBatch people() {
     return cast.people;

@@ -111,11 +111,39 @@ public final class Policy {
     return this;
   }
 
-  /**
-   * Refuses a policy under which one person's erasure would take another's values, only because its
-   * version was left out. One that is already attached is not checked.
-   */
+  /** Refuses a new policy that is unsafe because of what it leaves out. */
   public void requireSafeDefaults() {
+    requireVersionIfShared();
+    requireKeysSaid();
+  }
+
+  /** The same for an amendment, which may leave out what the attached policy does. */
+  public void requireSafeDefaultsAfter(Policy attached) {
+    if (!attached.quarantines()) {
+      requireVersionIfShared();
+    }
+    if (!attached.guessesAtKeys()) {
+      requireKeysSaid();
+    }
+  }
+
+  /** Whether it takes a record key for a framed one by its looks alone, as 0.2.0 let a policy. */
+  public boolean guessesAtKeys() {
+    return !compiled.keysUnsaid().isEmpty();
+  }
+
+  /** The same bytes can be a framed key and a plain one, which name different people. */
+  private void requireKeysSaid() {
+    if (guessesAtKeys()) {
+      throw Refusal.invalid(
+          ("The person on line %d of the policy has their id in the key, and a binary key can look like a framed one, which names someone else."
+                  + " Add `as: schema` if the keys are text, or come from a schema registry's serializer. Otherwise add `as: bytes`, `int32`, `int64` or `uuid`.")
+              .formatted(compiled.keysUnsaid().getFirst()));
+    }
+  }
+
+  /** Under version 1, one person's erasure can take another's values. */
+  private void requireVersionIfShared() {
     boolean severalPeople =
         compiled.declared().stream()
             .map(Entity::roles)
@@ -133,7 +161,7 @@ public final class Policy {
         Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
             .flatMap(entity -> entity.roles().stream())
             .anyMatch(role -> role.as() == PersonRule.Binary.BYTES);
-    return readsBytes ? Release.V0_3 : Release.V0_2;
+    return readsBytes || compiled.saysKeysAreFramed() ? Release.V0_3 : Release.V0_2;
   }
 
   /** Whether ids that differ only in letter case are one person. */

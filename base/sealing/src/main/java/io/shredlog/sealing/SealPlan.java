@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class SealPlan {
   private final List<String> types = new ArrayList<>();
   private final List<Finding> findings = new ArrayList<>();
   private final Set<SchemaId> unknownSchemas = new LinkedHashSet<>();
+  private final Set<Walk.KeyGuess> keyGuesses = EnumSet.noneOf(Walk.KeyGuess.class);
   private final BitSet drifted = new BitSet();
   private final BitSet holesDropped = new BitSet();
   private final BitSet refused = new BitSet();
@@ -213,6 +215,9 @@ public final class SealPlan {
     found.attribute(events, event, form, holes);
     String type = found.type();
     types.add(type);
+    if (found.keyGuess() != null) {
+      keyGuesses.add(found.keyGuess());
+    }
     KeyBatch named = found.people();
     List<KeyId> owners = rules().assigned().ownersAt(events.offset(event));
     if (!owners.isEmpty()) {
@@ -616,6 +621,14 @@ public final class SealPlan {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether, over all its scans, a policy that {@linkplain Policy#guessesAtKeys guesses} took some
+   * binary record keys for framed ones and others not. The former then likely name the wrong people.
+   */
+  public boolean guessedKeysBothWays() {
+    return keyGuesses.size() > 1;
   }
 
   /** Whether the event has anything personal left in it that is not empty. */

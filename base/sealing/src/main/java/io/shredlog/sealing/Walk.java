@@ -10,6 +10,7 @@ import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.json.Tape;
+import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
@@ -37,6 +38,12 @@ import org.jspecify.annotations.Nullable;
  * attributes like its original, less what is gone, and can be masked again or sealed.
  */
 final class Walk {
+  /** The two things that a binary record key can be taken for. */
+  enum KeyGuess {
+    FRAMED,
+    PLAIN
+  }
+
   /** More steps than a path can have. */
   static final int MOST_DEPTH = 128;
 
@@ -56,6 +63,9 @@ final class Walk {
 
   /** Whether the key was read, and is framed Avro or Protobuf. */
   boolean readBinaryKey;
+
+  /** How the key was taken for an id, if the policy doesn't say and it isn't text. */
+  @Nullable KeyGuess keyGuess;
 
   /** Takes each document that had to be rebuilt. If null, a damaged one is only noted. */
   @Nullable List<JsonRepair> repairs;
@@ -126,6 +136,7 @@ final class Walk {
     damage = null;
     unknownSchema = null;
     readBinaryKey = false;
+    keyGuess = null;
     valueIsErased = false;
     firstIdAt = -1;
     lastPersonalAt = -1;
@@ -182,7 +193,21 @@ final class Walk {
       return null;
     }
     key.locate(events, event);
-    return key.encoding() != Payload.Encoding.PLAIN && readKey() ? key.document() : null;
+    Document decoded = key.encoding() != Payload.Encoding.PLAIN && readKey() ? key.document() : null;
+    if (policy.guessesAtKeys() && key.isPresent()) {
+      keyGuess = guessAbout(decoded);
+    }
+    return decoded;
+  }
+
+  private @Nullable KeyGuess guessAbout(@Nullable Document decoded) {
+    if (decoded != null) {
+      return decoded.tape().isContainer(0) ? null : KeyGuess.FRAMED;
+    }
+    boolean binary =
+        key.encoding() == Payload.Encoding.PLAIN
+            && !Utf8.isText(bytes, key.start(), key.start() + key.length());
+    return binary ? KeyGuess.PLAIN : null;
   }
 
   private boolean isReadAsText(IdSource[] sources) {

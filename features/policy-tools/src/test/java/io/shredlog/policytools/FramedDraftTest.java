@@ -81,7 +81,8 @@ class FramedDraftTest {
             "type: [schema, $.type]",
             "shop.Login:",
             "visit:",
-            "- id: key\n        owns: [$.email]");
+            "- id: key\n        as: schema\n        owns: [$.email]");
+    policy.requireSafeDefaults();
     assertThat(PolicyChecker.check(policy, survey(events, policy, List.of())).coverage()).isOne();
   }
 
@@ -115,7 +116,7 @@ class FramedDraftTest {
 
     String policy =
         "{version: 2, type: schema, entities: {shop.Login: {people: [{id: key, owns: $}]}}}";
-    assertThat(failure(policy, binaryKeys(), false)).contains("Add `as: bytes`");
+    assertThat(failure(policy, binaryKeys(), false)).contains("Give the id `as: bytes`");
     assertThat(failure(policy.replace("key,", "key, as: bytes,"), binaryKeys(), true)).isEmpty();
   }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param typePaths where the type may be, in the order tried; none if there is one entity
  * @param declared the entities, without the two built in
  * @param notIds the placeholders that name nobody, as ids are compared
+ * @param keysUnsaid the lines of the people whose record key is decoded if it looks framed, though
+ *     they don't say that keys are
+ * @param saysKeysAreFramed whether any person has {@code as: schema}
  * @param unsure the guesses that a draft's author has yet to settle, or null if it has no such list
  */
 public record CompiledPolicy(
@@ -24,6 +27,8 @@ public record CompiledPolicy(
     NameTable<Boolean> notIds,
     boolean ignoresCase,
     Unattributed unattributed,
+    List<Integer> keysUnsaid,
+    boolean saysKeysAreFramed,
     @Nullable List<String> unsure) {
 
   /** What becomes of an event that is damaged or names nobody. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * An entry under {@code people}. Equal roles always name the same person.
  *
  * @param idPrefix its kind and a colon, or nothing
- * @param as how an id in the record key or a header is read, or null for as text
+ * @param as how an id in the record key or a header is read, or null for as text, or by its schema
  */
 public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary as) {
   /** The forms of a binary id. Each is big-endian, and the integers are signed. */

@@ -29,6 +29,8 @@ public final class PolicyParser {
 
   private final Set<FieldPath> headersNamed = new LinkedHashSet<>();
   private final Map<FieldPath, Integer> typeLines = new LinkedHashMap<>();
+  private final List<Integer> keysUnsaid = new ArrayList<>();
+  private boolean saysKeysAreFramed;
   private int version;
 
   private PolicyParser() {}
@@ -72,6 +74,8 @@ public final class PolicyParser {
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
         unattributed(fields.get("unattributed")),
+        List.copyOf(keysUnsaid),
+        saysKeysAreFramed,
         fields.containsKey("unsure")
             ? items(fields.get("unsure")).stream().map(Yaml::flowText).toList()
             : null);
@@ -143,7 +147,7 @@ public final class PolicyParser {
     }
     List<FieldPath> paths = ids.stream().map(PolicyParser::path).toList();
     var role =
-        new PersonRule(kind == null ? "" : kind.text() + ":", paths, as(fields.get("as"), paths));
+        new PersonRule(kind == null ? "" : kind.text() + ":", paths, as(person, fields.get("as"), paths));
     for (int rank = 0; rank < ids.size(); rank++) {
       FieldPath id = role.ids().get(rank);
       if (id.area() == Area.VALUE || id.deep() || (id.area() == Area.HEADER && id.hasWildcard())) {
@@ -166,15 +170,29 @@ public final class PolicyParser {
     return role;
   }
 
-  private PersonRule.@Nullable Binary as(@Nullable Yaml setting, List<FieldPath> ids) {
+  private PersonRule.@Nullable Binary as(Yaml person, @Nullable Yaml setting, List<FieldPath> ids) {
+    boolean mayDecodeKey =
+        typeLines.containsKey(FieldPath.SCHEMA) && ids.stream().anyMatch(id -> id.area() == Area.KEY);
     if (setting == null) {
+      if (mayDecodeKey) {
+        keysUnsaid.add(person.line());
+      }
+      return null;
+    }
+    String form = setting.oneOf("int32", "int64", "uuid", "bytes", "schema");
+    if (form.equals("schema")) {
+      if (!mayDecodeKey) {
+        throw setting.error(
+            "'as: schema' decodes a record key, so the id must be key, and 'type' must list schema.");
+      }
+      saysKeysAreFramed = true;
       return null;
     }
     if (!typeLines.containsKey(FieldPath.SCHEMA)
         && ids.stream().noneMatch(id -> id.area() == Area.KEY || id.area() == Area.HEADER)) {
       throw setting.error("'as' reads a binary id, so the id must be key or header:NAME.");
     }
-    return constant(PersonRule.Binary.class, setting.oneOf("int32", "int64", "uuid", "bytes"));
+    return constant(PersonRule.Binary.class, form);
   }
 
   private static void checkValueIsReadOneWay(List<Claim> claims) {

@@ -191,6 +191,7 @@ public final class MisplacedSearch {
     MissingSchemas.requireNone(plan);
     found =
         IntStream.range(0, opened.count()).anyMatch(event -> plan.lacksAnOwner(event, opening))
+            || (everything && plan.guessedKeysBothWays())
             || hasValuesInTheClear();
     next = page.endOffset();
   }

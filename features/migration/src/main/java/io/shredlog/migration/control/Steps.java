@@ -227,8 +227,8 @@ final class Steps {
     }
     Policy present = Policy.parse(last.policy().text());
     amended.checkAmends(present);
-    if (!present.quarantines() && Restoring.find(tx) == null) {
-      amended.requireSafeDefaults();
+    if (Restoring.find(tx) == null) {
+      amended.requireSafeDefaultsAfter(present);
     }
     amended.checkKeepsIdentities(parsed(last.earlier()));
     String began = last.beganWith() != null ? last.beganWith() : stream.foundingPolicy();

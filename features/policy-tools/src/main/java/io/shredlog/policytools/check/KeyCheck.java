@@ -26,14 +26,14 @@ final class KeyCheck {
       if (decodes && keys.count(Trait.BINARY) > 0) {
         return Optional.of(
             new MisreadKeys(
-                "In %s, some keys are binary and not in a schema's framing. One that starts with a zero would be taken for a framed one, and name someone else. Add `as: bytes`, `int64` or `uuid` to the id."
+                "In %s, some keys are binary and not in a schema's framing. One that starts with a zero would be taken for a framed one, and name someone else. Give the id `as: bytes`, `int64` or `uuid`."
                     .formatted(entity.name()),
                 framed > 0));
       }
       if (!decodes && framed > 0 && framed == keys.scalars()) {
         return Optional.of(
             new MisreadKeys(
-                "In %s, every key reads as a schema's, but people would be named by its raw bytes, and no erasure would reach them. List `schema` under `type`, and give the id no `as`."
+                "In %s, every key reads as a schema's, but people would be named by its raw bytes, and no erasure would reach them. List `schema` under `type`, and give the id `as: schema`."
                     .formatted(entity.name()),
                 false));
       }

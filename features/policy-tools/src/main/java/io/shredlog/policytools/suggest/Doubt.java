@@ -14,7 +14,7 @@ enum Doubt {
   STAYS_WITH_A_PERSON(
       "This is listed as clear, but each person keeps their own value of it, as they would a date of birth or an account's number"),
   FRAMED_KEY(
-      "Some of these read as a schema's. If they are, list `schema` under `type` and give no `as`, and otherwise give one"),
+      "Some of these read as a schema's. If they are, list `schema` under `type` and give `as: schema`, and otherwise give another `as`"),
   UNREADABLE("We can't see inside this, so it may hold anyone's data"),
   NO_ID("This may be personal, and no id says whose it is"),
   NOT_THEIRS("This does not vary with the id that it is listed under, so it may be another's"),

@@ -78,13 +78,13 @@ final class Person {
     return id().withAncestors().filter(object -> object.contains(field));
   }
 
-  /** How to read their id, if it is binary and always of a size that says, or could seem framed. */
+  /** How to read their id, if it is binary and always of a size that says, or could be framed. */
   Optional<String> binaryForm(boolean typedBySchema) {
+    if (!typedBySchema || ids.stream().noneMatch(id -> id.step() == Field.Step.KEY)) {
+      return sizedForm();
+    }
     return sizedForm()
-        .or(
-            () ->
-                Optional.of("bytes")
-                    .filter(_ -> typedBySchema && ids.stream().anyMatch(Person::isBinaryKey)));
+        .or(() -> Optional.of(ids.stream().anyMatch(Person::isBinaryKey) ? "bytes" : "schema"));
   }
 
   private static boolean isBinaryKey(Field id) {
