@@ -8,10 +8,12 @@
 
 **Fix.** A choice that comes late leaves the same places empty as the highest choice would. Where fields came out of order, one owner's paths in each message are listed by number. Opening uses only an envelope's set of paths, so the format is the same, and the audit now compares by envelope.
 
-**Not taken.** Putting all of a oneof's holes where its choice lies gives the choice away for serializers that write in order.
+A boolean or number that came out of turn still showed by its hole's place, since an unset one is listed in its turn. Now every such field is listed in its turn (`FieldTurns`), and the envelope says in secret where it lay (`Relisting`).
+
+**Not taken.** A hole for every owner in every gap between clear fields needs no change to readers, but makes every Protobuf event larger, and can't hold two people's fields in every order. A new format number would itself tell that something was out of turn. Putting all of a oneof's holes where its choice lies gives the choice away for serializers that write in order.
 
 **Tests.** `FieldOrderTest`.
 
-**Cost.** A sort for each such event. During an upgrade, an auditor of 0.2.0 may report a false mismatch for one, which a redo clears.
+**Cost.** A sort for each such event, and about three sealed bytes for each field of a message in which one moves. That begins once every node runs 0.3.0. The 0.2.0 reader library opens such a record to an equal message, with its fields in another order. During an upgrade, an auditor of 0.2.0 may report a false mismatch for one, which a redo clears.
 
-**Still open.** Records that are already sealed keep their order until the stream is migrated again. A hole's place must be stored, so a boolean that a serializer writes out of turn, on the other side of a clear field, still shows that it was set. So does the size of what is sealed.
+**Still open.** Records that are already sealed keep their order until the stream is migrated again. The size of what is sealed shows, as the manual says.

@@ -5,17 +5,26 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.env.Release;
+import io.shredlog.records.Cursor;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.StreamRules;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The stored form doesn't show which choice of a oneof was set, wherever a serializer put it. */
+/** The stored form doesn't show which fields were set, wherever a serializer put them. */
 class FieldOrderTest {
   private static final String POLICY =
       "{version: 2, entities: {result: {clear: [$.id, $.at], people: [{id: $.id, owns: [$]}]}}}";
@@ -58,7 +67,6 @@ class FieldOrderTest {
         .hasSize(1);
   }
 
-  @KnownBug("sealing-12")
   @Test
   void aBooleanThatIsWrittenOutOfTurnIsStoredAsAnUnsetOneIs() {
     FramedStream stream =
@@ -67,10 +75,136 @@ class FieldOrderTest {
                 1,
                 PROTOBUF,
                 "syntax = \"proto3\"; message Result { int32 id = 1; bool ill = 2; int32 at = 3; string note = 4; }");
-    // The notes make up for the boolean's two bytes.
+    // The notes make up for the boolean's two bytes, and the six that say where both lay.
     Event set = event(framed(1, HexFormat.of().parseHex("0008111863" + "1001" + "220178")));
-    Event unset = event(framed(1, HexFormat.of().parseHex("0008111863" + "2203787878")));
+    Event unset = event(framed(1, HexFormat.of().parseHex("0008111863" + "2209" + "78".repeat(9))));
 
-    assertThat(readable(stream.seal(set), 23)).isEqualTo(readable(stream.seal(unset), 23));
+    assertThat(readable(stream.seal(set), 29)).isEqualTo(readable(stream.seal(unset), 29));
+    assertThat(stream.open(stream.seal(set))).isEqualTo(set);
+  }
+
+  /** Two people's booleans among clear numbers, in a message and again in its field 9. */
+  private static FramedStream twoPeople() {
+    return new FramedStream(
+            """
+            version: 2
+            entities:
+              visit:
+                clear: [$.a, $.b, $.at, $.n, $.in.at, $.in.n]
+                people:
+                  - {id: $.a, owns: [$.p, $.r, $.t, $.in.p, $.in.r, $.in.t]}
+                  - {id: $.b, owns: [$.q, $.s, $.in.q, $.in.s]}
+            """)
+        .with(
+            1,
+            PROTOBUF,
+            """
+            syntax = "proto3";
+            message Visit {
+              int32 a = 1; bool p = 2; int32 at = 3; bool q = 4; bool r = 5; int32 n = 6;
+              bool s = 7; int32 b = 8; Visit in = 9; bool t = 10;
+            }
+            """);
+  }
+
+  /** The fields in that order, with each boolean set or not at random. */
+  private static String visit(List<Integer> order, Random random, boolean outer) {
+    var message = new StringBuilder();
+    for (int number : order) {
+      if (number == 9 && outer) {
+        String inner = visit(order, random, false);
+        message.append("4a%02x%s".formatted(inner.length() / 2, inner));
+      } else if (number == 3 || number == 6 || (outer && (number == 1 || number == 8))) {
+        message.append("%02x%02x".formatted(number << 3, number));
+      } else if (List.of(2, 4, 5, 7, 10).contains(number) && random.nextBoolean()) {
+        message.append("%02x01".formatted(number << 3));
+      }
+    }
+    return message.toString();
+  }
+
+  private static List<Event> visits(Random random) {
+    var order = new ArrayList<>(IntStream.rangeClosed(1, 10).boxed().toList());
+    Collections.shuffle(order, random);
+    return IntStream.range(0, 24)
+        .mapToObj(_ -> event(framed(1, HexFormat.of().parseHex("00" + visit(order, random, true)))))
+        .toList();
+  }
+
+  /** All that can be read of the record without its keys, but for the size of each envelope. */
+  private static String readableButSizes(Event sealed) {
+    byte[] header = sealed.headers().getLast().value();
+    var cursor = new Cursor();
+    cursor.reset(header, 1, header.length);
+    cursor.skip((int) cursor.varlong());
+    var readable = new StringBuilder(HexFormat.of().formatHex(sealed.value()));
+    int end = header.length;
+    for (long envelopes = cursor.varlong(); envelopes > 0; envelopes--) {
+      end -= (int) cursor.varlong() + 16;
+      int keys = cursor.skip(16 * (int) cursor.varlong());
+      readable.append(HexFormat.of().formatHex(header, keys, cursor.position()));
+    }
+    return readable + HexFormat.of().formatHex(header, cursor.position(), end);
+  }
+
+  @Test
+  void inAnyOrderOfFieldsTheBooleansAreStoredAlikeAndOpenWhereTheyLay() {
+    var random = new Random(12);
+    for (int serializer = 0; serializer < 150; serializer++) {
+      FramedStream stream = twoPeople();
+      List<Event> events = visits(random);
+      List<Event> sealed = events.stream().map(stream::seal).toList();
+
+      assertThat(sealed.stream().map(FieldOrderTest::readableButSizes).collect(Collectors.toSet()))
+          .hasSize(1);
+      assertThat(stream.open(sealed)).isEqualTo(events);
+      stream.erase(random.nextBoolean() ? "1" : "8");
+      assertThat(stream.open(sealed)).isEqualTo(stream.mask(events, Form.PRODUCED));
+      assertThat(events.stream().map(stream::seal).map(FieldOrderTest::readableButSizes).distinct())
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  void aFieldThatTheSchemaLacksKeepsItsPlaceAmongThoseOutOfTurn() {
+    FramedStream stream =
+        new FramedStream(POLICY)
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message Result { int32 id = 1; bool a = 2; bool b = 3; int32 at = 4; }");
+    Event event =
+        event(framed(1, HexFormat.of().parseHex("0008112063" + "1801" + "7805" + "1001")));
+
+    assertThat(stream.open(stream.seal(event))).isEqualTo(event);
+  }
+
+  @Test
+  void untilEveryNodeCanPutFieldsBackTheyAreListedWhereTheyLie() {
+    FramedStream stream = twoPeople();
+    StreamRules now = stream.rules;
+    var rules =
+        new StreamRules(
+            now.policy(),
+            now.hasher(),
+            now.quarantineKey(),
+            now.tombstones(),
+            now.schemas(),
+            now.assigned(),
+            Release.V0_2);
+    List<Event> events = FramedStream.numbered(visits(new Random(3)));
+    var keys = new KeyBatch();
+    stream.plan.scan(rules, EventBatch.of(events), Form.PRODUCED, keys);
+    stream.lookUp(keys);
+    var sealed = new EventBatch();
+    stream.plan.seal(new Random(1), sealed);
+
+    assertThat(
+            sealed.events().stream().mapToInt(one -> one.headers().getLast().value().length).sum())
+        .isLessThan(
+            stream.seal(events, Form.PRODUCED).stream()
+                .mapToInt(one -> one.headers().getLast().value().length)
+                .sum());
+    stream.assertPassesAudit(events, Form.PRODUCED, sealed.events());
   }
 }

@@ -73,6 +73,11 @@ final class Attribution {
     return walk.found.pathBytes;
   }
 
+  /** Whether the last event has holes in Protobuf whose fields came out of numbered order. */
+  boolean isReordered() {
+    return !walk.found.reordered.isEmpty();
+  }
+
   Walk.@Nullable KeyGuess keyGuess() {
     return walk.keyGuess;
   }
@@ -132,8 +137,8 @@ final class Attribution {
     if (reason == null) {
       int first = holes.size();
       assignOwners(holes);
-      if (walk.found.isReordered) {
-        holes.sortPaths(first);
+      if (isReordered()) {
+        walk.found.reordered.forEach((kind, tape) -> FieldTurns.settle(holes, first, kind, tape));
       }
       if (walk.found.hasBinaryName) {
         holes.sortBinary(first);

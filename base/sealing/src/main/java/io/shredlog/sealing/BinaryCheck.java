@@ -95,6 +95,7 @@ final class BinaryCheck {
     boolean anyErased = plan.anyErased(old);
     boolean wrongKey = false;
     boolean wrongPath = false;
+    int nth = -1;
     int filled = -1;
     int left = 0;
     for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {
@@ -102,7 +103,8 @@ final class BinaryCheck {
         continue;
       }
       for (int wanted = due.length(hole); wanted > 0; ) {
-        while (left == 0 && ++filled < found.size()) {
+        while (left == 0 && ++nth < found.size()) {
+          filled = opening.editor.inOrder(nth);
           left = sealedBytes(opening, filled);
         }
         if (left == 0) {
@@ -116,8 +118,8 @@ final class BinaryCheck {
       }
     }
     long surplus = left;
-    while (++filled < found.size()) {
-      surplus += sealedBytes(opening, filled);
+    while (++nth < found.size()) {
+      surplus += sealedBytes(opening, opening.editor.inOrder(nth));
     }
     if (surplus > 0) {
       return Flaw.WRONG_KEY;

@@ -77,7 +77,13 @@ final class BinaryHoles {
     int value = trail[depth];
     var note =
         blank.length == 0 && tapes[depth] instanceof BinaryTape tape && tape.number(value) > 0
-            ? new PersonalSpans.Note(path.toArray(), blank, tape.parent(value), tape.number(value))
+            ? new PersonalSpans.Note(
+                path.toArray(),
+                blank,
+                tape.parent(value),
+                tape.number(value),
+                tape.lastChoice(value),
+                null)
             : new PersonalSpans.Note(path.toArray(), blank);
     return new Site(note, isName, around(depth));
   }

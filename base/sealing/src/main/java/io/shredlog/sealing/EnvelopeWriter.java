@@ -3,7 +3,9 @@ package io.shredlog.sealing;
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.cipher.Gcm;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,12 +27,16 @@ final class EnvelopeWriter {
   private static final int HOLE = 0;
   private static final int ENVELOPE = 1;
 
+  /** What an envelope says, after its holes' bytes, of one that is not listed where it lies. */
+  private record Move(int envelope, byte[] bytes) {}
+
   final EnvelopeCipher cipher = new EnvelopeCipher();
 
   private final PersonalSpans holes;
   private final IntRows envelopes = new IntRows(4);
   private final IntRows envelopeOfOwner = new IntRows(1);
   private final IntRows contents = new IntRows(2);
+  private final List<Move> moves = new ArrayList<>();
   private final Bytes directory = new Bytes();
   private final Bytes places = new Bytes();
   private final Bytes layout = new Bytes();
@@ -58,6 +64,9 @@ final class EnvelopeWriter {
     this.people = people;
     envelopes.truncate(0);
     contents.truncate(0);
+    if (!moves.isEmpty()) {
+      moves.clear();
+    }
     places.clear();
     layout.clear();
     paths.clear();
@@ -91,6 +100,16 @@ final class EnvelopeWriter {
     if (kind.isBinary()) {
       note(hole, blankLength);
     }
+  }
+
+  /** Says in secret where the hole just added really lies, and its rank among any others there. */
+  void moveLastTo(int place, int rank) {
+    var move = new Bytes(Long.SIZE);
+    move.putVarint(contents.size() + lengths - 1L);
+    move.putVarint(place);
+    move.putVarint(rank);
+    moves.add(new Move(lastEnvelope, move.toArray()));
+    envelopes.set(lastEnvelope, LENGTH, envelopes.get(lastEnvelope, LENGTH) + move.size());
   }
 
   private void note(int hole, int blankLength) {
@@ -218,6 +237,12 @@ final class EnvelopeWriter {
       out.setSize(envelopes.get(envelope, NEXT_BYTE));
       out.putField(plaintext, holes.start(hole), holes.length(hole));
       envelopes.set(envelope, NEXT_BYTE, out.size());
+    }
+    for (int nth = 0; nth < moves.size(); nth++) {
+      Move move = moves.get(nth);
+      out.setSize(envelopes.get(move.envelope(), NEXT_BYTE));
+      out.put(move.bytes());
+      envelopes.set(move.envelope(), NEXT_BYTE, out.size());
     }
   }
 }

@@ -7,6 +7,9 @@ import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.schema.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -23,6 +26,8 @@ final class EventRewriter {
   private static final int FILL_LENGTH = 1;
   private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
 
+  private record Move(int start, int rank) {}
+
   /** Where replacements lie. {@link #begin} empties it. */
   final Bytes fills = new Bytes();
 
@@ -33,6 +38,12 @@ final class EventRewriter {
 
   // At each level, how much the holes since the last length have grown. Between calls it is zero.
   private final int[] growth = new int[PersonalSpans.MOST_LEVELS + 1];
+
+  /** By edit, the holes that are not listed where they lie. */
+  private final Map<Integer, Move> moves = new HashMap<>();
+
+  /** If there are any, the edits in the order of the record. */
+  private int[] order = {};
 
   private final PersonalSpans holes;
   private EventBatch events = new EventBatch();
@@ -51,6 +62,9 @@ final class EventRewriter {
     this.headers = OwnHeaders.producerHeaders(events, event, form);
     this.firstHole = firstHole;
     edits.truncate(0);
+    if (!moves.isEmpty()) {
+      moves.clear();
+    }
     erased.clear();
     lost.clear();
     fills.clear();
@@ -100,6 +114,46 @@ final class EventRewriter {
   /** The length of what replaces the nth hole of the event, or a negative number if it is kept. */
   int fillLength(int nth) {
     return edits.get(nth, FILL_LENGTH);
+  }
+
+  /** Has a hole of no bytes filled elsewhere in its message. Call {@link #settleMoves} after. */
+  void move(int edit, int start, int rank) {
+    moves.put(edit, new Move(start, rank));
+  }
+
+  /** At one place come the holes of no bytes, innermost first, and then any that starts there. */
+  void settleMoves() {
+    if (moves.isEmpty()) {
+      return;
+    }
+    order = IntStream.range(0, edits.size()).toArray();
+    int afterKey = Math.max(endOfDocument(0, true), is(0, Kind.KEY) ? 1 : 0);
+    sort(0, afterKey);
+    sort(afterKey, endOfDocument(afterKey, false));
+  }
+
+  private void sort(int first, int end) {
+    int[] sorted =
+        IntStream.range(first, end)
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(this::startOf)
+                    .thenComparing(edit -> holes.length(firstHole + edit) > 0)
+                    .thenComparingInt(edit -> -holes.level(firstHole + edit))
+                    .thenComparingInt(edit -> moves.containsKey(edit) ? moves.get(edit).rank() : 0))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    System.arraycopy(sorted, 0, order, first, sorted.length);
+  }
+
+  /** The edit that is the nth in the record. */
+  int inOrder(int nth) {
+    return moves.isEmpty() ? nth : order[nth];
+  }
+
+  private int startOf(int edit) {
+    Move move = moves.isEmpty() ? null : moves.get(edit);
+    return move == null ? holes.start(firstHole + edit) : move.start();
   }
 
   /** Says that the hole just dealt with is an erased person's. */
@@ -224,9 +278,10 @@ final class EventRewriter {
     }
     out.putVarint(length);
     int copied = from;
-    for (int edit = first; edit < end; edit++) {
+    for (int nth = first; nth < end; nth++) {
+      int edit = inOrder(nth);
       if (edits.get(edit, FILL_LENGTH) != KEEP) {
-        int start = holes.start(firstHole + edit);
+        int start = startOf(edit);
         put(events.bytes(), copied, start - copied, out);
         put(fills.array(), edits.get(edit, FILL_START), edits.get(edit, FILL_LENGTH), out);
         copied = start + holes.length(firstHole + edit);

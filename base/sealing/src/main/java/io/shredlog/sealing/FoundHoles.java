@@ -9,7 +9,9 @@ import io.shredlog.sealing.policy.Rule;
 import io.shredlog.sealing.schema.BinaryTape;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +52,8 @@ final class FoundHoles {
   /** Whether a hole in Avro or Protobuf is a name, so that the holes may be out of order. */
   boolean hasBinaryName;
 
-  /** Whether a hole is in Protobuf whose fields did not come in the order of their numbers. */
-  boolean isReordered;
+  /** By the kind of its holes, each Protobuf document whose fields came out of numbered order. */
+  final Map<Kind, BinaryTape> reordered = new EnumMap<>(Kind.class);
 
   /** The size of the paths of the holes in Avro or Protobuf. */
   int pathBytes;
@@ -90,7 +92,9 @@ final class FoundHoles {
     innerHoles = 0;
     tooMany = false;
     hasBinaryName = false;
-    isReordered = false;
+    if (!reordered.isEmpty()) {
+      reordered.clear();
+    }
     pathBytes = 0;
     long earned = FREE_PATH_BYTES + (long) MOST_PATH_BYTES_A_BYTE * eventBytes;
     mostPathBytes = isMasked ? MOST_PATH_BYTES : Math.min(MOST_PATH_BYTES, earned);
@@ -199,13 +203,15 @@ final class FoundHoles {
       return false;
     }
     pathBytes += path;
-    isReordered |= tape.isReordered();
     int level = binary.enclose(tape, site, inKey);
     while (paths != null && paths.size() < holes.size()) {
       paths.add("");
     }
     holes.setNote(holes.size(), site.note());
     Kind kind = inKey ? Kind.KEY_BINARY : Kind.BINARY;
+    if (tape.isReordered()) {
+      reordered.put(kind, tape);
+    }
     holes.add(kind, start, length, level, ownerOf(site.isName(), rule, place, slots));
     note(site.isName(), rule, place);
     return true;

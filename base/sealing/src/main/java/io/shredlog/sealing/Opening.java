@@ -39,6 +39,8 @@ public final class Opening {
   /** Where the envelope's next plaintext lies in the editor's fills, or one of the three below. */
   private static final int NEXT_FILL = 3;
 
+  private static final int FILLS_END = 4;
+
   private static final int PATH_START = 0;
   private static final int PATH_END = 1;
 
@@ -49,7 +51,7 @@ public final class Opening {
   private static final byte[] NO_BLANK = {};
 
   private final IntRows starts = new IntRows(3);
-  private final IntRows envelopes = new IntRows(4);
+  private final IntRows envelopes = new IntRows(5);
   private final IntRows keyEntries = new IntRows(1);
   private final IntRows paths = new IntRows(2);
   private final Set<Map.Entry<Integer, ByteBuffer>> enclosedPaths = new HashSet<>();
@@ -307,6 +309,9 @@ public final class Opening {
       readHoles(event, first, count);
       decrypt(event, first, count, withhold);
       fillHoles();
+      if (isBinary(event)) {
+        moveHoles(event, first, count);
+      }
       if (editor.marksAny()) {
         notePaths();
       }
@@ -496,6 +501,7 @@ public final class Opening {
       if (cipher.decrypt(events.bytes(), start, length, fills.reserve(length), fills.size())) {
         envelopes.set(envelope, NEXT_FILL, fills.size());
         fills.setSize(fills.size() + length);
+        envelopes.set(envelope, FILLS_END, fills.size());
       } else if (keys.keysWereLost() && !allFirstKeys(envelope)) {
         envelopes.set(envelope, NEXT_FILL, LOST);
         lostEnvelopes++;
@@ -578,6 +584,30 @@ public final class Opening {
         }
       }
     }
+  }
+
+  /** What is left of an envelope's plaintext says where some of its holes really lie. */
+  private void moveHoles(int event, int first, int count) {
+    for (int envelope = first; envelope < first + count; envelope++) {
+      int next = envelopes.get(envelope, NEXT_FILL);
+      int end = envelopes.get(envelope, FILLS_END);
+      if (next >= 0 && next < end) {
+        cursor.reset(editor.fills.array(), next, end);
+        while (cursor.remaining() > 0) {
+          moveHole(event, cursor.varint(0, holes.size() - 1));
+        }
+      }
+    }
+    editor.settleMoves();
+  }
+
+  /** A key that the reader library was not given has no length. */
+  private void moveHole(int event, int hole) {
+    boolean inKey = holes.kind(hole).isInKey();
+    int length = inKey ? events.keyLength(event) : events.valueLength(event);
+    int place = cursor.varint(0, length < 0 ? Integer.MAX_VALUE : length);
+    int start = inKey ? events.keyStart(event) : events.valueStart(event);
+    editor.move(hole, start + place, cursor.varint(0, Integer.MAX_VALUE));
   }
 
   private static UnopenableException damaged(EventBatch events, int event) {

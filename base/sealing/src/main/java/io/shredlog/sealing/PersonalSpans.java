@@ -1,12 +1,8 @@
 package io.shredlog.sealing;
 
 import io.shredlog.sealing.json.Utf8Names;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The personal spans of some events, in the order of each event's body. A hole's span is its
@@ -95,10 +91,21 @@ final class PersonalSpans {
    *
    * @param message if it is a Protobuf field that leaves no bytes, its message on the tape; else -1
    * @param number that field's
+   * @param lastChoice the highest number in that field's oneof, or 0
    */
-  record Note(byte[] path, byte[] blank, int message, int number) {
+  record Note(
+      byte[] path,
+      byte[] blank,
+      int message,
+      int number,
+      int lastChoice,
+      FieldTurns.@Nullable Turn turn) {
     Note(byte[] path, byte[] blank) {
-      this(path, blank, -1, 0);
+      this(path, blank, -1, 0, 0, null);
+    }
+
+    Note in(FieldTurns.Turn due) {
+      return new Note(path, blank, message, number, lastChoice, due);
     }
   }
 
@@ -172,31 +179,9 @@ final class PersonalSpans {
     return notes[hole];
   }
 
-  /**
-   * Lists one owner's fields of each Protobuf message by number, whichever order they came in,
-   * since that order tells which were set. They are erased together, so it doesn't matter which has
-   * which path.
-   */
-  void sortPaths(int first) {
-    record Group(Kind kind, int message, int owner) {}
-    var groups = new HashMap<Group, List<Integer>>();
-    for (int hole = first; hole < size; hole++) {
-      if (isBinaryPart(hole) && note(hole).message() >= 0) {
-        groups
-            .computeIfAbsent(
-                new Group(kind(hole), note(hole).message(), owner(hole)), _ -> new ArrayList<>())
-            .add(hole);
-      }
-    }
-    for (List<Integer> group : groups.values()) {
-      Iterator<Note> sorted =
-          group.stream()
-              .map(this::note)
-              .sorted(Comparator.comparingInt(Note::number))
-              .toList()
-              .iterator();
-      group.forEach(hole -> setNote(hole, sorted.next()));
-    }
+  /** Where a hole is to be listed, if not where it lies. Known only in plaintext. */
+  FieldTurns.@Nullable Turn turn(int hole) {
+    return isBinaryPart(hole) ? note(hole).turn() : null;
   }
 
   /** Puts each key of a Protobuf map after its value, if that is where the record has it. */

@@ -57,6 +57,7 @@ public final class SealPlan {
   private final Set<SchemaId> unknownSchemas = new LinkedHashSet<>();
   private final Set<Walk.KeyGuess> keyGuesses = EnumSet.noneOf(Walk.KeyGuess.class);
   private final BitSet drifted = new BitSet();
+  private final BitSet reordered = new BitSet();
   private final BitSet holesDropped = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet underQuarantineKey = new BitSet();
@@ -173,6 +174,7 @@ public final class SealPlan {
     unknownSchemas.clear();
     binaryBytes = 0;
     drifted.clear();
+    reordered.clear();
     refused.clear();
     holesDropped.clear();
     underQuarantineKey.clear();
@@ -215,6 +217,9 @@ public final class SealPlan {
     found.attribute(events, event, form, holes);
     String type = found.type();
     types.add(type);
+    if (found.isReordered()) {
+      reordered.set(event);
+    }
     if (found.keyGuess() != null) {
       keyGuesses.add(found.keyGuess());
     }
@@ -533,19 +538,31 @@ public final class SealPlan {
     if (marksPart) {
       envelopes.putFirst(peopleIn(event) - 1);
     }
+    // An earlier release would open a hole where it is listed.
+    Relisting relisting =
+        reordered.get(event) && rules().release().covers(Release.V0_3)
+            ? new Relisting(holes)
+            : null;
     int keyShift = -events.keyStart(event);
     int shift = -events.valueStart(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
       boolean inKey = holes.kind(hole).isInKey();
       int blankLength = editor.fillLength(hole - editedFrom);
-      if (!anyErased || !isErased(event, hole)) {
-        envelopes.add(hole, holes.start(hole) + (inKey ? keyShift : shift), blankLength);
+      int place = holes.start(hole) + (inKey ? keyShift : shift);
+      boolean isStored = !anyErased || !isErased(event, hole);
+      if (relisting != null) {
+        relisting.add(hole, place, blankLength, isStored);
+      } else if (isStored) {
+        envelopes.add(hole, place, blankLength);
       }
       if (inKey) {
         keyShift += blankLength - holes.length(hole);
       } else {
         shift += blankLength - holes.length(hole);
       }
+    }
+    if (relisting != null) {
+      relisting.writeTo(envelopes);
     }
   }
 
@@ -625,7 +642,8 @@ public final class SealPlan {
 
   /**
    * Whether, over all its scans, a policy that {@linkplain Policy#guessesAtKeys guesses} took some
-   * binary record keys for framed ones and others not. The former then likely name the wrong people.
+   * binary record keys for framed ones and others not. The former then likely name the wrong
+   * people.
    */
   public boolean guessedKeysBothWays() {
     return keyGuesses.size() > 1;

@@ -193,7 +193,8 @@ final class Walk {
       return null;
     }
     key.locate(events, event);
-    Document decoded = key.encoding() != Payload.Encoding.PLAIN && readKey() ? key.document() : null;
+    Document decoded =
+        key.encoding() != Payload.Encoding.PLAIN && readKey() ? key.document() : null;
     if (policy.guessesAtKeys() && key.isPresent()) {
       keyGuess = guessAbout(decoded);
     }

@@ -147,7 +147,8 @@ public final class PolicyParser {
     }
     List<FieldPath> paths = ids.stream().map(PolicyParser::path).toList();
     var role =
-        new PersonRule(kind == null ? "" : kind.text() + ":", paths, as(person, fields.get("as"), paths));
+        new PersonRule(
+            kind == null ? "" : kind.text() + ":", paths, as(person, fields.get("as"), paths));
     for (int rank = 0; rank < ids.size(); rank++) {
       FieldPath id = role.ids().get(rank);
       if (id.area() == Area.VALUE || id.deep() || (id.area() == Area.HEADER && id.hasWildcard())) {
@@ -172,7 +173,8 @@ public final class PolicyParser {
 
   private PersonRule.@Nullable Binary as(Yaml person, @Nullable Yaml setting, List<FieldPath> ids) {
     boolean mayDecodeKey =
-        typeLines.containsKey(FieldPath.SCHEMA) && ids.stream().anyMatch(id -> id.area() == Area.KEY);
+        typeLines.containsKey(FieldPath.SCHEMA)
+            && ids.stream().anyMatch(id -> id.area() == Area.KEY);
     if (setting == null) {
       if (mayDecodeKey) {
         keysUnsaid.add(person.line());

@@ -165,6 +165,11 @@ public final class BinaryTape implements Tape {
     return field(value).site == Site.RECORD ? field(value).number : 0;
   }
 
+  /** The highest number in a Protobuf field's oneof, or 0. */
+  public int lastChoice(int value) {
+    return field(value).lastChoice;
+  }
+
   /** Gives the key of the map's value that is added next. */
   void nameNext(int start, int content, int end) {
     int row = nextRow();
