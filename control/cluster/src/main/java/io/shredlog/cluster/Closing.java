@@ -1,8 +1,8 @@
 package io.shredlog.cluster;
 
 /**
- * Marks a stream that takes no appends, while the last of it is searched for held people's events
- * before its deletion. The deletion commits only if its own mark still stands, so anyone may lift
+ * Marks a stream that takes no appends before its deletion, while its last offsets are read and
+ * the last of it is searched for held people's events. The deletion commits only if its own mark still stands, so anyone may lift
  * one.
  *
  * @param token drawn for one deletion

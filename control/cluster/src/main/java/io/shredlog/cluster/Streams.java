@@ -86,6 +86,15 @@ public interface Streams {
   /** Sets the guard. A node does so before it serves anyone. */
   void guardDeletion(DeletionGuard guard);
 
+  /** Finds an offset that no partition of a stream has passed, once it takes no appends. */
+  @FunctionalInterface
+  interface FinalOffset {
+    CompletableFuture<Long> of(StreamInfo stream);
+  }
+
+  /** Sets how a deletion finds its {@link UsedOffsets}. A node does so before it serves anyone. */
+  void findFinalOffsetsBy(FinalOffset finder);
+
   /**
    * Refuses while a migration or an import is comparing the stream's partitions with another copy.
    *

@@ -55,6 +55,8 @@ public final class LogService implements Partitions {
     var service = new LogService(node, keys, segmentBytes, producers);
     new HoldSearch(node, service, service.replicas.holds).serve();
     StartOffsets.serve(node, service);
+    FinalOffsets.serve(node, service);
+    node.streams().findFinalOffsetsBy(stream -> FinalOffsets.of(node, stream));
     var deletionCheck = new DeletionCheck(node, service.replicas.holds);
     node.streams().guardDeletion(deletionCheck);
     new EventDeletion(node, service, deletionCheck).serve();

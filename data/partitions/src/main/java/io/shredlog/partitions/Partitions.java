@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
@@ -59,6 +60,13 @@ public interface Partitions {
 
   /** The same, by the partition's group. */
   Optional<Partition> find(GroupId group);
+
+  /** The same, or a refusal unless this node leads it under a lease. */
+  default Partition requireLed(GroupId group) {
+    return find(group)
+        .filter(found -> found.replica().hasLeaderLease())
+        .orElseThrow(() -> Refusal.notLeader(null));
+  }
 
   /** Every replica on this node. */
   List<Partition> hosted();

@@ -25,11 +25,7 @@ public final class StartOffsets {
             ASK,
             (_, group) ->
                 CompletableFuture.completedFuture(
-                    partitions
-                        .find(group)
-                        .filter(found -> found.replica().hasLeaderLease())
-                        .orElseThrow(() -> Refusal.notLeader(null))
-                        .state()
+partitions.requireLed(group)                        .state()
                         .startOffset()));
   }
 

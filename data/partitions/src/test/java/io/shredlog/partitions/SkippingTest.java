@@ -88,21 +88,56 @@ class SkippingTest {
     assertThat(log.fetch("reader", 10).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 
-  @Test
-  @KnownBug("kafka-3")
-  void aConsumerOfAnEarlierStreamOfTheNameSkipsNothingThoughTheNewOneHasPassedItsOffset() {
-    var log = LogWorld.plaintext(4);
-    log.append("old");
-    assertThat(log.values("reader")).containsExactly("old");
+  private static void makeAgain(LogWorld log) {
     Streams streams = log.cluster.context(1).streams();
     log.world.await(streams.delete("orders"));
     log.world.await(
         streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
     log.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private static List<String> valuesFrom(LogWorld log, long offset) {
+    return log.read("reader", offset).stream().map(event -> event.valueText()).toList();
+  }
+
+  @Test
+  void aConsumerOfAnEarlierStreamOfTheNameSkipsNothingThoughTheNewOneHasMoreEvents() {
+    var log = LogWorld.plaintext(4);
+    log.append("old", "older");
+    makeAgain(log);
+    log.append("first", "second", "third");
+
+    for (long offset = 0; offset <= 2; offset++) {
+      assertThat(valuesFrom(log, offset)).containsExactly("first", "second", "third");
+    }
+    assertThat(log.replica(log.leader()).state().startOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void aLifeWithNoEventsBetweenTwoOthersForgetsNoOffsets() {
+    var log = LogWorld.plaintext(5);
+    log.append("old");
+    makeAgain(log);
+    makeAgain(log);
     log.append("first", "second");
 
-    assertThat(LogWorld.events(log.fetch("reader", 1)))
-        .map(event -> event.valueText())
-        .isNotEqualTo(List.of("second"));
+    assertThat(valuesFrom(log, 1)).containsExactly("first", "second");
+  }
+
+  @Test
+  void aStreamThatWasMadeAgainStillTellsDeletedEventsFromNoneAfterAPowerCut() {
+    var log = LogWorld.plaintext(6);
+    log.append("old", "older");
+    makeAgain(log);
+    log.append("first", "second");
+    log.world.runFor(Duration.ofSeconds(1));
+    LogWorld.NODES.forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).cutPower());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(valuesFrom(log, 0)).containsExactly("first", "second");
+    log.world.await(log.replica(log.leader()).commands().dropBefore(3));
+    assertThat(log.fetch("reader", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 }

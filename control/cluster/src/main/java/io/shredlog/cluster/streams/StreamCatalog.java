@@ -44,7 +44,7 @@ public final class StreamCatalog implements Streams {
   private final Leaders leaders;
   private final HealthReporter health;
   private volatile DeletionGuard deletionGuard = (_, _) -> CompletableFuture.completedFuture(false);
-
+  private volatile FinalOffset finalOffset = _ -> CompletableFuture.completedFuture(0L);
   private volatile RestoreGuard restoreGuard = RestoreGuard.NONE;
   private volatile BiPredicate<Rows, String> mirrors = (_, _) -> false;
 
@@ -276,6 +276,11 @@ public final class StreamCatalog implements Streams {
   }
 
   @Override
+  public void findFinalOffsetsBy(FinalOffset finder) {
+    finalOffset = finder;
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name, boolean overrideHolds) {
     return metadata
         .latest()
@@ -284,7 +289,7 @@ public final class StreamCatalog implements Streams {
               StreamInfo.requireUsers(name);
               restoreGuard.requireChangeable(image);
               StreamInfo stream = StreamInfo.require(image, name);
-              return new StreamDeletion(env, metadata, stream, HoldStamp.of(image))
+              return new StreamDeletion(env, metadata, stream, HoldStamp.of(image), finalOffset)
                   .run(deletionGuard, overrideHolds);
             })
         .thenCompose(_ -> metadata.awaitEnforced());

@@ -1,5 +1,9 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Streams.FinalOffset;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -25,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * Deletes one stream, by the id first seen: a second run must neither fail nor take a new stream of
  * the same name.
  *
- * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold.
+ * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, and
+ * the stream has given out no offset past those that are recorded as used.
  */
-record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp) {
+record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(20);
 
   /** Has the controller lift the marks that a node left when it stopped. */
@@ -56,9 +61,9 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
         .check(stream, overrideHolds)
         .thenCompose(
             searched ->
-                searched
+                searched || recordsOffsets()
                     ? closeAndDelete(guard, overrideHolds)
-                    : metadata.update(tx -> delete(tx, null)));
+                    : metadata.update(tx -> delete(tx, null, 0)));
   }
 
   private CompletableFuture<Void> closeAndDelete(DeletionGuard guard, boolean overrideHolds) {
@@ -67,7 +72,9 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
         .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
         .thenCompose(_ -> metadata.awaitEnforced())
         .thenCompose(_ -> guard.check(stream, overrideHolds))
-        .thenCompose(_ -> metadata.update(tx -> delete(tx, closing)))
+        .thenCompose(
+            _ -> recordsOffsets() ? finalOffset.of(stream) : CompletableFuture.completedFuture(0L))
+        .thenCompose(end -> metadata.update(tx -> delete(tx, closing, end)))
         .exceptionallyCompose(
             error ->
                 metadata
@@ -76,14 +83,19 @@ record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp s
                     .thenCompose(CompletableFuture::failedFuture));
   }
 
-  private void delete(Transaction tx, @Nullable Closing closing) {
+  private boolean recordsOffsets() {
+    return Releases.allows(metadata.image(), Release.V0_3);
+  }
+
+  private void delete(Transaction tx, @Nullable Closing closing, long end) {
     StreamInfo now = tx.get(StreamInfo.TABLE, stream.name());
     if (now != null && now.id().equals(stream.id())) {
       stamp.requireCurrent(tx);
       if (closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions())) {
-        throw Refusal.unavailable("The stream has changed since it was searched. Try again.");
+        throw Refusal.unavailable("The stream changed while it was being deleted. Try again.");
       }
       remove(tx, now);
+      UsedOffsets.add(tx, now.name(), end);
     }
     if (closing != null) {
       closing.lift(tx);

@@ -65,14 +65,7 @@ public final class EventDeletion {
             (_, group) -> CompletableFuture.completedFuture(led(group).state().endOffset()));
     node.env()
         .rpc()
-        .serve(DROP, (_, stretch) -> led(stretch.group()).commands().dropBefore(stretch.before()));
-  }
-
-  private Partition led(GroupId group) {
-    return partitions
-        .find(group)
-        .filter(found -> found.replica().hasLeaderLease())
-        .orElseThrow(() -> Refusal.notLeader(null));
+        .serve(DROP, (_, stretch) -> partitions.requireLed(stretch.group()).commands().dropBefore(stretch.before()));
   }
 
   private CompletableFuture<Trimmed> trim(Rows rows, Trim asked) {

@@ -75,16 +75,9 @@ public final class HoldSearch {
         .serve(
             SEARCH,
             (_, stretch) ->
-                settle(led(stretch.group()))
+                settle(partitions.requireLed(stretch.group()))
                     .thenCompose(_ -> holds.latest())
                     .thenCompose(held -> answer(stretch, held)));
-  }
-
-  private Partition led(GroupId group) {
-    return partitions
-        .find(group)
-        .filter(found -> found.replica().hasLeaderLease())
-        .orElseThrow(() -> Refusal.notLeader(null));
   }
 
   /** After this, a stream that is {@link Closing} has all the events that it will have. */
@@ -93,7 +86,7 @@ public final class HoldSearch {
   }
 
   private synchronized CompletableFuture<Found> answer(Stretch stretch, LegalHolds.Held held) {
-    Partition partition = led(stretch.group());
+    Partition partition = partitions.requireLed(stretch.group());
     searches.keySet().removeIf(other -> partitions.find(other).isEmpty());
     var question =
         new Question(

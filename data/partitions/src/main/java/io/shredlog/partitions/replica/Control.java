@@ -168,6 +168,14 @@ sealed interface Control {
     }
   }
 
+  /** Says that the offsets below one were an earlier stream's, and never had an event here. */
+  record Begin(long offset) implements Control {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+
   /** Forgets the idempotent producers whose last batch began below an offset. */
   record Forget(long offset) implements Control {
     @Override

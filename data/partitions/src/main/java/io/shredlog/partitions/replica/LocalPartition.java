@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
@@ -152,12 +153,13 @@ public final class LocalPartition implements Partition {
     return leader != null && leader.isPastEnd(offset, this::awaitsLoad);
   }
 
-  /** The log's start, if no event of these types was deleted from an offset on; or that offset. */
+  /** Where to read from an offset: further on, if no event of these types was deleted between. */
   public long skipDeleted(long offset, List<String> types) {
     long start = state().startOffset();
-    return offset < start && !types.isEmpty() && machine.absent().covers(types, offset, start)
+    long from = offset < 0 ? offset : Math.max(offset, machine.firstOffset());
+    return from < start && !types.isEmpty() && machine.absent().covers(types, from, start)
         ? start
-        : offset;
+        : from;
   }
 
   private boolean awaitsLoad() {
@@ -455,7 +457,8 @@ public final class LocalPartition implements Partition {
               host.layout.space(),
               host.producerRoom,
               host::count,
-              end -> LostOffsets.skipsFrom(host.node.metadata().image(), streamId, end));
+              end -> LostOffsets.skipsFrom(host.node.metadata().image(), streamId, end),
+              () -> UsedOffsets.of(host.node.metadata().image(), id.stream()));
       trimmer =
           new Trimmer(
               host.node,

@@ -41,7 +41,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       boolean forgotProducers,
       @Nullable List<Control.Assign> assignments,
       Producers.@Nullable Tenure tenure,
-      Control.@Nullable Absent absent) {}
+      Control.@Nullable Absent absent,
+      @Nullable Long firstOffset) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
@@ -49,6 +50,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   private final Owner owner;
   private volatile Applied applied;
   private volatile Control.Absent absent = Control.Absent.NOTHING_KNOWN;
+  private volatile long firstOffset;
   private volatile Assignments assignments = new Assignments(List.of());
   private final AtomicLong assignmentChanges = new AtomicLong();
   private final Producers producers;
@@ -79,6 +81,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     return absent;
   }
 
+  /** No event ever had a lower offset. Any thread may ask. */
+  long firstOffset() {
+    return firstOffset;
+  }
+
   Producers producers() {
     return producers;
   }
@@ -106,6 +113,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       assignmentChanges.incrementAndGet();
     } else if (control instanceof Control.Absent found) {
       absent = found;
+    } else if (control instanceof Control.Begin begin) {
+      firstOffset = begin.offset();
     } else if (control instanceof Control.Forget forget) {
       producers.forgetIdleSince(forget.offset());
     }
@@ -127,7 +136,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             producers.mayHaveForgotten(),
             assignments.all(),
             producers.tenure(),
-            absent);
+            absent,
+            firstOffset == 0 ? null : firstOffset);
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -139,6 +149,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       assignmentChanges.incrementAndGet();
       absent = Objects.requireNonNullElse(saved.absent(), Control.Absent.NOTHING_KNOWN);
+      firstOffset = Objects.requireNonNullElse(saved.firstOffset(), 0L);
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import java.util.function.LongSupplier;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
@@ -57,6 +58,7 @@ final class Sequencer {
   private final OffsetAge leastIdle = new OffsetAge();
   private final OffsetAge usualIdle = new OffsetAge();
   private final LongUnaryOperator firstSkipsFrom;
+  private final LongSupplier usedByName;
 
   /** The windows of producers that have uncommitted batches. */
   private final Map<Long, ProducerWindow> uncommitted = new HashMap<>();
@@ -73,7 +75,9 @@ final class Sequencer {
       DiskSpace space,
       ProducerBudget room,
       IntSupplier replicasHere,
-      LongUnaryOperator firstSkipsFrom) {
+      LongUnaryOperator firstSkipsFrom,
+      LongSupplier usedByName) {
+    this.usedByName = usedByName;
     this.room = room;
     this.replicasHere = replicasHere;
     this.firstSkipsFrom = firstSkipsFrom;
@@ -238,6 +242,9 @@ final class Sequencer {
   }
 
   private CompletableFuture<Result> write(EventsEntry entry, @Nullable ProducerWindow before) {
+    if (draft.endOffset() == 0) {
+      beginAt(usedByName.getAsLong());
+    }
     // A consumer that had read further in the lost log would skip events at the offsets that it
     // passed. The gap waits for an event to follow it, as some clients never get past one that
     // doesn't.
@@ -266,6 +273,15 @@ final class Sequencer {
               uncommitted.remove(producerId, window);
               return written(baseOffset, state);
             });
+  }
+
+  /** Passes over the offsets at which consumers of a deleted stream may still stand. */
+  private void beginAt(long offset) {
+    if (offset > 0) {
+      propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
+      propose(new Control.Begin(offset));
+      propose(new Control.Trim(offset, 1, true));
+    }
   }
 
   private static Result written(long baseOffset, PartitionState state) {

@@ -1,0 +1,41 @@
+package io.shredlog.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The offsets that deleted streams of one name have used. A fetch names only a topic and an offset,
+ * so a new stream of that name goes on past them, and a consumer that still stands at one misses
+ * nothing.
+ *
+ * @param end no partition of those streams got further
+ * @param order higher for a later deletion
+ */
+public record UsedOffsets(String name, long end, long order) {
+  /** Only so many names are remembered, those that were deleted last. */
+  public static final int MOST_NAMES = 1_000;
+
+  private static final Table<UsedOffsets> TABLE = new Table<>("used-offsets", UsedOffsets.class);
+
+  /** Where a new stream of that name puts each partition's first event. */
+  public static long of(Rows rows, String name) {
+    UsedOffsets used = rows.get(TABLE, name);
+    return used == null ? 0 : used.end;
+  }
+
+  /** Records how far a stream had got, in the transaction that deletes it. */
+  public static void add(Transaction tx, String name, long end) {
+    long furthest = Math.max(end, of(tx, name));
+    if (furthest == 0) {
+      return;
+    }
+    List<UsedOffsets> others =
+        tx.all(TABLE).stream()
+            .filter(used -> !used.name.equals(name))
+            .sorted(Comparator.comparingLong(UsedOffsets::order).reversed())
+            .toList();
+    others.stream().skip(MOST_NAMES - 1).forEach(used -> tx.delete(TABLE, used.name));
+    long order = others.isEmpty() ? 0 : others.getFirst().order + 1;
+    tx.put(TABLE, name, new UsedOffsets(name, furthest, order));
+  }
+}

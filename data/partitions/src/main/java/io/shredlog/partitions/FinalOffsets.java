@@ -1,0 +1,50 @@
+package io.shredlog.partitions;
+
+import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
+import io.shredlog.env.Refusal;
+import io.shredlog.raft.GroupId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells any node how far the offsets of a stream that is {@link Closing} have gone. */
+final class FinalOffsets {
+  private static final Method<GroupId, Long> ASK =
+      Method.of("log.final-offset", Method.Lane.CONTROL, GroupId.class, Long.class);
+  private static final Duration PER_TRY = Duration.ofSeconds(2);
+  private static final Duration LIMIT = Duration.ofSeconds(5);
+  private static final long UNKNOWN = -1;
+
+  private FinalOffsets() {}
+
+  static void serve(NodeContext node, Partitions partitions) {
+    node.env()
+        .rpc()
+        .serve(
+            ASK,
+            (_, group) -> {
+              Partition led = partitions.requireLed(group);
+              return led.commands().settle().thenApply(_ -> led.state().endOffset());
+            });
+  }
+
+  /** It never fails, since a stream that has lost a partition must still be deleted. */
+  static CompletableFuture<Long> of(NodeContext node, StreamInfo stream) {
+    return Futures.all(stream.groups().stream().map(group -> ask(node, group)).toList())
+        .thenApply(FinalOffsets::bound);
+  }
+
+  private static CompletableFuture<Long> ask(NodeContext node, GroupId group) {
+    return node.leaders().call(group, ASK, group, PER_TRY, LIMIT).exceptionally(_ -> UNKNOWN);
+  }
+
+  private static long bound(List<Long> ends) {
+    long furthest = ends.stream().reduce(0L, Math::max);
+    return ends.contains(UNKNOWN) ? furthest + LostOffsets.SLACK * LostOffsets.SKIP : furthest;
+  }
+}
