@@ -1,9 +1,9 @@
 package io.shredlog.cluster;
 
 /**
- * Marks a stream that takes no appends before its deletion, while its last offsets are read and
- * the last of it is searched for held people's events. The deletion commits only if its own mark still stands, so anyone may lift
- * one.
+ * Marks a stream that takes no appends before its deletion, while its last offsets are read and the
+ * last of it is searched for held people's events. The deletion commits only if its own mark still
+ * stands, so anyone may lift one.
  *
  * @param token drawn for one deletion
  */

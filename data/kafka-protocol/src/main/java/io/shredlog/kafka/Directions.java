@@ -1,10 +1,17 @@
 package io.shredlog.kafka;
 
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Reply;
+import io.shredlog.raft.GroupId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
@@ -23,6 +30,31 @@ public final class Directions {
         .controlLoop()
         .within(CONTROLLER_WAIT, node.metadata().latest(), "")
         .handle((_, failure) -> failure == null);
+  }
+
+  /** Whether this node reaches neither the controller nor any leader that a client could want. */
+  static CompletableFuture<Boolean> isCutOff(NodeContext node) {
+    return reachesController(node)
+        .thenCompose(
+            near ->
+                near
+                    ? CompletableFuture.completedFuture(false)
+                    : node.leaders().locate(clientsGroups(node)).thenApply(Map::isEmpty));
+  }
+
+  private static List<GroupId> clientsGroups(NodeContext node) {
+    return Stream.concat(
+            groupShards(node).stream(),
+            node.metadata().image().all(StreamInfo.TABLE).stream()
+                .flatMap(stream -> stream.groups().stream()))
+        .toList();
+  }
+
+  /** The Raft groups whose leaders coordinate consumer groups. */
+  public static List<GroupId> groupShards(NodeContext node) {
+    return IntStream.range(0, node.settings().groupShards())
+        .mapToObj(GroupKind.GROUP_SHARD::group)
+        .toList();
   }
 
   /**

@@ -97,6 +97,7 @@ public final class KafkaService implements AutoCloseable {
               security,
               Limits.standard(),
               count -> filesAllow(node, partitions, count),
+              () -> Directions.isCutOff(node),
               forOneConnection));
     } catch (RuntimeException e) {
       imports.close();

@@ -6,7 +6,6 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
-import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;

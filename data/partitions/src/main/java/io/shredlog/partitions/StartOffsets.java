@@ -3,7 +3,6 @@ package io.shredlog.partitions;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Method;
-import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -25,8 +24,7 @@ public final class StartOffsets {
             ASK,
             (_, group) ->
                 CompletableFuture.completedFuture(
-partitions.requireLed(group)                        .state()
-                        .startOffset()));
+                    partitions.requireLed(group).state().startOffset()));
   }
 
   /** Asks its leader. Until every node has release 0.3.0, the answer is 0. */

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,9 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.UsedOffsets;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Streams.FinalOffset;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -11,14 +7,18 @@ import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
+import io.shredlog.cluster.Streams.FinalOffset;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +29,11 @@ import org.jspecify.annotations.Nullable;
  * Deletes one stream, by the id first seen: a second run must neither fail nor take a new stream of
  * the same name.
  *
- * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, and
- * the stream has given out no offset past those that are recorded as used.
+ * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, and the
+ * stream has given out no offset past those that are recorded as used.
  */
-record StreamDeletion(Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
+record StreamDeletion(
+    Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(20);
 
   /** Has the controller lift the marks that a node left when it stopped. */

@@ -5,6 +5,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.wire.Request;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,6 +44,22 @@ public record GroupGate(
     }
     return call.get()
         .handle((reply, error) -> error == null ? reply : refuse.apply(errorFor(error)));
+  }
+
+  /** Fails with an error that every client retries, unless each position can be vouched for. */
+  CompletableFuture<Void> awaitPositions(Request<?> request, String group, List<String> topics) {
+    return Futures.all(
+            topics.stream()
+                .distinct()
+                .filter(topic -> guard.maySee(request, topic))
+                .map(topic -> voucher.vouches(group, topic))
+                .toList())
+        .thenAccept(
+            vouched -> {
+              if (vouched.contains(false)) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+            });
   }
 
   /**

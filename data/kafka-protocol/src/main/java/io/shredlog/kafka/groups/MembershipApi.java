@@ -12,16 +12,20 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.raft.GroupId;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
@@ -33,7 +37,12 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
-/** Finding, joining and leaving a consumer group, by the classic protocol and by KIP-848. */
+/**
+ * Finding, joining and leaving a consumer group, by the classic protocol and by KIP-848.
+ *
+ * <p>A member whose positions are in doubt waits to join. Clients retry that for ever, whereas
+ * Connect gives up on a partition that it has been given and has no position for.
+ */
 public final class MembershipApi {
   private final NodeContext node;
   private final GroupGate gate;
@@ -115,9 +124,23 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            kafka
-                .joinGroup(request, data, NO_CACHING)
+            gate.awaitPositions(request, data.groupId(), topicsOf(data))
+                .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
+  }
+
+  /** What a joining consumer subscribes to. Its subscription need not be one that we can read. */
+  private static List<String> topicsOf(JoinGroupRequestData join) {
+    if (!join.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE) || join.protocols().isEmpty()) {
+      return List.of();
+    }
+    try {
+      var subscription = ByteBuffer.wrap(join.protocols().iterator().next().metadata());
+      ConsumerProtocol.deserializeVersion(subscription);
+      return ConsumerProtocol.deserializeSubscription(subscription, (short) 0).topics();
+    } catch (SchemaException _) {
+      return List.of();
+    }
   }
 
   private CompletableFuture<ApiMessage> sync(Request<SyncGroupRequest> request) {
@@ -164,8 +187,11 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            kafka
-                .consumerGroupHeartbeat(request, data)
+            gate.awaitPositions(
+                    request,
+                    data.groupId(),
+                    topics == null || data.memberEpoch() != 0 ? List.of() : topics)
+                .thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data))
                 .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
                 .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));
   }

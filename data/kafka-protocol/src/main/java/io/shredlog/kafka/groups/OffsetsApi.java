@@ -296,25 +296,13 @@ public final class OffsetsApi {
         found.topics().stream().filter(topic -> !topic.partitions().isEmpty()).toList());
   }
 
-  /**
-   * Fails with an error that every client retries, unless each position asked for can be vouched
-   * for. Only tools that list a group's positions ask for all, and they are shown what there is.
-   */
+  /** Only tools that list a group's positions ask for all, and they are shown what there is. */
   private CompletableFuture<?> awaitPositions(Request<?> request, OffsetFetchRequestGroup group) {
     if (group.topics() == null) {
       return gate.voucher().refreshAll();
     }
-    return Futures.all(
-            group.topics().stream()
-                .filter(topic -> guard.maySee(request, topic.name()))
-                .map(topic -> gate.voucher().vouches(group.groupId(), topic.name()))
-                .toList())
-        .thenAccept(
-            vouched -> {
-              if (vouched.contains(false)) {
-                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
-              }
-            });
+    return gate.awaitPositions(
+        request, group.groupId(), group.topics().stream().map(topic -> topic.name()).toList());
   }
 
   private OffsetFetchResponseGroup forClient(

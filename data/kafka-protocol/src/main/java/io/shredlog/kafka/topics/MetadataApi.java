@@ -1,6 +1,5 @@
 package io.shredlog.kafka.topics;
 
-import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -108,12 +106,8 @@ public final class MetadataApi {
               if (silent.isEmpty()) {
                 return CompletableFuture.completedFuture(silent);
               }
-              List<GroupId> shards =
-                  IntStream.range(0, node.settings().groupShards())
-                      .mapToObj(GroupKind.GROUP_SHARD::group)
-                      .toList();
               return node.leaders()
-                  .locate(shards)
+                  .locate(Directions.groupShards(node))
                   .thenApply(
                       coordinators -> {
                         Set<NodeId> dead = new HashSet<>(silent);

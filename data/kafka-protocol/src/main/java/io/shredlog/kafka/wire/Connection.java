@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -300,6 +301,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       case Reply.Silence _ -> {}
       case Reply.HangUp _ -> close();
+      case Reply.Reset _ -> {
+        // Closing from below TLS leaves out its farewell, which would read as an orderly end.
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        channel.pipeline().firstContext().close();
+        close();
+      }
     }
     end(turn);
     return true;

@@ -15,6 +15,7 @@ import io.shredlog.envos.IntakeLoop;
 import io.shredlog.envos.Urgency;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ public final class KafkaServer implements AutoCloseable {
   private final @Nullable Security security;
   private final Limits limits;
   private final IntPredicate filesAllow;
+  private final Supplier<CompletableFuture<Boolean>> cutOff;
   private final ListenerResources resources;
   private final AtomicInteger connections = new AtomicInteger();
   private final EventLoopGroup threads;
@@ -48,6 +50,7 @@ public final class KafkaServer implements AutoCloseable {
    * Returns once listening. Without security, only a loopback address is accepted.
    *
    * @param filesAllow whether the process has the files to spare for so many connections
+   * @param cutOff whether this node can direct a client nowhere
    * @param apis asked for each new connection
    */
   public KafkaServer(
@@ -55,6 +58,7 @@ public final class KafkaServer implements AutoCloseable {
       @Nullable Security security,
       Limits limits,
       IntPredicate filesAllow,
+      Supplier<CompletableFuture<Boolean>> cutOff,
       Function<ReplyMemory, List<Api<?>>> apis) {
     if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw Refusal.invalid(
@@ -64,6 +68,7 @@ public final class KafkaServer implements AutoCloseable {
     this.security = security;
     this.limits = limits;
     this.filesAllow = filesAllow;
+    this.cutOff = cutOff;
     this.resources = new ListenerResources(limits);
     int cores = Runtime.getRuntime().availableProcessors();
     this.threads = Urgency.ORDINARY.socketThreads("kafka", Math.clamp(cores / 2, 1, 8));
@@ -115,7 +120,8 @@ public final class KafkaServer implements AutoCloseable {
         new RequestDispatcher(
             apis.apply(resources.replies()),
             channel.remoteAddress().getAddress(),
-            security == null ? null : security.passwords());
+            security == null ? null : security.passwords(),
+            cutOff);
     channel.pipeline().addLast(new Connection(channel, conversation, resources, producerThreads));
   }
 

@@ -30,4 +30,7 @@ public sealed interface Reply {
 
   /** Closes the connection, which is the only way to tell {@code acks=0} of a failure. */
   record HangUp() implements Reply {}
+
+  /** Breaks the connection, so that the client sees a failure to connect. */
+  record Reset() implements Reply {}
 }

@@ -32,16 +32,26 @@ final class RequestDispatcher {
   record Call(RequestHeader header, Supplier<CompletableFuture<Reply>> start) {}
 
   private static final short API_VERSIONS_MAX = 3;
+
+  /** What kafkajs opens with, and no library that names itself or guesses a release by probing. */
+  private static final short API_VERSIONS_OF_KAFKAJS = 2;
+
   private static final short HANDSHAKE_MAX = 1;
   private static final short AUTHENTICATE_MAX = 2;
 
   private final Map<ApiKeys, Api<?>> apis = new EnumMap<>(ApiKeys.class);
   private final InetAddress address;
+  private final Supplier<CompletableFuture<Boolean>> cutOff;
   private final @Nullable ScramLogin login;
   private @Nullable String clientId;
   private String library = "";
 
-  RequestDispatcher(List<Api<?>> served, InetAddress address, @Nullable Passwords passwords) {
+  RequestDispatcher(
+      List<Api<?>> served,
+      InetAddress address,
+      @Nullable Passwords passwords,
+      Supplier<CompletableFuture<Boolean>> cutOff) {
+    this.cutOff = cutOff;
     served.forEach(api -> apis.put(api.key(), api));
     this.address = address;
     this.login = passwords == null ? null : new ScramLogin(passwords);
@@ -135,7 +145,12 @@ final class RequestDispatcher {
     for (Api<?> api : apis.values()) {
       response.apiKeys().add(range(api.key(), api.minVersion(), api.maxVersion()));
     }
-    return new Call(header, reply);
+    // kafkajs goes on to its next address only if this first exchange breaks.
+    return header.apiVersion() == API_VERSIONS_OF_KAFKAJS
+        ? new Call(
+            header,
+            () -> cutOff.get().thenApply(lost -> lost ? new Reply.Reset() : Reply.of(response)))
+        : new Call(header, reply);
   }
 
   private static ApiVersion range(ApiKeys key, int min, int max) {

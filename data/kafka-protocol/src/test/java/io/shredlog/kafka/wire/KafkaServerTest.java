@@ -294,7 +294,14 @@ class KafkaServerTest {
     var beyond = InetSocketAddress.createUnresolved("node.invalid", 0);
 
     assertThatThrownBy(
-            () -> new KafkaServer(beyond, null, Limits.standard(), _ -> true, _ -> List.of()))
+            () ->
+                new KafkaServer(
+                    beyond,
+                    null,
+                    Limits.standard(),
+                    _ -> true,
+                    KafkaServerTest::neverCutOff,
+                    _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("only with TLS");
   }
@@ -306,7 +313,12 @@ class KafkaServerTest {
     assertThatThrownBy(
             () ->
                 new KafkaServer(
-                    server.address(), null, Limits.standard(), _ -> true, _ -> List.of()))
+                    server.address(),
+                    null,
+                    Limits.standard(),
+                    _ -> true,
+                    KafkaServerTest::neverCutOff,
+                    _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(":" + server.address().getPort());
   }
@@ -316,7 +328,14 @@ class KafkaServerTest {
         List.of(
             new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, _ -> begin()),
             new Api<>(ApiKeys.FETCH, 4, 12, FetchRequest.class, _ -> begin()));
-    server = new KafkaServer(ANY_PORT, null, limits, count -> count <= spareFiles, _ -> apis);
+    server =
+        new KafkaServer(
+            ANY_PORT,
+            null,
+            limits,
+            count -> count <= spareFiles,
+            KafkaServerTest::neverCutOff,
+            _ -> apis);
     open.add(server);
     return connect();
   }
@@ -372,5 +391,9 @@ class KafkaServerTest {
         new FetchResponseData.PartitionData().setRecords(new Batches(List.of(half, half)));
     var topic = new FetchResponseData.FetchableTopicResponse().setPartitions(List.of(partition));
     return new FetchResponseData().setResponses(List.of(topic));
+  }
+
+  private static CompletableFuture<Boolean> neverCutOff() {
+    return CompletableFuture.completedFuture(false);
   }
 }

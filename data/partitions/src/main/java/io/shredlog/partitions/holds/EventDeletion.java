@@ -10,7 +10,6 @@ import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
-import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
 import io.shredlog.raft.GroupId;
@@ -62,10 +61,15 @@ public final class EventDeletion {
         .rpc()
         .serve(
             FIND_END,
-            (_, group) -> CompletableFuture.completedFuture(led(group).state().endOffset()));
+            (_, group) ->
+                CompletableFuture.completedFuture(
+                    partitions.requireLed(group).state().endOffset()));
     node.env()
         .rpc()
-        .serve(DROP, (_, stretch) -> partitions.requireLed(stretch.group()).commands().dropBefore(stretch.before()));
+        .serve(
+            DROP,
+            (_, stretch) ->
+                partitions.requireLed(stretch.group()).commands().dropBefore(stretch.before()));
   }
 
   private CompletableFuture<Trimmed> trim(Rows rows, Trim asked) {

@@ -4,7 +4,6 @@ import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
-import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.LegalHolds;

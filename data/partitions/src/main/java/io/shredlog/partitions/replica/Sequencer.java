@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import java.util.function.LongSupplier;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

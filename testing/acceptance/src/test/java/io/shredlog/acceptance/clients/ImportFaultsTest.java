@@ -163,6 +163,7 @@ class ImportFaultsTest extends Importing {
         consumer.subscribe(List.of("cut-off"));
         assertThat(consumer.poll(Duration.ofSeconds(20))).isEmpty();
         assertThat(awaitAlarm("cut-off", "group-waiting")).contains("accept-positions");
+        assertThat(consumer.assignment()).as("Connect would time out on a partition").isEmpty();
       } finally {
         kafka.start();
       }

@@ -1,6 +1,7 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import java.io.IOException;
@@ -219,6 +220,13 @@ class ListenerEdgesTest extends SharedCluster {
       }
       try (var unnamed = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "kafkajs")) {
         assertThat(unnamed.call(requests.sample(ApiKeys.FIND_COORDINATOR, 2), 2)).isPresent();
+        assertThatThrownBy(
+                () -> {
+                  unnamed.send(unnamed.encode(new ApiVersionsRequestData(), 2));
+                  unnamed.receive(new ApiVersionsRequestData(), 2);
+                })
+            .as("what sends kafkajs to its next address")
+            .hasMessage("Connection reset");
       }
     } finally {
       others.forEach(Server::thaw);
