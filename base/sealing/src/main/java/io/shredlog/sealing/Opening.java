@@ -167,6 +167,13 @@ public final class Opening {
     return owners;
   }
 
+  /** Whether an event that has been opened has just one envelope, and that opened. */
+  boolean isOneOpenEnvelope(int event) {
+    int first = starts.get(event, FIRST_ENVELOPE);
+    return starts.get(event + 1, FIRST_ENVELOPE) == first + 1
+        && envelopes.get(first, NEXT_FILL) >= 0;
+  }
+
   /** Whether a collected event may have holes in Avro or Protobuf. */
   boolean isBinary(int event) {
     return starts.get(event, FORMAT) == EnvelopeWriter.BINARY_FORMAT;

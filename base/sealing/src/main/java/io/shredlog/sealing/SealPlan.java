@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.HashSet;
 import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
@@ -63,6 +64,7 @@ public final class SealPlan {
   private final BitSet underQuarantineKey = new BitSet();
   private final BitSet nameless = new BitSet();
   private final BitSet damaged = new BitSet();
+  private final BitSet lacksSchema = new BitSet();
 
   // In these, the last of the people is the quarantine key, and it alone has the values with no id.
   private final BitSet partlyQuarantined = new BitSet();
@@ -180,6 +182,7 @@ public final class SealPlan {
     underQuarantineKey.clear();
     nameless.clear();
     damaged.clear();
+    lacksSchema.clear();
     assigned.clear();
     partlyQuarantined.clear();
     aliases.clear();
@@ -323,6 +326,7 @@ public final class SealPlan {
       // Only now is it known to be needed, and worth fetching.
       rules().schemas().find(found.unknownSchema);
     }
+    lacksSchema.set(event, found.unknownSchema != null);
     nameless.set(event, named.size() == 0);
     damaged.set(event, reason.isDamage() || found.mayHideSomeone);
     if (kept && (partly || named.size() == 0 || found.mayHideSomeone)) {
@@ -647,6 +651,24 @@ public final class SealPlan {
    */
   public boolean guessedKeysBothWays() {
     return keyGuesses.size() > 1;
+  }
+
+  /**
+   * Those under whose keys an event that was opened and scanned here is stored, though it does not
+   * name them, if all of it is sealed as one. That is how an assigned event is stored.
+   *
+   * @param stored has collected and opened the same events
+   */
+  public List<KeyId> unnamedOwners(int event, Opening stored) {
+    if (!stored.isOneOpenEnvelope(event)
+        || Opening.isQuarantined(stored.events(), event)
+        || lacksAnOwner(event, stored)) {
+      return List.of();
+    }
+    var named = new HashSet<>(named(event));
+    List<KeyId> unnamed = stored.owners(event).stream().filter(id -> !named.contains(id)).toList();
+    // Without its schema an event names nobody.
+    return lacksSchema.get(event) ? List.of() : unnamed;
   }
 
   /** Whether the event has anything personal left in it that is not empty. */

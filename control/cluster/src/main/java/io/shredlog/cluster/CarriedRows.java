@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a feature keeps about a stream, as a backup carries it to a takeover. */
@@ -9,4 +10,13 @@ public interface CarriedRows {
 
   /** It is done before the stream takes appends, and may be repeated. */
   void restore(Transaction tx, byte[] saved);
+
+  /**
+   * As {@link #restore}, for a stream that may have been fed from a source when a release before
+   * 0.3.0 backed it up, and saved nothing of that.
+   *
+   * @param source the description of the source's copy
+   * @param startOffsets where each of the backup's partitions starts
+   */
+  void restoreUnsaved(Transaction tx, StreamInfo stream, String source, List<Long> startOffsets);
 }

@@ -55,6 +55,11 @@ public record PlaintextCopy(
     return prefixOf(streamId) + disk;
   }
 
+  /** The id of the topic that a stream was imported from. */
+  public static String idOfSource(String streamId) {
+    return "source-" + streamId.substring(0, 12);
+  }
+
   /** What the ids of a stream's copies on disks start with. */
   public static String prefixOf(String streamId) {
     return streamId.substring(0, 12) + "-";

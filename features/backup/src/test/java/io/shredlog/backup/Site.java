@@ -226,6 +226,12 @@ final class Site implements AdminCalls, JobHost {
     public void restore(Transaction tx, byte[] saved) {
       tx.put(TABLE, new String(saved, UTF_8), "stopped");
     }
+
+    @Override
+    public void restoreUnsaved(
+        Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
+      tx.put(TABLE, stream.name(), source + " from " + startOffsets);
+    }
   }
 
   List<Integer> logNodes() {

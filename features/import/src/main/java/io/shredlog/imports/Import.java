@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import org.apache.kafka.clients.admin.TopicDescription;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * promoted and its source is written off.
  *
  * @param streamId null until the stream has been made
+ * @param topicId empty if it was restored from a backup that lacked it, until it is resumed
  * @param startOffsets where each of the source's partitions began when the import did
  * @param stopped why copying has stopped
  * @param stoppedForGood whether an operator can't resume it
@@ -98,12 +101,18 @@ public record Import(
 
   /** The id of the source in the list of plaintext copies. */
   String copyId() {
-    return "source-" + String.valueOf(streamId).substring(0, 12);
+    return PlaintextCopy.idOfSource(String.valueOf(streamId));
   }
 
-  Import following(String id, Address address) {
+  /** Whether that may be the topic that the import began with. */
+  boolean isOf(TopicDescription topic) {
+    return topicId.isEmpty() || topic.topicId().toString().equals(topicId);
+  }
+
+  Import following(String id, Address address, String presentTopicId) {
+    String topic = topicId.isEmpty() ? presentTopicId : topicId;
     return new Import(
-        stream, id, claimedAtMillis, address, topicId, startOffsets, null, false, null, groups);
+        stream, id, claimedAtMillis, address, topic, startOffsets, null, false, null, groups);
   }
 
   Import stoppedBy(ImportStopped cause) {

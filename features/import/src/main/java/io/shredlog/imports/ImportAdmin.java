@@ -91,8 +91,10 @@ final class ImportAdmin {
             "Stream '%s' began as a copy of another topic, or this one has changed. Import it into a new stream."
                 .formatted(start.name()));
       }
+      String topicId =
+          row.topicId().isEmpty() ? source.describe().topicId().toString() : row.topicId();
       metadata
-          .update(tx -> follow(tx, start, address))
+          .update(tx -> follow(tx, start, address, topicId))
           .thenCompose(_ -> metadata.awaitSpread())
           .join();
     }
@@ -147,7 +149,7 @@ final class ImportAdmin {
     return claim;
   }
 
-  private static void follow(Transaction tx, Start start, Import.Address address) {
+  private static void follow(Transaction tx, Start start, Import.Address address, String topicId) {
     Import row = require(tx, start.name());
     StreamInfo stream = StreamInfo.require(tx, start.name());
     if (row.finalOffsets() != null) {
@@ -167,7 +169,7 @@ final class ImportAdmin {
           "Stream '%s' is not sealed by that policy. Change it with `shredlog policy apply` or a migration, or delete the stream. To resume as it is, leave out --policy."
               .formatted(stream.name()));
     }
-    Import following = row.following(stream.id(), address);
+    Import following = row.following(stream.id(), address, topicId);
     tx.put(Import.TABLE, stream.name(), following);
     if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
       tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));

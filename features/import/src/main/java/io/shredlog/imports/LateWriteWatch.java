@@ -17,7 +17,7 @@ record LateWriteWatch(SourceTopic source, LedPartitions led, List<Long> finalOff
     if (led.now().containsKey(0)) {
       // A producer makes a deleted topic again, and then none of its events are here.
       TopicDescription topic = source.describe();
-      int copied = topic.topicId().toString().equals(led.row().topicId()) ? finalOffsets.size() : 0;
+      int copied = led.row().isOf(topic) ? finalOffsets.size() : 0;
       List<Long> ends = source.offsets(topic.partitions().size(), OffsetSpec.latest());
       long stranded =
           IntStream.range(0, ends.size())

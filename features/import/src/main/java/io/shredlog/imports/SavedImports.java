@@ -1,5 +1,9 @@
 package io.shredlog.imports;
 
+import io.shredlog.env.Refusal;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.List;
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -12,6 +16,11 @@ public final class SavedImports implements CarriedRows {
   private static final Codec<Import> CODEC = Codec.cbor(Import.class);
   private static final String RESTORED =
       "The stream was restored from a backup. Run `shredlog stream import` again to go on or, if the source is gone, `shredlog stream promote --source-lost`.";
+  private static final String UNSAVED =
+      "The stream was restored from a backup that does not say whether it had been promoted. If it had, or the source is gone, run `shredlog stream promote --source-lost`. If not, run `shredlog stream import` again to go on.";
+
+  /** The end of a source's description, as release 0.2.0 wrote it. */
+  private static final Pattern ADDRESS = Pattern.compile(": topic '(.*?)' at (.*)", Pattern.DOTALL);
 
   @Override
   public byte @Nullable [] save(Rows rows, StreamInfo stream) {
@@ -35,7 +44,34 @@ public final class SavedImports implements CarriedRows {
 
   @Override
   public void restore(Transaction tx, byte[] saved) {
-    Import row = CODEC.decode(saved);
+    putIfAbsent(tx, CODEC.decode(saved));
+  }
+
+  @Override
+  public void restoreUnsaved(
+      Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
+    putIfAbsent(tx, unsaved(stream, source, startOffsets));
+  }
+
+  static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {
+    Matcher address = ADDRESS.matcher(source);
+    if (!address.find()) {
+      throw Refusal.invalid("The source of stream '%s' has no address.".formatted(stream.name()));
+    }
+    return new Import(
+        stream.name(),
+        stream.id(),
+        0,
+        new Import.Address(address.group(2), address.group(1), null),
+        "",
+        startOffsets,
+        UNSAVED,
+        false,
+        null,
+        Import.Groups.UNTOLD);
+  }
+
+  private static void putIfAbsent(Transaction tx, Import row) {
     if (tx.get(Import.TABLE, row.stream()) == null) {
       tx.put(Import.TABLE, row.stream(), row);
     }

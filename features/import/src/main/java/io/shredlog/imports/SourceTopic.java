@@ -122,7 +122,7 @@ final class SourceTopic implements AutoCloseable {
   /** Stops the import unless the topic is the one that it began with. */
   void requireUnchanged(Import row) {
     TopicDescription now = describe();
-    if (!now.topicId().toString().equals(row.topicId())) {
+    if (!row.isOf(now)) {
       throw new ImportStopped(
           "The source's topic was deleted and made again. Import it into a new stream.");
     }

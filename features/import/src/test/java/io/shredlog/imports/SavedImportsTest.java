@@ -70,4 +70,17 @@ class SavedImportsTest {
 
     assertThat(new SavedImports().save(with(promoted), STREAM)).isNull();
   }
+
+  @Test
+  void oneThatAnEarlierReleaseDidNotSaveIsStoppedAndTakesItsTopicsIdWhenResumed() {
+    Import row =
+        SavedImports.unsaved(
+            STREAM, "the source of stream 'orders': topic 'old' at a:1,b:2", List.of(4L));
+
+    assertThat(Import.refusesAppends(with(row), "orders")).isTrue();
+    assertThat(row.source()).isEqualTo(new Import.Address("a:1,b:2", "old", null));
+    assertThat(row.stopped()).contains("stream import", "stream promote");
+    Import resumed = row.following("ab", row.source(), "first");
+    assertThat(resumed.following("ab", row.source(), "second").topicId()).isEqualTo("first");
+  }
 }

@@ -287,6 +287,20 @@ entities:
     assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
   }
 
+  @Test
+  void aPresentPolicyThatWouldBeRefusedAsANewOneMigratesItsStreamAgain() {
+    String sharing = COURIERS + "unattributed: quarantine\n";
+    var quayside =
+        new Quayside(
+            127, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, sharing, 0, 0));
+    quayside.load(0, 0, 1, List.of(sealedWithNothingHidden(delivered(3, 4))), true);
+    inherit(quayside);
+
+    quayside.readers(sharing).writers().backfill().cutover().retire();
+
+    assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+  }
+
   /** As if the cluster had only now switched to this release. */
   private static void inherit(Quayside quayside) {
     quayside.world.runFor(Duration.ofSeconds(3));

@@ -128,7 +128,7 @@ abstract class RestoreCommand extends ClusterCommand {
       }
       for (Manifest.SavedStream stream : manifest.outline().streams()) {
         if (takeover && !skipStreams.contains(stream.info().name())) {
-          advise(stream, standing);
+          advise(manifest, stream, standing);
         }
       }
       var restored =
@@ -145,10 +145,15 @@ abstract class RestoreCommand extends ClusterCommand {
   }
 
   /** Says what is left to do for a stream after a takeover. */
-  private void advise(Manifest.SavedStream stream, BackupRoutes.Standing standing) {
+  private void advise(Manifest manifest, Manifest.SavedStream stream, BackupRoutes.Standing standing) {
     if (stream.feed() != null) {
       say(
           "Stream '%s' was being imported, and takes no appends until it is promoted. See `shredlog stream import-status %1$s`."
+              .formatted(stream.info().name()));
+    }
+    if (manifest.unsavedImportOf(stream).isPresent()) {
+      say(
+          "Stream '%s' was imported, and this backup does not say whether it had been promoted. It takes no appends until it is. See `shredlog stream import-status %1$s`."
               .formatted(stream.info().name()));
     }
     if (standing.policies().containsKey(stream.info().id())) {

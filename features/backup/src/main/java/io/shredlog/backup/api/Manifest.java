@@ -1,5 +1,6 @@
 package io.shredlog.backup.api;
 
+import java.util.Optional;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
@@ -90,9 +91,16 @@ public record Manifest(
    * @param wrappedKey the key to its chunks, under a secret that the keepers destroy on revocation
    * @param continued whether that key is the parent backup's, whose chunks can so be shared
    * @param feed the import that was filling it, if any
+   * @param sound whether it was known to have nothing that a release before 0.3.0 sealed wrongly;
+   *     absent if such a release took the backup
    */
   public record SavedStream(
-      StreamInfo info, byte[] wrappedKey, boolean continued, byte @Nullable [] feed) {}
+      StreamInfo info, byte[] wrappedKey, boolean continued, byte @Nullable [] feed, @Nullable Boolean sound) {
+    /** Whether its events must be searched once they are restored. */
+    public boolean needsSearch() {
+      return info.policy() != null && (sound == null || !sound);
+    }
+  }
 
   /**
    * Chunks that cover the offsets, or rows, from {@code start} to the last one's end. The first may
@@ -130,6 +138,17 @@ public record Manifest(
     List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
     List<Run> runs = partitions.get(ids.indexOf(place.stream().info.id()));
     return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of());
+  }
+
+  /**
+   * The source of a stream that may have been an unfinished import. Releases before 0.3.0 saved no
+   * import, but listed its source as a copy from its start until it was written off.
+   */
+  public Optional<PlaintextCopy> unsavedImportOf(SavedStream stream) {
+    String id = PlaintextCopy.idOfSource(stream.info.id());
+    return copies.stream()
+        .filter(copy -> stream.sound == null && copy.id().equals(id) && copy.writtenOff() == null)
+        .findAny();
   }
 
   /** Every chunk. */

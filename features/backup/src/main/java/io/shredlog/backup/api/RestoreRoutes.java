@@ -24,18 +24,27 @@ public final class RestoreRoutes {
    *
    * @param takeover whether to undo what was tried out on a drill, and restore the imports
    * @param feeds as {@link Manifest.SavedStream} has them, by stream id
+   * @param unsavedFeeds by stream id too
+   * @param sound the ids of the streams that need no search for what earlier releases sealed wrongly
    */
   public record Begin(
       Claim claim,
       List<StreamInfo> streams,
       List<ConsumerInfo> consumers,
       boolean takeover,
-      Map<String, byte[]> feeds) {
-    /** Commands before 0.3.0 send neither of the last two. */
+      Map<String, byte[]> feeds,
+      Map<String, UnsavedFeed> unsavedFeeds,
+      List<String> sound) {
+    /** Commands before 0.3.0 send only the first three. */
     public Begin {
       feeds = Objects.requireNonNullElse(feeds, Map.of());
+      unsavedFeeds = Objects.requireNonNullElse(unsavedFeeds, Map.of());
+      sound = Objects.requireNonNullElse(sound, List.of());
     }
   }
+
+  /** What an earlier release's backup tells of an import. See {@link Manifest#unsavedImportOf}. */
+  public record UnsavedFeed(String source, List<Long> startOffsets) {}
 
   /**
    * How the cluster stands. Streams go by their ids.
@@ -57,8 +66,12 @@ public final class RestoreRoutes {
   /** Rows of a key shard, the first of which has that number. */
   public record LoadRows(int shard, int first, byte[] rows) {}
 
-  /** A chunk of a partition. */
-  public record LoadEvents(Place place, Events events) {}
+  /**
+   * A chunk of a partition.
+   *
+   * @param findAssigned whether it may have assigned events that the manifest does not list
+   */
+  public record LoadEvents(Place place, Events events, boolean findAssigned) {}
 
   /** Names the owners of events that are loaded. It can be repeated. */
   public record LoadAssignments(Place place, List<Manifest.Assigned> assigned) {}

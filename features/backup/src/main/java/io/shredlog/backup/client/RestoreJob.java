@@ -2,6 +2,8 @@ package io.shredlog.backup.client;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
+import io.shredlog.backup.api.RestoreRoutes.UnsavedFeed;
+import java.util.Map;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
@@ -100,7 +102,9 @@ public final class RestoreJob {
                 wanted.stream().map(SavedStream::info).toList(),
                 manifest.outline().consumers(),
                 takeover,
-                feeds));
+                feeds,
+                unsavedFeeds(),
+                all.stream().filter(s -> !s.needsSearch()).map(s -> s.info().id()).toList()));
     List<StreamInfo> here =
         all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {
@@ -125,6 +129,21 @@ public final class RestoreJob {
       }
     }
     admin.call(RestoreRoutes.OPEN, NOTHING);
+  }
+
+  private Map<String, UnsavedFeed> unsavedFeeds() {
+    var feeds = new TreeMap<String, UnsavedFeed>();
+    for (SavedStream stream : manifest.outline().streams()) {
+      List<Long> starts =
+          BackupJob.placesOf(manifest.id(), List.of(stream)).stream()
+              .map(place -> manifest.eventsOf(place).start())
+              .toList();
+      manifest
+          .unsavedImportOf(stream)
+          .ifPresent(
+              source -> feeds.put(stream.info().id(), new UnsavedFeed(source.description(), starts)));
+    }
+    return feeds;
   }
 
   /** Makes every group's offsets on those streams what the backup has. */
@@ -210,7 +229,9 @@ public final class RestoreJob {
   }
 
   private void load(Place place, Events events) {
-    admin.call(RestoreRoutes.EVENTS, new RestoreRoutes.LoadEvents(place, events));
+    boolean findAssigned =
+        place.stream().needsSearch() && manifest.eventsOf(place).assigned() == null;
+    admin.call(RestoreRoutes.EVENTS, new RestoreRoutes.LoadEvents(place, events, findAssigned));
   }
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */

@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest.Outline;
@@ -221,12 +222,13 @@ final class Backups {
   private CompletableFuture<SavedStream> save(
       String id, StreamInfo stream, @Nullable Outline parent, StreamNotes notes) {
     byte[] feed = imports.save(notes.rows(), stream);
+    boolean sound = MisplacedValues.isSound(notes.rows(), stream);
     if (parent != null && notes.catalogue().holdsAlike(parent.id(), notes.held(stream))) {
       for (SavedStream earlier : parent.streams()) {
         if (earlier.info().id().equals(stream.id())) {
           return cipher
               .inheritKey(id, parent.id(), earlier)
-              .thenApply(key -> new SavedStream(stream, key, true, feed))
+              .thenApply(key -> new SavedStream(stream, key, true, feed, sound))
               .exceptionallyCompose(
                   failure ->
                       Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
@@ -237,7 +239,7 @@ final class Backups {
     }
     return cipher
         .newKey(id, stream.id())
-        .thenApply(key -> new SavedStream(stream, key, false, feed));
+        .thenApply(key -> new SavedStream(stream, key, false, feed, sound));
   }
 
   /** The cluster's own streams are rebuilt from the ledger, and expire. */

@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.server.BackupFact.Held;
@@ -223,9 +224,18 @@ final class Drills {
       if (request.takeover() && feed != null) {
         imports.restore(tx, feed);
       }
+      StreamInfo stream = StreamInfo.require(tx, one.stream());
+      RestoreRoutes.UnsavedFeed unsaved = request.unsavedFeeds().get(id);
+      if (request.takeover() && unsaved != null) {
+        imports.restoreUnsaved(tx, stream, unsaved.source(), unsaved.startOffsets());
+      }
       if (!settled.contains(id)) {
+        // A migration seals everything afresh.
+        if (stream.policy() != null && !stream.migrating() && !request.sound().contains(id)) {
+          MisplacedValues.inherit(tx, stream);
+        }
         RestoredGenerations.restored(tx, one);
-        ConsumerInfo.of(tx, StreamInfo.require(tx, one.stream()))
+        ConsumerInfo.of(tx, stream)
             .forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));
         request.consumers().stream()
             .filter(consumer -> consumer.streamId().equals(id))

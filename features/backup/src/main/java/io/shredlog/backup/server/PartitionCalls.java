@@ -1,5 +1,9 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.sealing.Form;
+import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.StoredBatch;
+import java.util.List;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -42,12 +46,14 @@ final class PartitionCalls {
       Method.of("backup.assign", Method.Lane.BULK, LoadAssignments.class, Nothing.class);
 
   private final NodeContext node;
+  private final Keys keys;
   private final Partitions partitions;
   private final ChunkCipher cipher;
   private final ChunkReader reader;
 
   PartitionCalls(NodeContext node, Keys keys, Partitions partitions, ChunkCipher cipher) {
     this.node = node;
+    this.keys = keys;
     this.partitions = partitions;
     this.cipher = cipher;
     this.reader = new ChunkReader(node, keys);
@@ -108,32 +114,47 @@ final class PartitionCalls {
         events.from() == events.to()
             ? CompletableFuture.completedFuture(new byte[0])
             : cipher.decrypt(load.place(), events);
-    return batches
-        .thenCompose(
-            bytes ->
-                partitions
-                    .appender()
-                    .load(
-                        new Appender.Load(
-                            partition.id(),
-                            events.from(),
-                            BatchHeader.split(ByteBuffer.wrap(bytes)),
-                            events.to(),
-                            true)))
-        .thenApply(PartitionCalls::requireLoaded);
+    return batches.thenCompose(
+        bytes ->
+            partitions
+                .appender()
+                .load(
+                    new Appender.Load(
+                        partition.id(),
+                        events.from(),
+                        BatchHeader.split(ByteBuffer.wrap(bytes)),
+                        events.to(),
+                        true))
+                .thenApply(PartitionCalls::requireLoaded)
+                .thenCompose(
+                    loaded ->
+                        load.findAssigned()
+                            ? assignUnsaved(partition, load, bytes)
+                            : CompletableFuture.completedFuture(loaded)));
+  }
+
+  private CompletableFuture<Nothing> assignUnsaved(
+      Partition partition, LoadEvents load, byte[] bytes) {
+    List<StoredBatch> batches =
+        BatchHeader.split(ByteBuffer.wrap(bytes)).stream()
+            .map(batch -> new StoredBatch(batch, Form.SEALED))
+            .toList();
+    var chunk = new StoredPage(batches, load.events().to());
+    return UnsavedAssignments.in(chunk, partition, keys, node.env().threads().bulk())
+        .thenCompose(found -> assign(partition, new LoadAssignments(load.place(), found)));
   }
 
   CompletableFuture<Nothing> assign(LoadAssignments load) {
-    if (!Releases.allows(node.metadata().image(), Release.V0_3)) {
-      throw Refusal.unavailable(
-          "Assigned events are restored once every node is known to have release 0.3.0.");
-    }
     return call(load.place(), ASSIGN, load);
   }
 
   /** The events are stored under their owners' keys already, so none is read in their place. */
   private CompletableFuture<Nothing> assign(Partition partition, LoadAssignments load) {
     requireRestoring();
+    if (!load.assigned().isEmpty() && !Releases.allows(node.metadata().image(), Release.V0_3)) {
+      throw Refusal.unavailable(
+          "Assigned events are restored once every node is known to have release 0.3.0.");
+    }
     if (!load.assigned().stream()
         .flatMap(one -> one.owners().stream())
         .allMatch(hex -> hex.matches("\\p{XDigit}{32}"))) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -78,7 +79,8 @@ public final class MisplacedCheck {
   private void tick() {
     Image image = node.metadata().image();
     noteInheritance(image);
-    if (!MisplacedValues.knowsInheritance(image)) {
+    // A stream that is being restored has yet to get its events.
+    if (!MisplacedValues.knowsInheritance(image) || Restoring.isLoading(image)) {
       return;
     }
     restUntilNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
@@ -97,8 +99,7 @@ public final class MisplacedCheck {
   }
 
   private static boolean isInherited(Rows rows, StreamInfo stream) {
-    MisplacedValues row = rows.get(MisplacedValues.TABLE, stream.id());
-    return row != null && row.inherited();
+    return !MisplacedValues.isSound(rows, stream);
   }
 
   private void consider(Image image, StreamInfo stream, int version) {

@@ -68,7 +68,10 @@ final class Steps {
     if (last != null && last.stage() != Stage.RETIRED) {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
-    policy.requireSafeDefaults();
+    // The present policy is how a stream is sealed afresh, and shares nothing that it did not.
+    if (!policy.text().equals(stream.policy())) {
+      policy.requireSafeDefaults();
+    }
     consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
     if (present != null) {

@@ -49,6 +49,14 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
     }
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
+        inherit(tx, stream);
+      }
+    }
+    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false));
+  }
+
+  /** Has the whole stream searched, and erasures wait for that. */
+  public static void inherit(Transaction tx, StreamInfo stream) {
         tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
         String id = UNSEARCHED + "-" + stream.id();
         String description =
@@ -59,9 +67,12 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
             id,
             new PlaintextCopy(
                 id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
-      }
-    }
-    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false));
+  }
+
+  /** Whether the stream is known to have nothing that an earlier release sealed wrongly. */
+  public static boolean isSound(Rows rows, StreamInfo stream) {
+    MisplacedValues row = rows.get(TABLE, stream.id());
+    return knowsInheritance(rows) && (row == null || !row.inherited);
   }
 
   /** The stream's copy, if it is listed. */

@@ -1,0 +1,173 @@
+package io.shredlog.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.backup.api.BackupRoutes.Bounds;
+import io.shredlog.backup.api.Manifest.Outline;
+import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.backup.client.AdminCalls;
+import io.shredlog.backup.client.BackupJob;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.Appender;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** What a restore makes of a backup that a release before 0.3.0 took. */
+class EarlierBackupsTest {
+  private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
+
+  private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void anAssignedEventIsItsOwnersStillAfterATakeoverAndAMigration() {
+    Site owner = Site.owner(1, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("junk", "litter"));
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("bea")));
+    backUpAsBefore030(owner);
+
+    Site heir = takeOver(owner);
+
+    assertThat(exported(heir, "bea")).containsExactly("junk");
+    assertThat(heir.services(heir.leader()).partitions().find(Site.PARTITION).orElseThrow().assignedOffsets())
+        .containsExactly(1L);
+    heir.migrate(QUARANTINING + "# again\n", Step.READERS, Step.RETIRE);
+    assertThat(exported(heir, "bea")).containsExactly("junk");
+    heir.erase("bea", ErasureState.KEY_DESTROYED);
+    assertThat(heir.open(heir.readSealed()).stream().map(Event::valueText).skip(1))
+        .containsExactly(null, "litter");
+  }
+
+  @Test
+  void valuesThatItsReleaseLeftInTheClearHoldErasuresAfterATakeover() {
+    Site owner = Site.owner(2, Site.POLICY);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    backUpAsBefore030(owner);
+
+    Site heir = takeOver(owner);
+
+    heir.eventually("they are found", () -> heir.kindsOfCopy().contains(MisplacedValues.KIND));
+    heir.eraseAndSeeHeld("ben");
+  }
+
+  @Test
+  void soundEventsHoldNoErasure() {
+    Site owner = Site.owner(3, Site.POLICY).visit("ada", "ben");
+    backUpAsBefore030(owner);
+
+    takeOver(owner).erase("ben", ErasureState.ERASED);
+  }
+
+  @Test
+  void aStreamWhoseSourceWasStillListedComesBackAsAnImport() {
+    Site owner = withSource(Site.owner(4, Site.POLICY).visit("ada"));
+    backUpAsBefore030(owner);
+
+    assertThat(feeds(owner.attached().restore(store))).isEmpty();
+    assertThat(feeds(takeOver(owner))).containsExactly("the source from [0, 0]");
+  }
+
+  @Test
+  void oneWhoseSourceWasWrittenOffDoesNot() {
+    Site owner = withSource(Site.owner(5, Site.POLICY).visit("ada"));
+    String id = owner.call(CopyHandler.LIST, new CopyHandler.Filter(null))[0].id();
+    owner.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff(id, null));
+    backUpAsBefore030(owner);
+
+    assertThat(feeds(takeOver(owner))).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatALaterBackupKnowsToBePromoted() {
+    Site owner = withSource(Site.owner(6, Site.POLICY).visit("ada"));
+    owner.backUp(store);
+
+    assertThat(feeds(takeOver(owner))).isEmpty();
+  }
+
+  private Site takeOver(Site owner) {
+    owner.loseLogNodes();
+    return owner.attached().restoreAndTakeOver(store).writeOffOldDisks();
+  }
+
+  private static Site withSource(Site owner) {
+    String id =
+        PlaintextCopy.idOfSource(StreamInfo.require(owner.node().metadata().image(), Site.STREAM).id());
+    var source = PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, "the source", Site.STREAM);
+    owner.world.await(owner.node().metadata().update(tx -> tx.put(PlaintextCopy.TABLE, id, source)));
+    return owner;
+  }
+
+  private static List<String> feeds(Site site) {
+    return site.world.await(site.node().metadata().latest()).all(Site.Feeds.TABLE);
+  }
+
+  private static List<String> exported(Site site, String person) {
+    var search = new ExportRoutes.Search(person, new ExportRoutes.Place(Site.STREAM, 0, 0, null));
+    return site.call(ExportRoutes.EXPORT, search).events().stream()
+        .map(ExportRoutes.Exported::value)
+        .toList();
+  }
+
+  private static void loadWithNothingHidden(Site site, String value) {
+    var hasher = new PersonHasher(new byte[16]);
+    Policy policy = Policy.parse("entities: {visit: {clear: [key, $]}}");
+    var plan = new SealPlan();
+    var sealed = new EventBatch();
+    plan.scan(
+        new StreamRules(policy, hasher, hasher.quarantine("", 0)),
+        EventBatch.of(List.of(Event.of(0, null, value))),
+        Form.PRODUCED,
+        new KeyBatch());
+    plan.seal(new SplittableRandom(1), sealed);
+    var batch = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(sealed).toArray());
+    var load = new Appender.Load(Site.PARTITION, 0, List.of(batch), 1, true);
+    site.world.await(site.services(site.leader()).partitions().appender().load(load));
+    assertThat(site.read()).hasSize(1);
+  }
+
+  private void backUpAsBefore030(Site owner) {
+    var earlier =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            return route.reply().cast(withoutAdditions(owner.call(route, request)));
+          }
+        };
+    new BackupJob(earlier, new Repository(store), owner).run(List.of(), false);
+  }
+
+  private static Object withoutAdditions(Object answer) {
+    return switch (answer) {
+      case Bounds bounds -> new Bounds(bounds.start(), bounds.end(), null, null);
+      case Outline outline ->
+          outline.withOnly(
+              outline.streams().stream()
+                  .map(s -> new SavedStream(s.info(), s.wrappedKey(), s.continued(), null, null))
+                  .toList());
+      default -> answer;
+    };
+  }
+}
