@@ -14,4 +14,9 @@ An amended migration's audit also passes an event that differs only where one si
 
 **Cost.** A pass needs the controller before it starts. After such an amendment, plaintext is scanned once more on every read. There is a new table.
 
-**Still open.** Plaintext that is sent to a replica which is catching up is scrubbed on the way, of everyone erased, and nothing records that. If an amendment then spares their drift before any pass has reached them, that replica lacks it and the others have it. No mismatch follows, but reads differ by leader until the cutover.
+**On the way to a replica.** Plaintext that was sent to a replica was scrubbed of everyone erased, and nothing recorded that. It is now scrubbed only as far as a pass has been recorded to go, which covers everyone who has been reported erased. The receiver's own pass does the rest.
+A process that has yet to reach the controller may be an old image, so it asks the keepers who has been reported erased. Having it wait for the controller was tried, and failed `UnknownSchemaTest.anOldImageThatHasItSendsScrubbedPlaintextWithoutTheController`. Recording before sending was rejected, since catching up would need the controller, or a quorum that may need that very replica.
+The tests are `aReplicaThatWasSentScrubbedPlaintextServesWhatTheOthersDo` and `soDoesOneThatWasSentItByANodeWhichHasNotReachedTheController`. It costs a replica that catches up a later scrub of its own.
+
+**Still open.** The keepers' word also covers people who were erased before the stream held any plaintext. If their events arrive all the same, a node that has not reached the controller since it started sends them to a replica, and an amendment spares their drift before the first pass, the replicas differ until the cutover.
+Such a node can't tell them from people whom its old image must not spread. `evenIfThePersonWasErasedBeforeTheStreamHeldAnyPlaintext` shows it.

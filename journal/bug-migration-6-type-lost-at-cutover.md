@@ -12,4 +12,5 @@
 
 **Cost.** Reads of those events can't skip the unwanted types.
 
-**Still open.** Release 0.1.0 stored a record with no value as `no_value` even where a header names its type. Filters still go by that, until the stream is migrated again.
+**What 0.1.0 stored.** It gave a record with no value the type `no_value`, even where a header names its type. That header is in the clear, so such a record is now typed again whenever it is read, with no key (`StoredTypes`). The test is `aRecordWithNoValueThatTheFirstReleaseSealedHasItsHeadersType`.
+It costs a scan of each `no_value` record, under a policy that takes the type from a header or the key. The type inside `shredlog-sealed` is authenticated, so it stays until the next migration.

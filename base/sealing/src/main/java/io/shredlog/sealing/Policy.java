@@ -7,6 +7,8 @@ import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
@@ -82,6 +84,13 @@ public final class Policy {
   /** Whether it looks inside a schema registry's framing. No policy of release 0.1.0 does. */
   public boolean readsFraming() {
     return compiled.readsFraming();
+  }
+
+  /** Whether it looks for the type in a place that a record with no value has. */
+  public boolean typesRecordsWithNoValue() {
+    return compiled.typePaths().stream()
+        .map(FieldPath::area)
+        .anyMatch(area -> area != Area.JSON && area != Area.SCHEMA);
   }
 
   /** Whether history that is damaged or names nobody is kept. */

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import java.util.HashSet;
 import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
@@ -14,6 +13,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

@@ -29,6 +29,7 @@ public final class BatchScrubber {
   private boolean unattributed;
   private boolean namedNobody;
   private boolean lackedSchema;
+  private boolean spared;
 
   /** See {@link LargeEvents} for the limit. */
   public BatchScrubber(Keys keys, int largestEventBytes) {
@@ -57,8 +58,14 @@ public final class BatchScrubber {
    * @throws Refusal unavailable, if the node does not know of all those erasures
    */
   public static StoredBatch afterEarlierScrubs(Partition partition, Keys keys, StoredBatch batch) {
-    List<AttachedPolicy> versions =
-        batch.form() == Form.SEALED ? List.of() : partition.state().versionsOf(1);
+    return batch.form() == Form.SEALED
+        ? batch
+        : afterEarlierScrubs(partition, partition.state().versionsOf(1), keys, batch);
+  }
+
+  /** The same, for plaintext and these versions of the policy. */
+  public static StoredBatch afterEarlierScrubs(
+      Partition partition, List<AttachedPolicy> versions, Keys keys, StoredBatch batch) {
     StoredBatch result = batch;
     for (int n = 1; n < versions.size(); n++) {
       long position = versions.get(n).scrubbedThrough();
@@ -120,6 +127,7 @@ public final class BatchScrubber {
     for (int entry = 0; entry < people.size(); entry++) {
       if (people.outcome(entry) == KeyBatch.Outcome.ERASED && people.erasedAt(entry) > through) {
         people.setNotErased(entry);
+        spared = true;
       }
     }
     lookedUp.accept(people);
@@ -138,5 +146,10 @@ public final class BatchScrubber {
   /** Whether any batch so far had an event that would be sealed under the quarantine key. */
   public boolean metNobodysEvent() {
     return namedNobody;
+  }
+
+  /** Whether any batch so far had values of someone who was erased too late to be scrubbed. */
+  public boolean sparedAnyone() {
+    return spared;
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.partitions;
 import io.shredlog.env.Workers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each generation's events below its marker, for one replica. Its replicated state changes
@@ -68,6 +69,24 @@ public interface PartitionHistory {
    */
   default int orderedVersion() {
     return 0;
+  }
+
+  /**
+   * What to scrub from plaintext that is sent to another replica.
+   *
+   * @param next the version that follows this replica's newest, if one has been ordered
+   * @param through the ledger position up to which the last version scrubs
+   */
+  record Scrubs(PartitionState.@Nullable AttachedPolicy next, long through) {
+    public static final Scrubs OF_EVERYONE = new Scrubs(null, Long.MAX_VALUE);
+  }
+
+  /**
+   * It covers everyone who may have been reported erased, and nobody whom a later amendment would
+   * not know to have been scrubbed. Any thread may ask.
+   */
+  default Scrubs scrubs(int attachedVersion) {
+    return Scrubs.OF_EVERYONE;
   }
 
   /** How many events were quarantined when the history was sealed. Any thread may ask. */

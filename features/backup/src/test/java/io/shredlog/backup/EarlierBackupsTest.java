@@ -2,8 +2,6 @@ package io.shredlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.sealing.PersonHasher;
-import io.shredlog.cluster.admin.Route;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
@@ -12,6 +10,7 @@ import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
@@ -25,6 +24,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
@@ -51,7 +51,12 @@ class EarlierBackupsTest {
     Site heir = takeOver(owner);
 
     assertThat(exported(heir, "bea")).containsExactly("junk");
-    assertThat(heir.services(heir.leader()).partitions().find(Site.PARTITION).orElseThrow().assignedOffsets())
+    assertThat(
+            heir.services(heir.leader())
+                .partitions()
+                .find(Site.PARTITION)
+                .orElseThrow()
+                .assignedOffsets())
         .containsExactly(1L);
     heir.migrate(QUARANTINING + "# again\n", Step.READERS, Step.RETIRE);
     assertThat(exported(heir, "bea")).containsExactly("junk");
@@ -114,9 +119,11 @@ class EarlierBackupsTest {
 
   private static Site withSource(Site owner) {
     String id =
-        PlaintextCopy.idOfSource(StreamInfo.require(owner.node().metadata().image(), Site.STREAM).id());
+        PlaintextCopy.idOfSource(
+            StreamInfo.require(owner.node().metadata().image(), Site.STREAM).id());
     var source = PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, "the source", Site.STREAM);
-    owner.world.await(owner.node().metadata().update(tx -> tx.put(PlaintextCopy.TABLE, id, source)));
+    owner.world.await(
+        owner.node().metadata().update(tx -> tx.put(PlaintextCopy.TABLE, id, source)));
     return owner;
   }
 

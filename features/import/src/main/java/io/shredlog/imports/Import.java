@@ -1,6 +1,5 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.clients.admin.TopicDescription;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.Table;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 
 /**

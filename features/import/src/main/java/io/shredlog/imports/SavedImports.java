@@ -1,14 +1,14 @@
 package io.shredlog.imports;
 
-import io.shredlog.env.Refusal;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.List;
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
+import io.shredlog.env.Refusal;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Carries an import that is not yet promoted through a backup, without its login. */

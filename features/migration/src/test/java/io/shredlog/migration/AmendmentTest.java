@@ -9,12 +9,14 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.View;
 import io.shredlog.records.Event;
@@ -221,8 +223,14 @@ entities:
     quayside.machine(3).kill();
     quayside.append(0, Collections.nCopies(2000, delivered(1, 2)));
     quayside.erase(ErasureState.KEY_DESTROYED, "1");
+    // Earlier releases scrub what they send of everyone erased, and leave no record of it.
+    var metadata = quayside.anyNode().metadata();
+    String id = StreamInfo.require(metadata.image(), STREAM).id();
+    quayside.world.await(
+        metadata.update(tx -> tx.put(ScrubReach.TABLE, id, new ScrubReach(Long.MAX_VALUE))));
     quayside.cluster.startAll();
     quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.world.await(metadata.update(tx -> tx.delete(ScrubReach.TABLE, id)));
     assertThat(quayside.disksShowing(Orders.secretOf(2))).containsExactly(1, 2);
 
     quayside.amend(COURIERS).writers().beginBackfill(0);
@@ -342,7 +350,6 @@ entities:
   }
 
   @Test
-  @KnownBug("core-4")
   void aReplicaThatWasSentScrubbedPlaintextServesWhatTheOthersDo() {
     var quayside = new Quayside(120, 1).readers(BUYERS);
     quayside.machine(3).kill();
@@ -357,22 +364,66 @@ entities:
   }
 
   @Test
-  @KnownBug("migration-6")
+  void soDoesOneThatWasSentItByANodeWhichHasNotReachedTheController() {
+    assertReplicasServeTheSame(amendedAfterCatchingUpFromACutOffNode(false));
+  }
+
+  @Test
+  @KnownBug("core-4")
+  void evenIfThePersonWasErasedBeforeTheStreamHeldAnyPlaintext() {
+    assertReplicasServeTheSame(amendedAfterCatchingUpFromACutOffNode(true));
+  }
+
+  private static Quayside amendedAfterCatchingUpFromACutOffNode(boolean erasedLongBefore) {
+    var contents = StreamInfo.Contents.NO_PERSONAL_DATA;
+    var quayside = new Quayside(128, new Streams.NewStream(STREAM, 1, contents, null, 0, 0));
+    if (erasedLongBefore) {
+      quayside.erase(ErasureState.ERASED, "1");
+    }
+    quayside.call(
+        StreamRoutes.CLASSIFY,
+        new StreamRoutes.Classification(STREAM, StreamInfo.Contents.PLAINTEXT));
+    quayside.readers(BUYERS).machine(3).kill();
+    quayside.append(0, Collections.nCopies(2, delivered(1, 2)));
+    quayside.erase(ErasureState.KEY_DESTROYED, "1");
+    var network = quayside.world.network();
+    network.intercept((_, _, method, _) -> method.startsWith("metadata.") ? null : Duration.ZERO);
+    quayside.machine(1).kill();
+    quayside.machine(2).kill();
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(15));
+    network.intercept((_, _, _, _) -> Duration.ZERO);
+    quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.amend(COURIERS).world.runFor(Duration.ofSeconds(1));
+    return quayside;
+  }
+
+  @Test
   void aRecordWithNoValueThatTheFirstReleaseSealedHasItsHeadersType() {
-    String rules = "entities: {order: {clear: [key, \"header:t\"]}}";
+    String rules = "entities:\n  order: {clear: [key, \"header:t\"]}\n";
     var quayside =
         new Quayside(
             125,
             new Streams.NewStream(
-                STREAM, 1, StreamInfo.Contents.SEALED, "type: header:t\n" + rules, 0, 0));
+                STREAM,
+                1,
+                StreamInfo.Contents.SEALED,
+                "type: header:t\n" + rules + "  refund: {clear: [key]}",
+                0,
+                0));
     quayside.load(
         0, 0, 1, List.of(sealedBy(rules, Event.of(0, "k", null).withHeader("t", "order"))), true);
-    inherit(quayside);
-    quayside.call(
-        ConsumerRoutes.SET,
-        new ConsumerRoutes.Declaration("app", STREAM, Reads.OPEN, List.of("order"), null));
+    quayside.append(0, List.of(Event.of(0, "k", null).withHeader("t", "refund")));
 
-    assertThat(quayside.read("app", 0, 0)).hasSize(1);
+    for (Reads reads : List.of(Reads.OPEN, Reads.SEALED)) {
+      for (String type : List.of("order", "refund")) {
+        quayside.call(
+            ConsumerRoutes.SET,
+            new ConsumerRoutes.Declaration(reads + type, STREAM, reads, List.of(type), null));
+      }
+      assertThat(quayside.read(reads + "order", 0, 0)).map(Event::offset).containsExactly(0L);
+      assertThat(quayside.read(reads + "refund", 0, 0)).map(Event::offset).containsExactly(1L);
+    }
   }
 
   @Test

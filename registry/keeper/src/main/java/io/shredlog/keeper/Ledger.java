@@ -75,6 +75,9 @@ public interface Ledger {
   /** Everyone through this position is {@code key-destroyed}. */
   CompletableFuture<Long> keyDestroyedThrough();
 
+  /** Everyone through this position has been reported {@code erased}. */
+  CompletableFuture<Long> erasedThrough();
+
   /** The first tombstones of a range: some, if there are any, but perhaps not all. */
   CompletableFuture<Tombstones> tombstones(long after, long through);
 

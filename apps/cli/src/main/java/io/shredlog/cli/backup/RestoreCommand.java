@@ -145,7 +145,8 @@ abstract class RestoreCommand extends ClusterCommand {
   }
 
   /** Says what is left to do for a stream after a takeover. */
-  private void advise(Manifest manifest, Manifest.SavedStream stream, BackupRoutes.Standing standing) {
+  private void advise(
+      Manifest manifest, Manifest.SavedStream stream, BackupRoutes.Standing standing) {
     if (stream.feed() != null) {
       say(
           "Stream '%s' was being imported, and takes no appends until it is promoted. See `shredlog stream import-status %1$s`."

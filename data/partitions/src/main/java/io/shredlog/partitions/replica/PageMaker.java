@@ -45,7 +45,11 @@ final class PageMaker {
    */
   record Newer(StreamRules rules, @Nullable StreamRules sealedBy) {}
 
-  /** One page to make. */
+  /**
+   * One page to make.
+   *
+   * @param typing the policy that is stored, if it gives types to records with no value
+   */
   record Order(
       View view,
       long offset,
@@ -53,6 +57,7 @@ final class PageMaker {
       int maxBytes,
       int largestEventBytes,
       @Nullable Newer newer,
+      @Nullable StreamRules typing,
       Priority priority,
       Workers workers) {
     @Nullable StreamRules mask() {
@@ -65,6 +70,7 @@ final class PageMaker {
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
   private final SealPlan plan = SealPlan.forWindows();
+  private final StoredTypes storedTypes = new StoredTypes();
   private final EventPage own = new EventPage();
   private EventPage page = own;
   private Form form = Form.PRODUCED;
@@ -109,6 +115,7 @@ final class PageMaker {
     serving = forConsumer;
 
     page = into;
+    storedTypes.use(order.typing());
     decode(order, stored);
     if (form != Form.SEALED) {
       return mask(order, form, null, null);
@@ -133,7 +140,11 @@ final class PageMaker {
   }
 
   private String storedType(int event) {
-    return opening.typeOf(page.events(), event);
+    return storedTypes.of(opening.typeOf(page.events(), event), page.events(), event);
+  }
+
+  private String openedType(int event) {
+    return storedTypes.of(opening.type(event), page.events(), event);
   }
 
   /** Takes the wanted events of the first batches that share a form. */
@@ -145,7 +156,7 @@ final class PageMaker {
     // A newer policy may give an event another type than it was sealed with.
     List<String> types = order.mask() == null ? order.view().types() : List.of();
     if (!types.isEmpty()) {
-      source.only(types::contains);
+      source.only(type -> storedTypes.mayBeAmong(types, type));
     }
     form = source.hasMore() ? source.decode(events, bytes) : Form.PRODUCED;
     endOffset = source.position();
@@ -182,7 +193,7 @@ final class PageMaker {
             _ -> {
               page.swap();
               return order.mask() == null
-                  ? finish(opening::type, ticket)
+                  ? finish(this::openedType, ticket)
                   : mask(order, Form.MASKED, ticket, withholding);
             });
   }

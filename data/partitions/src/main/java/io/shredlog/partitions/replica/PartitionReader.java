@@ -14,6 +14,7 @@ import io.shredlog.partitions.Partitions.FoundOffset;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
+import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.OptionalInt;
@@ -156,6 +157,7 @@ public final class PartitionReader {
                       maxBytes,
                       largestEventBytes,
                       newer,
+                      typing(applied.state(), view, offset),
                       priority,
                       workers);
               PageMaker maker = host.pageMakers.take();
@@ -185,6 +187,14 @@ public final class PartitionReader {
     List<AttachedPolicy> sealers = sealers(state, sealedIn, offset);
     return new PageMaker.Newer(
         partition.rules(newest), sealers.isEmpty() ? null : partition.rules(sealers.getFirst()));
+  }
+
+  /** See {@link StoredTypes}. */
+  private @Nullable StreamRules typing(PartitionState state, View view, long offset) {
+    AttachedPolicy policy = state.policyOf(Math.max(view.generation(), state.generationAt(offset)));
+    return policy != null && host.policyCache.typesRecordsWithNoValue(policy)
+        ? partition.rules(policy)
+        : null;
   }
 
   /** See {@link Partition#amendedAt}. */

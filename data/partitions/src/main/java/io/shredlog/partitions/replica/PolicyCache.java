@@ -59,6 +59,13 @@ final class PolicyCache {
         Releases.inUse(metadata.image()));
   }
 
+  /** See {@link Policy#typesRecordsWithNoValue}. */
+  boolean typesRecordsWithNoValue(AttachedPolicy policy) {
+    return parsed
+        .computeIfAbsent(List.of(policy.text()), PolicyCache::parse)
+        .typesRecordsWithNoValue();
+  }
+
   private static Policy parse(List<String> lineage) {
     List<Policy> earlier = lineage.stream().limit(lineage.size() - 1L).map(Policy::parse).toList();
     return Policy.succeeding(earlier, lineage.getLast());

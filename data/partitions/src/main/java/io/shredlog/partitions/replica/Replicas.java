@@ -61,7 +61,7 @@ public final class Replicas {
   public Replicas(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producerRoom) {
     this.producerRoom = producerRoom;
     holds = new LegalHolds(node);
-    outbound = new OutboundScrub(node.metadata(), keys);
+    outbound = new OutboundScrub(node, keys);
     this.node = node;
     this.keys = keys;
 
@@ -84,6 +84,7 @@ public final class Replicas {
    */
   public void start(PartitionHistory.Factory histories, Runnable listener) {
     onEvents = listener;
+    outbound.start();
     node.env()
         .rpc()
         .serve(

@@ -1,6 +1,5 @@
 package io.shredlog.backup.api;
 
-import java.util.Optional;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
@@ -9,6 +8,7 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,11 @@ public record Manifest(
    *     absent if such a release took the backup
    */
   public record SavedStream(
-      StreamInfo info, byte[] wrappedKey, boolean continued, byte @Nullable [] feed, @Nullable Boolean sound) {
+      StreamInfo info,
+      byte[] wrappedKey,
+      boolean continued,
+      byte @Nullable [] feed,
+      @Nullable Boolean sound) {
     /** Whether its events must be searched once they are restored. */
     public boolean needsSearch() {
       return info.policy() != null && (sound == null || !sound);

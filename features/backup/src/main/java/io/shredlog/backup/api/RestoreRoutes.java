@@ -25,7 +25,8 @@ public final class RestoreRoutes {
    * @param takeover whether to undo what was tried out on a drill, and restore the imports
    * @param feeds as {@link Manifest.SavedStream} has them, by stream id
    * @param unsavedFeeds by stream id too
-   * @param sound the ids of the streams that need no search for what earlier releases sealed wrongly
+   * @param sound the ids of the streams that need no search for what earlier releases sealed
+   *     wrongly
    */
   public record Begin(
       Claim claim,

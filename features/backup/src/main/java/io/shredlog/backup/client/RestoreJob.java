@@ -2,8 +2,6 @@ package io.shredlog.backup.client;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
-import io.shredlog.backup.api.RestoreRoutes.UnsavedFeed;
-import java.util.Map;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
@@ -13,6 +11,7 @@ import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.backup.api.Manifest.Run;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.api.RestoreRoutes.UnsavedFeed;
 import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
@@ -24,6 +23,7 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -141,7 +141,8 @@ public final class RestoreJob {
       manifest
           .unsavedImportOf(stream)
           .ifPresent(
-              source -> feeds.put(stream.info().id(), new UnsavedFeed(source.description(), starts)));
+              source ->
+                  feeds.put(stream.info().id(), new UnsavedFeed(source.description(), starts)));
     }
     return feeds;
   }

@@ -1,6 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest.Outline;
@@ -20,6 +19,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.model.MisplacedValues;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

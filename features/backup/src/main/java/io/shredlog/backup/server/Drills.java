@@ -2,7 +2,6 @@ package io.shredlog.backup.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.server.BackupFact.Held;
@@ -22,6 +21,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.model.MisplacedValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -235,8 +235,7 @@ final class Drills {
           MisplacedValues.inherit(tx, stream);
         }
         RestoredGenerations.restored(tx, one);
-        ConsumerInfo.of(tx, stream)
-            .forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));
+        ConsumerInfo.of(tx, stream).forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));
         request.consumers().stream()
             .filter(consumer -> consumer.streamId().equals(id))
             .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0)));

@@ -1,9 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.sealing.Form;
-import io.shredlog.partitions.StoredPage;
-import io.shredlog.partitions.StoredBatch;
-import java.util.List;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -25,10 +21,14 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.StoredBatch;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Both ends of the calls that take a chunk from a partition's leader, or give it one. */

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -12,6 +11,7 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;

@@ -1,19 +1,26 @@
 package io.shredlog.migration.history;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Workers;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScrubFloor;
+import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -224,6 +231,23 @@ public final class History implements PartitionHistory {
   public int orderedVersion() {
     OrderedPolicy ordered = OrderedPolicy.find(node.metadata().image(), streamId());
     return ordered == null ? 0 : ordered.policy().version();
+  }
+
+  @Override
+  public Scrubs scrubs(int attachedVersion) {
+    Image image = node.metadata().image();
+    StreamInfo stream = StreamInfo.withId(image, streamId());
+    if (stream == null || stream.oldestGeneration() > 0 || !Releases.allows(image, Release.V0_3)) {
+      return Scrubs.OF_EVERYONE;
+    }
+    long floor = ScrubFloor.of(image, stream.id());
+    OrderedPolicy ordered = OrderedPolicy.find(image, stream.id());
+    if (ordered == null || ordered.policy().version() <= attachedVersion) {
+      return new Scrubs(null, Math.max(floor, ScrubReach.of(image, stream.id())));
+    }
+    // Other partitions may have moved the reach on under versions that this one lacks.
+    AttachedPolicy next = ordered.policy();
+    return new Scrubs(next.afterScrubs(Math.min(floor, next.scrubbedThrough())), floor);
   }
 
   @Override

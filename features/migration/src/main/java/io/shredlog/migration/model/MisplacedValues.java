@@ -57,16 +57,16 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
 
   /** Has the whole stream searched, and erasures wait for that. */
   public static void inherit(Transaction tx, StreamInfo stream) {
-        tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
-        String id = UNSEARCHED + "-" + stream.id();
-        String description =
-            "events of %s that an earlier release sealed, until the cluster has searched them"
-                .formatted(stream.name());
-        tx.put(
-            PlaintextCopy.TABLE,
-            id,
-            new PlaintextCopy(
-                id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
+    tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
+    String id = UNSEARCHED + "-" + stream.id();
+    String description =
+        "events of %s that an earlier release sealed, until the cluster has searched them"
+            .formatted(stream.name());
+    tx.put(
+        PlaintextCopy.TABLE,
+        id,
+        new PlaintextCopy(
+            id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
   }
 
   /** Whether the stream is known to have nothing that an earlier release sealed wrongly. */

@@ -141,6 +141,11 @@ public final class LedgerClient implements Ledger {
     return progress().thenApply(LedgerQueries.Progress::keyDestroyed);
   }
 
+  @Override
+  public CompletableFuture<Long> erasedThrough() {
+    return progress().thenApply(LedgerQueries.Progress::erased);
+  }
+
   /** The watermarks, and what holds up the last tombstone. */
   public CompletableFuture<LedgerQueries.Progress> progress() {
     return call(
