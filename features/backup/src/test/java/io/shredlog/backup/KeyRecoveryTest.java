@@ -11,7 +11,6 @@ import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keyshards.KeyTables;
@@ -79,7 +78,6 @@ class KeyRecoveryTest {
   }
 
   @Test
-  @KnownBug("known-13")
   void aKeyMadeJustBeforeARollbackDoesNotOutliveItsErasure() {
     Site site = Site.owner(2, POLICY).visit("ada");
     site.sleep(Duration.ofSeconds(2));

@@ -151,9 +151,14 @@ public final class LedgerView {
   }
 
   /** Whether every keeper has a release that records how far the shards have got. */
-  public boolean keepersWitness() {
+  private boolean keepersWitness() {
     // The keepers' word counts too, since the metadata may have been restored with the keys.
     return witnessed || Releases.allows(metadata.image(), Release.V0_2);
+  }
+
+  /** Whether this cluster's key shards tell the keepers how far they have got. */
+  public boolean recordsExtents() {
+    return !readOnly() && keepersWitness();
   }
 
   public boolean leased() {

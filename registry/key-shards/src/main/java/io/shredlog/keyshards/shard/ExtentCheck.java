@@ -19,13 +19,24 @@ final class ExtentCheck {
   private final LedgerView view;
   private final Replica<?> replica;
   private final Supplier<ShardTable> table;
+  private final RecordedSlots slots;
 
   private @Nullable CompletableFuture<Void> check;
   private int checkedInEpoch;
   private ShardExtent recorded = ShardExtent.EMPTY;
   private boolean rowsAreLost;
 
-  ExtentCheck(int shard, LedgerView view, Replica<?> replica, Supplier<ShardTable> table) {
+  // Whoever comes while one record is under way shares the next.
+  private boolean recording;
+  private @Nullable CompletableFuture<Void> nextRecord;
+
+  ExtentCheck(
+      int shard,
+      LedgerView view,
+      Replica<?> replica,
+      Supplier<ShardTable> table,
+      RecordedSlots slots) {
+    this.slots = slots;
     this.shard = shard;
     this.view = view;
     this.replica = replica;
@@ -62,15 +73,44 @@ final class ExtentCheck {
   /** Succeeds once the table is whole, and the keepers would notice the loss of that much of it. */
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
     return requireWhole()
-        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : record());
+        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : recordInTurn());
   }
 
   private boolean isIdle() {
-    return view.readOnly() || !view.keepersWitness();
+    return !view.recordsExtents();
   }
 
   private synchronized boolean hasRecorded(ShardExtent extent) {
     return !recorded.shortOf(extent);
+  }
+
+  private CompletableFuture<Void> recordInTurn() {
+    CompletableFuture<Void> turn;
+    synchronized (this) {
+      turn = nextRecord == null ? new CompletableFuture<>() : nextRecord;
+      nextRecord = turn;
+      if (recording) {
+        return turn.copy();
+      }
+      recording = true;
+    }
+    recordNext();
+    return turn.copy();
+  }
+
+  private void recordNext() {
+    CompletableFuture<Void> turn = takeTurn();
+    if (turn != null) {
+      CompletableFuture<Void> made = hasRecorded(table.get().extent()) ? Futures.done() : record();
+      Futures.forward(made.whenComplete((_, _) -> recordNext()), turn);
+    }
+  }
+
+  private synchronized @Nullable CompletableFuture<Void> takeTurn() {
+    CompletableFuture<Void> turn = nextRecord;
+    nextRecord = null;
+    recording = turn != null;
+    return turn;
   }
 
   // A deposed leader is short of its successor too, so only a confirmed one has lost rows.
@@ -78,10 +118,12 @@ final class ExtentCheck {
     return view.ledger()
         .witness(shard, table.get().extent())
         .thenCompose(
-            furthest ->
-                table.get().extent().shortOf(furthest)
-                    ? replica.confirmLeadership().thenApply(_ -> furthest)
-                    : CompletableFuture.completedFuture(furthest))
+            furthest -> {
+              slots.announce(furthest, replica.status().membership().all());
+              return table.get().extent().shortOf(furthest)
+                  ? replica.confirmLeadership().thenApply(_ -> furthest)
+                  : CompletableFuture.completedFuture(furthest);
+            })
         .thenAccept(this::note);
   }
 

@@ -40,7 +40,7 @@ public final class HostedShards implements LeaseHolder.Sink {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(10);
   private static final Duration TEND_EVERY = Duration.ofMillis(100);
 
-  /** However many shards grow at once, the keepers record no more than this many a second. */
+  /** Of growth that nobody waits for, the keepers make no more than this many records a second. */
   private static final int RECORDS_PER_SECOND = 32;
 
   private interface Attempt {
@@ -65,6 +65,7 @@ public final class HostedShards implements LeaseHolder.Sink {
     new LookupHandler(node, view, this).serve();
     new Prover(node, view).serve(this);
     new FirstKeys(node).serve(this);
+    RecordedSlots.serve(node, this);
     node.hosting().register(GroupKind.KEY_SHARD, this::open);
     env.threads().controlLoop().every(TEND_EVERY, () -> forEach(this::tend));
     env.threads().controlLoop().every(TEND_EVERY, this::followDemand);
@@ -222,13 +223,7 @@ public final class HostedShards implements LeaseHolder.Sink {
   }
 
   private Hosting.Hosted open(Placement placement, boolean foundedOnThisDisk) {
-    var shard =
-        new ShardMachine(
-            placement.number(),
-            view,
-            node.env().threads().disk(),
-            node.env().entropy(),
-            node.env().clock().nanos());
+    var shard = new ShardMachine(placement.number(), view, node);
     var spec = GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, shard);
     Replica<?> replica = node.groups().open(spec);
     replica.loop().execute(() -> shards.set(shard.number(), shard));

@@ -12,12 +12,14 @@ import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.sealing.KeyIds;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answering of one question by one replica. Keys never change, so any replica with a lease may
- * give one out. Only a new key, or the word that there is none, needs the leader.
+ * give one out that the keepers have {@linkplain RecordedSlots recorded}. Only a new key, or the word
+ * that there is none, needs the leader.
  */
 final class ShardLookup {
   /** Starts work on so many people, now or in its turn. */
@@ -56,12 +58,18 @@ final class ShardLookup {
     } else {
       KeyIds strangers = strangers();
       if (strangers.size() == 0) {
-        return CompletableFuture.completedFuture(read());
+        settled = shard.requireRecorded(slots);
+        if (settled.state() == Future.State.SUCCESS) {
+          return CompletableFuture.completedFuture(read());
+        }
+      } else if (question.kind() == LookupRequest.Kind.CREATE) {
+        settled =
+            commits
+                .admit(strangers.size(), () -> create(strangers))
+                .thenCompose(_ -> shard.requireRecorded(shard.table().extent()));
+      } else {
+        settled = confirmWhole().thenCompose(_ -> shard.requireRecorded(slots));
       }
-      settled =
-          question.kind() == LookupRequest.Kind.CREATE
-              ? commits.admit(strangers.size(), () -> create(strangers))
-              : confirmWhole();
     }
     return settled.thenApplyAsync(_ -> read(), workers);
   }
@@ -135,14 +143,19 @@ final class ShardLookup {
 
   /** No key stays open past its tombstone, so there is none to look for. */
   private boolean copy(int i, OpenKeys open, LookupResults answers) {
-    boolean found = open.copy(slots[i], answers.bytes(), answers.keyAt(i));
+    boolean found =
+        shard.recordedSlots().include(slots[i])
+            && open.copy(slots[i], answers.bytes(), answers.keyAt(i));
     if (found) {
       answers.set(i, Verdict.KEY);
     }
     return found;
   }
 
-  /** False if the leaf is gone though no tombstone is here yet: this replica is behind. */
+  /**
+   * False if the leaf is gone though no tombstone is here yet: this replica is behind. A key that is
+   * not yet recorded counts as none, since nobody has had it.
+   */
   private boolean lookUp(int i, ShardTable table, ShardKeyring keyring, LookupResults answers) {
     int row = table.find(question.hi(i), question.lo(i));
     long erasedAt = row == RowTable.ABSENT ? 0 : table.erasedAt(row);
@@ -151,7 +164,7 @@ final class ShardLookup {
     }
     if (erasedAt != 0) {
       answers.setErased(i, erasedAt);
-    } else if (row != RowTable.ABSENT) {
+    } else if (row != RowTable.ABSENT && shard.recordedSlots().include(table.slot(row))) {
       answers.set(i, Verdict.KEY);
       return table.unwrap(row, keyring, answers.bytes(), answers.keyAt(i));
     }

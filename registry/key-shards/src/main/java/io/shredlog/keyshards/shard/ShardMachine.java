@@ -2,6 +2,7 @@ package io.shredlog.keyshards.shard;
 
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -38,6 +39,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private final Entropy entropy;
   private final HeldKeyring keyring;
   private final BulkDemand demand;
+  private final RecordedSlots recordedSlots;
   private volatile HotKeys hotKeys = new HotKeys();
   private volatile ShardTable table = new ShardTable();
   private volatile @Nullable Replica<Optional<long[]>> replica;
@@ -46,11 +48,13 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private long restUntilNanos;
   private @Nullable Timer feed;
 
-  ShardMachine(int number, LedgerView view, Workers helper, Entropy entropy, long nowNanos) {
+  ShardMachine(int number, LedgerView view, NodeContext node) {
+    long nowNanos = node.env().clock().nanos();
     this.restUntilNanos = nowNanos;
     this.number = number;
-    this.helper = helper;
-    this.entropy = entropy;
+    this.helper = node.env().threads().disk();
+    this.entropy = node.env().entropy();
+    this.recordedSlots = new RecordedSlots(node, view, number);
     this.demand = new BulkDemand(nowNanos);
     table.prepareOn(helper);
     table.name(number, entropy.nextLong());
@@ -74,6 +78,10 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     return demand;
   }
 
+  RecordedSlots recordedSlots() {
+    return recordedSlots;
+  }
+
   HeldKeyring keyring() {
     return keyring;
   }
@@ -91,7 +99,10 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     ShardTable rows = table;
     int row = rowOfKey(rows, hi, lo);
     ShardKeyring held = keyring.get();
-    return row != RowTable.ABSENT && held != null && rows.unwrap(row, held, into, offset);
+    return row != RowTable.ABSENT
+        && held != null
+        && recordedSlots.include(rows.slot(row))
+        && rows.unwrap(row, held, into, offset);
   }
 
   /** Copies some entries' keys from those that are open, and says of each whether it was there. */
@@ -108,7 +119,9 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
       if (i % ReadAhead.GROUP == 0) {
         open.readAhead(slots, i, Math.min(slots.length, i + ReadAhead.GROUP), ahead);
       }
-      (open.copy(slots[i], keys, entries[i] * KEY_SIZE) ? copied : left).accept(entries[i]);
+      boolean found =
+          recordedSlots.include(slots[i]) && open.copy(slots[i], keys, entries[i] * KEY_SIZE);
+      (found ? copied : left).accept(entries[i]);
     }
   }
 
@@ -161,11 +174,23 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
         : witnessing.requireRecorded(extent);
   }
 
+  /** Succeeds once the keys in those slots may be handed out. Only a leader can see to that. */
+  CompletableFuture<Void> requireRecorded(long[] slots) {
+    ShardExtent extent = extentThrough(slots);
+    return recordedSlots.include(extent.nextSlot() - 1) ? Futures.done() : requireRecorded(extent);
+  }
+
   /**
-   * Tells the keepers if the table has grown, and then rests that long. Called often, on one loop.
+   * A leader tells the keepers if the table has grown, and then rests that long. Called often, on
+   * one loop.
    */
   void record(long nowNanos, Duration rest) {
-    if (leading != null && view.leased() && recording.isDone() && nowNanos - restUntilNanos >= 0) {
+    if (!view.leased()) {
+      return;
+    }
+    if (leading == null) {
+      recordedSlots.catchUp(table, nowNanos);
+    } else if (recording.isDone() && nowNanos - restUntilNanos >= 0) {
       recording = requireRecorded(table.extent());
       restUntilNanos = recording.isDone() ? nowNanos : nowNanos + rest.toNanos();
     }
@@ -277,7 +302,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   @Override
   public void becameLeader(long term) {
     synchronized (this) {
-      leading = new ExtentCheck(number, view, replica(), () -> table);
+      leading = new ExtentCheck(number, view, replica(), () -> table, recordedSlots);
     }
     tend();
   }

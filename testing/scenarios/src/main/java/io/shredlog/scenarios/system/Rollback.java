@@ -25,7 +25,7 @@ import java.util.List;
 final class Rollback {
   private static final int NEWCOMERS = 12;
 
-  /** Longer than the keepers can take to hear of a new key. */
+  /** Long enough for the keepers to tell the images from the disks. */
   private static final Duration WITNESSED = Duration.ofSeconds(3);
 
   private final Participants cast;

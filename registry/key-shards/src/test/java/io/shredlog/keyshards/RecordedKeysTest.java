@@ -1,0 +1,69 @@
+package io.shredlog.keyshards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.env.NodeId;
+import io.shredlog.keyshards.Keys.Need;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No key leaves a shard before the keepers know that its slot was given out. */
+class RecordedKeysTest {
+  private final Registry registry = new Registry(1);
+
+  @Test
+  void noReplicaHandsOutAKeyThatTheKeepersHaveNotHeardOf() {
+    List<String> people = neighbours(2);
+    String known = registry.create(1, people.getFirst());
+    registry.advance(2);
+    drop("ledger.submit");
+
+    CompletableFuture<String> first = registry.ask(1, Need.CREATE, people.getLast());
+    registry.world.runFor(Duration.ofMillis(500));
+    List<CompletableFuture<String>> later =
+        Registry.LOG_NODES.stream()
+            .map(node -> registry.ask(node, Need.CREATE, people.getLast()))
+            .toList();
+    registry.world.runFor(Duration.ofMillis(500));
+
+    assertThat(first).isNotDone();
+    assertThat(later).noneMatch(CompletableFuture::isDone);
+    assertThat(registry.find(2, people.getFirst())).isEqualTo(known);
+    registry.world.network().heal();
+    String key = registry.world.await(first);
+    assertThat(later).allMatch(ask -> registry.world.await(ask).equals(key));
+  }
+
+  @Test
+  void aFollowerThatMissedTheNewsAsksTheKeepers() {
+    List<String> people = neighbours(2);
+    registry.create(1, people.getFirst());
+    int leader = registry.leaderOf(people.getFirst());
+    drop("keys.recorded");
+    String key = registry.create(leader, people.getLast());
+    registry.advance(2);
+
+    registry.world.network().isolate(new NodeId(leader));
+
+    assertThat(registry.ask(Registry.otherThan(leader), Need.FIND, people.getLast()))
+        .isCompletedWithValue(key);
+  }
+
+  private List<String> neighbours(int count) {
+    return IntStream.iterate(0, n -> n + 1)
+        .mapToObj(Integer::toString)
+        .filter(person -> registry.shardOf(person) == 0)
+        .limit(count)
+        .toList();
+  }
+
+  private void drop(String name) {
+    registry
+        .world
+        .network()
+        .intercept((_, _, method, _) -> method.equals(name) ? null : Duration.ZERO);
+  }
+}
