@@ -71,7 +71,7 @@ public final class ClusterMember {
   private final Setup setup;
   private final Loop loop;
   private final GroupHost groups;
-  private final Leaders leaders;
+  private final LeaderFinder leaders;
   private final MetadataClient metadata;
   private final HealthReporter health;
   private final ControllerSeat controller;
@@ -261,7 +261,7 @@ public final class ClusterMember {
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);
     RoleReach.start(env, setup.self(), metadata, fitness);
-    fitness.watchFor(new BrokenLinks(env, groups, node -> NodeInfo.nameOf(metadata.image(), node)));
+    fitness.watchFor(new BrokenLinks(env, groups, leaders::takeMissedShardHosts, node -> NodeInfo.nameOf(metadata.image(), node)));
     var context =
         new NodeContext(
             env,

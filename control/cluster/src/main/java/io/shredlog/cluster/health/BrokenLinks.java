@@ -8,18 +8,23 @@ import io.shredlog.raft.GroupHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * The trouble of a node that can't reach a peer which another peer can. It may keep a majority
  * through the third, and go on leading a group that the second needs. A broken link has two ends,
- * so the one with more of them takes the blame, or both if they have as many. Runs on the control
- * loop.
+ * so the one with more of them takes the blame, or both if they have as many.
+ *
+ * <p>Peers share a group, or one has needed the other in vain. Only that one knows of such a link,
+ * so a third node passes its complaint on. Runs on the control loop.
  */
 public final class BrokenLinks implements FitnessWatch.Trouble {
   private static final Method<Check, Reached[]> CHECK =
@@ -33,8 +38,20 @@ public final class BrokenLinks implements FitnessWatch.Trouble {
 
   private static final int MOST_NAMED = 10;
 
-  /** Asks which of the sender's silent peers the receiver reaches. */
-  private record Check(List<NodeId> silent, int brokenLinks) {}
+  /** A node that shares no group is watched for this long after the last sign of trouble. */
+  private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * Asks which of the sender's silent peers the receiver reaches.
+   *
+   * @param complaining those that have told the sender that the receiver is silent; absent before
+   *     release 0.3.0
+   */
+  private record Check(List<NodeId> silent, int brokenLinks, List<NodeId> complaining) {
+    Check {
+      complaining = Objects.requireNonNullElse(complaining, List.of());
+    }
+  }
 
   private record Reached(NodeId node, int brokenLinks) {}
 
@@ -49,15 +66,27 @@ public final class BrokenLinks implements FitnessWatch.Trouble {
     long firstReachedNanos;
 
     long lastReachedNanos;
+
+    /** Those that have found it silent since it was last asked. */
+    final Set<NodeId> complaining = new TreeSet<>();
   }
 
   private final Env env;
   private final Loop loop;
   private final GroupHost groups;
   private final Function<NodeId, String> names;
+  private final Supplier<List<NodeId>> missed;
   private final Map<NodeId, Link> links = new TreeMap<>();
+  private final Map<NodeId, Long> watchedSinceNanos = new TreeMap<>();
 
-  public BrokenLinks(Env env, GroupHost groups, Function<NodeId, String> names) {
+  /**
+   * Starts watching.
+   *
+   * @param missed the hosts of groups that have not answered this node since it was last asked
+   */
+  public BrokenLinks(
+      Env env, GroupHost groups, Supplier<List<NodeId>> missed, Function<NodeId, String> names) {
+    this.missed = missed;
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.groups = groups;
@@ -77,12 +106,15 @@ public final class BrokenLinks implements FitnessWatch.Trouble {
   }
 
   private void ask() {
-    Set<NodeId> peers = groups.peers();
+    Set<NodeId> peers = peers();
     links.keySet().retainAll(peers);
     // Counted from the first sign, so that both ends have the other's count before either acts.
-    var check = new Check(peersWhere(this::isSilent), peersWhere(this::othersReach).size());
+    List<NodeId> silent = peersWhere(this::isSilent);
+    int broken = peersWhere(this::othersReach).size();
     for (NodeId peer : peers) {
       Link link = link(peer);
+      var check = new Check(silent, broken, List.copyOf(link.complaining));
+      link.complaining.clear();
       loop.when(
           env.rpc().call(peer, CHECK, check, TIMEOUT),
           reached -> {
@@ -96,10 +128,32 @@ public final class BrokenLinks implements FitnessWatch.Trouble {
 
   private Reached[] answer(NodeId from, Check check) {
     link(from).brokenLinks = check.brokenLinks();
-    return check.silent().stream()
-        .filter(node -> links.containsKey(node) && link(node).hasAnswered && !isSilent(link(node)))
+    check.complaining().forEach(this::watch);
+    List<NodeId> reached =
+        check.silent().stream()
+            .filter(
+                node -> links.containsKey(node) && link(node).hasAnswered && !isSilent(link(node)))
+            .toList();
+    reached.forEach(node -> link(node).complaining.add(from));
+    if (!reached.isEmpty() || !check.complaining().isEmpty()) {
+      watch(from);
+    }
+    return reached.stream()
         .map(node -> new Reached(node, link(node).brokenLinks))
         .toArray(Reached[]::new);
+  }
+
+  private Set<NodeId> peers() {
+    missed.get().forEach(this::watch);
+    watchedSinceNanos.values().removeIf(since -> env.clock().nanos() - since > WATCH_NANOS);
+    var peers = new TreeSet<>(groups.peers());
+    peers.addAll(watchedSinceNanos.keySet());
+    peers.remove(env.self());
+    return peers;
+  }
+
+  private void watch(NodeId node) {
+    watchedSinceNanos.put(node, env.clock().nanos());
   }
 
   private void othersReached(Reached reached) {

@@ -69,6 +69,7 @@ public final class LeaderFinder implements Leaders {
   private final OpenTries open;
   private final Map<GroupId, Known> known = new ConcurrentHashMap<>();
   private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
+  private final Set<GroupId> missed = ConcurrentHashMap.newKeySet();
 
   private volatile long raftTurnedAtNanos;
 
@@ -148,6 +149,20 @@ public final class LeaderFinder implements Leaders {
     CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> settled.complete(null));
     return settled.thenApply(_ -> freshLeaders(groups, start));
+  }
+
+  /**
+   * The hosts of the key shards at which a try has got no answer since the last call. A leader
+   * can't do without any one shard, as it can without the controller.
+   */
+  public List<NodeId> takeMissedShardHosts() {
+    List<GroupId> groups = List.copyOf(missed);
+    groups.forEach(missed::remove);
+    return groups.stream()
+        .map(group -> Placement.find(cache.image(), group))
+        .filter(placement -> placement != null && placement.kind() == GroupKind.KEY_SHARD)
+        .flatMap(placement -> placement.hosts().stream())
+        .toList();
   }
 
   /** Asks the replicas themselves, since the controller may have gone silent too. */
@@ -273,6 +288,10 @@ public final class LeaderFinder implements Leaders {
               return;
             }
             Refusal refusal = Refusal.of(error);
+            if (refusal.kind() == Refusal.Kind.TIMED_OUT
+                || refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE)) {
+              missed.add(group);
+            }
             if (refusal.kind() == Refusal.Kind.TIMED_OUT) {
               mayHaveHappened = true;
               lastSilent = target;
