@@ -13,4 +13,17 @@ The other cure is to ignore refused connections. A trial of that by the finder p
 
 **Cost.** A restarted node can't help a group that lacks another voter, while most witnesses are out of its reach.
 
-**Still open.** A firewall that rejects connections makes a running node look dead, and an image from that moment is believed. A witness can't tell the two apart, so only the cure above would close it. `RejectingFirewallTest` shows it.
+## Behind a firewall that rejects connections
+
+**How it showed.** The firewall makes a running node look dead to its witnesses. It commits on with one partner, and an image from the moment of the cut was later believed.
+
+**What can't work.** The witness sees the same as when both nodes are killed, which must need no operator. The running node sees the same as behind a cut that drops packets, where it must go on. So neither a stricter witness nor a node that stops acknowledging keeps the existing tests.
+Waiting for the kernel to close a connection, in place of refusing one, would beat a packet filter, but not a proxy that is shut down.
+
+**Fix.** The disk brings its own proof (`EndProof`). A clean stop is marked on the disk. For a kill, each count is first noted in the machine's shared memory, which outlives the process and is in no image. A refusal means that the machine was up, so the note is normally there when it is needed.
+With neither proof, the witness treats the refusal as silence, and every partner must answer. A run that began without proof leaves none until the doubt is over, or a second restart would launder the image.
+
+**Tests.** `RejectingFirewallTest`, and `FolderDiskTest.aNoteIsKeptByTheMachineAndNotInTheFolder`.
+
+**Cost.** One small file in `/dev/shm` for each node, left behind by a kill. Two replicas that are killed together, of which one returns after a reboot or in a new container, now wait for the other or for `node vouch`.
+`disk-count` and the report each gain a field. A disk that 0.2.0 wrote last, or a witness of that release, follows the old rule, so that an upgrade with one node down does not stop.

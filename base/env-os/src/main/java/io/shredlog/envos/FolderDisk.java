@@ -117,6 +117,16 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
+  public void leaveNote(String name, long value) {
+    MachineNotes.write(name, value);
+  }
+
+  @Override
+  public long readNote(String name) {
+    return MachineNotes.read(name);
+  }
+
+  @Override
   public void evict(String path) {
     if (Libc.LINUX) {
       LinuxFiles.dropCache(resolve(path));

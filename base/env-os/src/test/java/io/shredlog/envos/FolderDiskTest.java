@@ -37,6 +37,20 @@ class FolderDiskTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNoteIsKeptByTheMachineAndNotInTheFolder(@TempDir Path root, @TempDir Path other) {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    String name = new SystemEntropy().hex(8);
+    disk.leaveNote(name, 7);
+    disk.leaveNote(name, -8);
+
+    assertThat(new FolderDisk(other, AssertionError::new).readNote(name)).isEqualTo(-8);
+    assertThat(disk.list("")).isEmpty();
+    disk.leaveNote(name, 0);
+    assertThat(disk.readNote(name)).isZero();
+  }
+
+  @Test
   void filesArePrivateAndOutliveTheirNames(@TempDir Path root) throws IOException {
     Disk disk = new FolderDisk(root, AssertionError::new);
     byte[] content = new SystemEntropy().bytes(3 << 20);

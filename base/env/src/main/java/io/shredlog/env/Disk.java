@@ -53,6 +53,15 @@ public interface Disk {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * Keeps a number in the machine's memory, where it outlives the process and is in no image of the
+   * disk. It may be lost at any time, but never goes back to an earlier value. 0 deletes it.
+   */
+  void leaveNote(String name, long value);
+
+  /** What {@link #leaveNote} last left on this machine, or 0. */
+  long readNote(String name);
+
   /** The whole of a small file. */
   default byte[] read(String path) {
     try (DiskFile file = open(path)) {

@@ -8,13 +8,14 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.RpcEndpoint;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refused connection does not show that a disk has done nothing since. */
 class RejectingFirewallTest {
@@ -22,7 +23,6 @@ class RejectingFirewallTest {
   private boolean firewall;
 
   @Test
-  @KnownBug("known-2")
   void aFirewallRejectsTheWitnessesConnections() {
     found();
     firewall = true;
@@ -30,6 +30,49 @@ class RejectingFirewallTest {
     SimDisk image = group.machine(2).disk().copy();
 
     commitAndRollBackTo(image);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theImageWaitsThoughBothAreKilledAndItsNodeRestartsAgain(boolean rebooted) {
+    found();
+    firewall = true;
+    group.isolate(3);
+    SimDisk image = group.machine(2).disk().copy();
+    group.runSeconds(10);
+    group.commit("acknowledged");
+    group.runSeconds(20);
+    group.machine(1).kill();
+    if (rebooted) {
+      group.machine(2).cutPower();
+    }
+    group.restartOn(2, image, Origin.FOUNDER);
+    group.world.runFor(Duration.ofMillis(300));
+    group.machine(2).kill();
+    firewall = false;
+    group.world.network().heal();
+
+    group.start(2, Origin.FOUNDER);
+    group.runSeconds(15);
+
+    assertThat(group.leader()).isEmpty();
+    group.start(1, Origin.FOUNDER);
+    IntStream.of(1, 2, 3).forEach(node -> group.awaitLines(node, "old", "acknowledged"));
+  }
+
+  @Test
+  void aCleanStopIsBelievedAfterItsMachineHasRestarted() {
+    found();
+    group.machine(1).kill();
+    group.world.await(group.host(2).close());
+    group.machine(2).kill();
+    group.runSeconds(20);
+    group.machine(2).cutPower();
+
+    group.start(2, Origin.FOUNDER);
+
+    group.commit("new");
+    group.awaitLines(2, "old", "new");
   }
 
   private void found() {

@@ -56,6 +56,18 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
     return fits;
   }
 
+  @Override
+  public void leaveNote(String name, long value) {
+    requireRunning();
+    machine.notes().put(name, value);
+  }
+
+  @Override
+  public long readNote(String name) {
+    requireRunning();
+    return machine.notes().getOrDefault(name, 0L);
+  }
+
   private boolean fits(long growth) {
     return growth <= 0 || totalBytes() >= (1L << 40) || growth <= freeBytes();
   }
@@ -70,10 +82,14 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
     return disk().capacityBytes();
   }
 
-  private SimDisk disk() {
+  private void requireRunning() {
     if (process.ended()) {
       throw new SimProcess.Ended();
     }
+  }
+
+  private SimDisk disk() {
+    requireRunning();
     return machine.disk();
   }
 

@@ -3,6 +3,8 @@ package io.shredlog.envsim;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,7 @@ public final class SimMachine {
 
   private final SimWorld world;
   private final NodeId id;
+  private final Map<String, Long> notes = new HashMap<>();
   private SimDisk disk;
   private @Nullable SimProcess process;
   private double clockRate = 1;
@@ -61,6 +64,7 @@ public final class SimMachine {
   public void cutPower() {
     kill();
     powered = false;
+    notes.clear();
     disk.losePower(world.random());
   }
 
@@ -129,6 +133,11 @@ public final class SimMachine {
   /** Whether it is there to say that no process runs on it. */
   boolean powered() {
     return powered;
+  }
+
+  /** What its processes have left in its memory. */
+  Map<String, Long> notes() {
+    return notes;
   }
 
   @Nullable SimProcess process() {

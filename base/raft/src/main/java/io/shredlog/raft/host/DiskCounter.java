@@ -9,6 +9,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -68,6 +69,7 @@ final class DiskCounter {
   private final FormerWitnessing former;
   private final DiskId id;
   private final long eraAtBoot;
+  private final EndProof end;
   private final Witness.Run run;
   private final Supplier<Company> company;
   private final Company lastRun;
@@ -126,9 +128,10 @@ final class DiskCounter {
     partitionEraAtBoot = stored.eraOfPartitions();
     lastRun = stored.company();
     testimony = new Testimony(lastRun);
-    run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt());
+    end = new EndProof(env.disk(), id, stored);
+    run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt(), !end.wasFound());
     judged = known.isEmpty() || witnesses().isEmpty();
-    stored = stored.started(!judged);
+    stored = stored.started(!judged, run.id());
     screened = outsideWitnesses().isEmpty();
     refuted = stored.refuted();
     if (judged) {
@@ -284,7 +287,12 @@ final class DiskCounter {
     Company now = company.get();
     boolean opening = env.clock().nanos() - bootNanos < OPENING.toNanos();
     Company peers = opening ? now.and(lastRun.withNoneHeard()) : now;
-    return write(old -> old.next(old.inDoubt() ? peers.and(lastRun) : peers));
+    boolean last = stopped;
+    return write(
+        old -> {
+          StoredCount next = old.next(old.inDoubt() ? peers.and(lastRun) : peers);
+          return last ? end.atStop(next) : next;
+        });
   }
 
   private void report() {
@@ -455,13 +463,23 @@ final class DiskCounter {
     long began = env.clock().nanos();
     return env.threads()
         .disk()
-        .run(() -> COUNT.write(env.disk(), COUNT_PATH, next))
+        .run(() -> save(next))
         .thenRunAsync(
             () -> {
               stored = next;
               writeNanos[writesTimed++ % writeNanos.length] = env.clock().nanos() - began;
             },
             loop);
+  }
+
+  private void save(StoredCount next) {
+    end.note(next);
+    try {
+      COUNT.write(env.disk(), COUNT_PATH, next);
+    } catch (UncheckedIOException failure) {
+      end.withdraw();
+      throw failure;
+    }
   }
 
   private long newEra() {

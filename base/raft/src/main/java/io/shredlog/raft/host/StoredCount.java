@@ -11,6 +11,7 @@ import java.util.Objects;
  * @param trustedCount while in doubt, no count above this has been reported without the doubt
  * @param refuted while in doubt, an outsider has shown it to be old, so nobody can vouch for it
  * @param everOld it was once shown to be old, though no new era may have begun
+ * @param run the run that wrote it; 0 after a clean stop, and before release 0.3.0
  */
 record StoredCount(
     long count,
@@ -20,29 +21,35 @@ record StoredCount(
     long trustedCount,
     boolean refuted,
     boolean everOld,
-    Company company) {
+    Company company,
+    long run) {
   /** Release 0.1.0 stored no company. */
   StoredCount {
     company = Objects.requireNonNullElse(company, Company.NONE);
   }
 
   static StoredCount first(long count, long era) {
-    return new StoredCount(count, era, 0, false, 0, false, false, Company.NONE);
+    return new StoredCount(count, era, 0, false, 0, false, false, Company.NONE, 0);
   }
 
   long eraOfPartitions() {
     return partitionEra == 0 ? era : partitionEra;
   }
 
-  StoredCount started(boolean doubted) {
+  StoredCount started(boolean doubted, long newRun) {
     long from = Math.max(0, count);
     long trusted = inDoubt ? trustedCount : from;
-    return new StoredCount(from, era, partitionEra, doubted, trusted, refuted, everOld, company);
+    return new StoredCount(from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun);
+  }
+
+  StoredCount stopped() {
+    return new StoredCount(
+        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0);
   }
 
   StoredCount next(Company now) {
     return new StoredCount(
-        count + 1, era, partitionEra, inDoubt, trustedCount, refuted, everOld, now);
+        count + 1, era, partitionEra, inDoubt, trustedCount, refuted, everOld, now, run);
   }
 
   StoredCount atLeast(long least) {
@@ -54,17 +61,18 @@ record StoredCount(
         trustedCount,
         refuted,
         everOld,
-        company);
+        company,
+        run);
   }
 
   StoredCount judged(long judgedEra) {
-    return new StoredCount(count, judgedEra, partitionEra, false, 0, false, everOld, company);
+    return new StoredCount(count, judgedEra, partitionEra, false, 0, false, everOld, company, run);
   }
 
   /** A witness has heard that count from a later state of the disk. */
   StoredCount shownOld(long laterCount, long newPartitionEra) {
     long accountedFor = Math.max(trustedCount, laterCount);
     return new StoredCount(
-        count, era, newPartitionEra, inDoubt, accountedFor, inDoubt, true, company);
+        count, era, newPartitionEra, inDoubt, accountedFor, inDoubt, true, company, run);
   }
 }

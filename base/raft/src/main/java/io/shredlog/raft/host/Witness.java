@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * while it was away, because every node that it was hearing stopped when it did.
  *
  * <p>A node that has fallen silent may also be working on behind a cut. So the witness calls it,
- * and says whether it saw that the process had gone.
+ * and says whether it saw that the process had gone. A firewall can fake that, so the disk must
+ * have an {@link EndProof} too.
  */
 final class Witness {
   static final Method<Report, Answer> REPORT =
@@ -73,8 +74,10 @@ final class Witness {
    * @param id drawn at random, and never 0
    * @param foundCount the count that was on the disk
    * @param foundInDoubt whether the run before ended before the disk was trusted
+   * @param mayBeImage whether nothing shows that the run before ended at that count; false before
+   *     release 0.3.0
    */
-  record Run(long id, long foundCount, boolean foundInDoubt) {}
+  record Run(long id, long foundCount, boolean foundInDoubt, boolean mayBeImage) {}
 
   /**
    * A disk that is still in doubt has taken part in no ordinary election.
@@ -255,7 +258,8 @@ final class Witness {
     if (run.foundInDoubt() && before != null && before.silentNanos() != null) {
       return before.silentNanos();
     }
-    return ended.contains(node) || hasJustReported(node) ? null : heardNanos.get(node);
+    boolean endWasSeen = ended.contains(node) && !run.mayBeImage();
+    return endWasSeen || hasJustReported(node) ? null : heardNanos.get(node);
   }
 
   private boolean hasJustReported(int node) {
