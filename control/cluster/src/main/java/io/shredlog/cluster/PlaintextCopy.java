@@ -65,6 +65,34 @@ public record PlaintextCopy(
     return streamId.substring(0, 12) + "-";
   }
 
+  /** Whether that copy is listed, and not written off. */
+  public static boolean isOutstanding(Rows rows, String id) {
+    PlaintextCopy copy = rows.get(TABLE, id);
+    return copy != null && copy.writtenOff == null;
+  }
+
+  /**
+   * Lists this copy, unless it is outstanding already. A write-off covers only what was there, so
+   * that is set aside, where receipts still find it.
+   */
+  public void listIn(Transaction tx) {
+    if (isOutstanding(tx, id)) {
+      return;
+    }
+    PlaintextCopy earlier = tx.get(TABLE, id);
+    if (earlier != null) {
+      String prefix = "earlier-" + id + "-";
+      String aside = prefix + (tx.withPrefix(TABLE, prefix).size() + 1);
+      tx.put(TABLE, aside, earlier.setAsideAs(aside));
+    }
+    tx.put(TABLE, id, this);
+  }
+
+  private PlaintextCopy setAsideAs(String newId) {
+    return new PlaintextCopy(
+        newId, kind, "earlier " + description, stream, streamId, null, null, 0, writtenOff);
+  }
+
   public boolean holdsUp(long tombstonePosition) {
     return writtenOff == null && cleanThrough < tombstonePosition;
   }

@@ -36,7 +36,7 @@ public interface Partition {
    */
   Amendment.Effect amendedAt(int generation, long offset);
 
-  /** The cluster's hasher of ids. Refuses as {@link #rules} does. */
+  /** The cluster's hasher of ids. Refuses until the keepers or another node have given it. */
   PersonHasher hasher();
 
   /** The plug-in that was made for this replica. */

@@ -144,7 +144,7 @@ public final class LendingHandler {
 
   private KeyReply reply(
       String principal, KeyBatch batch, ErasureGuard ticket, boolean askFirstKeys) {
-    var quarantines = new Quarantines(node.metadata(), keys);
+    var quarantines = new Quarantines(node, keys);
     for (StreamInfo stream : node.metadata().image().all(StreamInfo.TABLE)) {
       // Its key may have been listed only a moment ago.
       if (!node.access().allows(principal, Grant.QUARANTINE, stream.name())) {

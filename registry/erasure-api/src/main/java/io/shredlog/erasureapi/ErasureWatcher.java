@@ -6,6 +6,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.NotedCopies;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -22,14 +23,17 @@ public final class ErasureWatcher implements Timer {
 
   private final NodeContext node;
   private final LedgerClient ledger;
+  private final NotedCopies noted;
   private final Loop loop;
   private final Timer alarms;
+  private CompletableFuture<?> listing = Futures.done();
   private boolean cancelled;
   private boolean owner;
 
   private ErasureWatcher(NodeContext node, LedgerClient ledger, Loop loop) {
     this.node = node;
     this.ledger = ledger;
+    this.noted = new NotedCopies(node, ledger);
     this.loop = loop;
     this.owner = node.settings().borrowedKeepers().isEmpty();
     this.alarms = loop.every(ALARM_EVERY, this::checkAlarms);
@@ -95,8 +99,9 @@ public final class ErasureWatcher implements Timer {
       var pause = progress.keyDestroyed() > erased ? loop.sleep(WHILE_BLOCKED) : Futures.done();
       return pause.thenApply(_ -> erased);
     }
-    return node.metadata()
-        .witnessed()
+    return noted
+        .listAll()
+        .thenCompose(_ -> node.metadata().witnessed())
         .thenCompose(
             image -> {
               long through = Math.max(erased, Copies.erasableThrough(image, progress));
@@ -109,6 +114,7 @@ public final class ErasureWatcher implements Timer {
   private void checkAlarms() {
     if (owner) {
       new ErasureAlarms(node, ledger).check();
+      listing = listing.isDone() ? noted.listAll() : listing;
     }
   }
 }

@@ -49,6 +49,9 @@ public interface Keys {
    */
   PersonHasher hasher();
 
+  /** The same, for reading what is stored. Any other node's answer will do for that. */
+  PersonHasher hasherForReads();
+
   /** Whether the node holds a lease now. */
   boolean leased();
 

@@ -34,7 +34,7 @@ public final class AppendPath {
     env = node.env();
     this.keys = keys;
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
-    var quarantines = new Quarantines(node.metadata(), keys);
+    var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
     preparers = new Pool<>(32, 2 << 20, () -> new Preparer(env, keys, quarantines, drafts));

@@ -1,6 +1,16 @@
 package io.shredlog.partitions.quarantine;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.env.Release;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.NotedCopies;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -13,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of events that name nobody. No person's erasure reaches what is under one, so it is
@@ -29,11 +38,23 @@ public final class Quarantines {
   private static final Table<String> ASSIGNED_FROM =
       new Table<>("assigned-quarantines", String.class);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** A try to list a key. It stands until the copies change, as they do at a write-off. */
+  private record Listing(long copiesVersion, CompletableFuture<Void> done) {
+    boolean servesFor(long version) {
+      return version == copiesVersion && !done.isCompletedExceptionally();
+    }
+  }
+
+  private final NodeContext node;
   private final Metadata metadata;
   private final Keys keys;
+  private final Map<String, Listing> listings = new ConcurrentHashMap<>();
 
-  public Quarantines(Metadata metadata, Keys keys) {
-    this.metadata = metadata;
+  public Quarantines(NodeContext node, Keys keys) {
+    this.node = node;
+    this.metadata = node.metadata();
     this.keys = keys;
   }
 
@@ -47,33 +68,53 @@ public final class Quarantines {
     }
   }
 
-  /**
-   * Lists the key as a copy. Nothing may be sealed under it until this completes. A write-off
-   * covers only what was there, so it is set aside, where receipts still find it.
-   */
+  /** Lists the key as a copy. Nothing may be sealed under it until this completes. */
   public CompletableFuture<Void> declare(String streamId, KeyId key) {
     String id = ID_PREFIX + key.hex();
-    if (isOutstanding(metadata.image().get(PlaintextCopy.TABLE, id))) {
+    Image image = metadata.image();
+    if (PlaintextCopy.isOutstanding(image, id)) {
       return Futures.done();
     }
-    return metadata.update(
-        tx -> {
-          StreamInfo stream = StreamInfo.withId(tx, streamId);
-          PlaintextCopy earlier = tx.get(PlaintextCopy.TABLE, id);
-          if (stream != null && !isOutstanding(earlier)) {
-            if (earlier != null) {
-              setAside(tx, earlier);
-            }
-            String description =
-                "events of %s that name nobody, until `shredlog quarantine destroy %<s`"
-                    .formatted(stream.name());
-            tx.put(
-                PlaintextCopy.TABLE,
-                id,
-                new PlaintextCopy(
-                    id, KIND, description, stream.name(), streamId, null, null, 0, null));
-          }
-        });
+    long version = image.versionOf(PlaintextCopy.TABLE);
+    var mine = new Listing(version, new CompletableFuture<>());
+    Listing listing = listings.merge(id, mine, (old, _) -> old.servesFor(version) ? old : mine);
+    if (listing.equals(mine)) {
+      list(streamId, id, mine.done());
+    }
+    return listing.done().copy();
+  }
+
+  /** Appends go on without the controller, so the ledger takes the copy if that is slow. */
+  private void list(String streamId, String id, CompletableFuture<Void> done) {
+    CompletableFuture<Void> listed =
+        metadata.update(tx -> copyOf(tx, streamId, id).ifPresent(copy -> copy.listIn(tx)));
+    listed.thenAccept(done::complete);
+    node.env()
+        .threads()
+        .sharedLoop()
+        .after(
+            PATIENCE,
+            () -> {
+              Image image = metadata.image();
+              Optional<PlaintextCopy> copy = copyOf(image, streamId, id);
+              CompletableFuture<Void> noted =
+                  done.isDone() || copy.isEmpty() || !Releases.allows(image, Release.V0_3)
+                      ? listed
+                      : new NotedCopies(node, Ledger.connect(node)).note(copy.get());
+              Futures.forward(noted.exceptionallyCompose(_ -> listed), done);
+            });
+  }
+
+  private static Optional<PlaintextCopy> copyOf(Rows rows, String streamId, String id) {
+    return Optional.ofNullable(StreamInfo.withId(rows, streamId))
+        .map(
+            stream -> {
+              String description =
+                  "events of %s that name nobody, until `shredlog quarantine destroy %<s`"
+                      .formatted(stream.name());
+              return new PlaintextCopy(
+                  id, KIND, description, stream.name(), streamId, null, null, 0, null);
+            });
   }
 
   /**
@@ -83,28 +124,6 @@ public final class Quarantines {
     return metadata.image().get(PlaintextCopy.TABLE, ID_PREFIX + key.hex()) != null
         ? Futures.done()
         : declare(streamId, key);
-  }
-
-  private static boolean isOutstanding(@Nullable PlaintextCopy copy) {
-    return copy != null && copy.writtenOff() == null;
-  }
-
-  private static void setAside(Transaction tx, PlaintextCopy copy) {
-    String prefix = "earlier-" + copy.id() + "-";
-    String id = prefix + (tx.withPrefix(PlaintextCopy.TABLE, prefix).size() + 1);
-    tx.put(
-        PlaintextCopy.TABLE,
-        id,
-        new PlaintextCopy(
-            id,
-            KIND,
-            "earlier " + copy.description(),
-            copy.stream(),
-            copy.streamId(),
-            null,
-            null,
-            0,
-            copy.writtenOff()));
   }
 
   /**

@@ -338,7 +338,7 @@ public final class LocalPartition implements Partition {
 
   @Override
   public PersonHasher hasher() {
-    return host.keys.hasher();
+    return host.keys.hasherForReads();
   }
 
   @Override

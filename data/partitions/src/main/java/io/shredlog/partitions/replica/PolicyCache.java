@@ -34,7 +34,7 @@ final class PolicyCache {
     this.keys = keys;
     metadata = node.metadata();
     tombstones = keys::erasedAt;
-    quarantines = new Quarantines(node.metadata(), keys);
+    quarantines = new Quarantines(node, keys);
   }
 
   /** Don't keep the result: the quarantine key moves on when it is destroyed. */

@@ -58,7 +58,7 @@ final class ChunkReader {
 
   ChunkReader(NodeContext node, Keys keys) {
     this.env = node.env();
-    this.quarantines = new Quarantines(node.metadata(), keys);
+    this.quarantines = new Quarantines(node, keys);
     this.keys = keys;
     this.metadata = node.metadata();
   }

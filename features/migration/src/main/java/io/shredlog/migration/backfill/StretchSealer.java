@@ -104,7 +104,7 @@ final class StretchSealer {
     this.env = node.env();
     this.keys = keys;
     this.partitions = partitions;
-    this.quarantines = new Quarantines(node.metadata(), keys);
+    this.quarantines = new Quarantines(node, keys);
   }
 
   /** Call it on the bulk workers. The function gives the people to whom an event was assigned. */

@@ -81,7 +81,7 @@ public final class QuarantineReview {
 
   private void noteEarlierAssignments() {
     if (noting.isDone() && keys.leased()) {
-      var quarantines = new Quarantines(node.metadata(), keys);
+      var quarantines = new Quarantines(node, keys);
       noting =
           Futures.all(
               histories.all().stream()

@@ -60,7 +60,7 @@ final class SegmentScrub {
     this.keys = keys;
     this.disk = node.env().disk();
     this.bulk = node.env().threads().bulk();
-    this.quarantines = new Quarantines(node.metadata(), keys);
+    this.quarantines = new Quarantines(node, keys);
     this.partition = file.partition();
     this.gate = ((History) partition.history()).rangeFiles().gate();
     this.group = partition.replica().id();

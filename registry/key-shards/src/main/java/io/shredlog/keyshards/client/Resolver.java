@@ -13,6 +13,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.client.ShardClient.Part;
 import io.shredlog.keyshards.ledger.LedgerView;
+import io.shredlog.keyshards.ledger.PeerHashKey;
 import io.shredlog.keyshards.shard.FirstKeys;
 import io.shredlog.keyshards.shard.HostedShards;
 import io.shredlog.keyshards.shard.LookupRequest;
@@ -55,6 +56,7 @@ public final class Resolver implements Keys {
   private final Prover prover;
   private final FirstKeys firstKeys;
   private final CompletableFuture<PersonHasher> hasher;
+  private final PeerHashKey peerHashKey;
   private final LongAdder cacheMisses = new LongAdder();
   private volatile boolean bulkWorkSeen;
 
@@ -69,6 +71,7 @@ public final class Resolver implements Keys {
     this.bulkCache = new LeasedCache(view, node.memoryBytes() / 8);
     this.warmer = new HotKeyLoader(node, this::warm);
     this.hasher = view.met().thenApply(identity -> new PersonHasher(identity.hashKey()));
+    this.peerHashKey = new PeerHashKey(node, view);
     view.addKeyHolder(liveCache);
     this.sources = new KeySources(hosted, bulkCache, node.settings().keyShards());
     this.trial = new CacheTrial(node.memoryBytes() / 8);
@@ -163,6 +166,11 @@ public final class Resolver implements Keys {
       throw LedgerView.noLease();
     }
     return hasher.resultNow();
+  }
+
+  @Override
+  public PersonHasher hasherForReads() {
+    return peerHashKey.hasher();
   }
 
   @Override
