@@ -75,6 +75,13 @@ public interface GroupHost {
    */
   <R> Replica<R> open(GroupSpec<R> spec);
 
+  /**
+   * Names who is told, on the Raft loop, that a replica has met a leader whose recovery overrules
+   * its log. If that gives true, it must close the replica and open it again, which empties it.
+   * Otherwise the node stops.
+   */
+  void reopenWith(Predicate<GroupId> reopener);
+
   /** The open replica of a group. */
   Optional<Replica<?>> find(GroupId id);
 

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.Replica;
 import java.util.List;
@@ -24,12 +25,17 @@ public interface Hosting {
   interface Hosted {
     Replica replica();
 
+    /** Stops whatever is kept beside the replica, which is about to be closed or deleted. */
+    default CompletableFuture<Void> release() {
+      return Futures.done();
+    }
+
     /**
      * The group has left this node, or is gone: stop it and delete its files. A group that left
      * while the node was down loses its folder without being opened, so keep every file there.
      */
     default CompletableFuture<Void> delete() {
-      return replica().delete();
+      return release().thenCompose(_ -> replica().delete());
     }
 
     /**

@@ -40,6 +40,12 @@ public record LostOffsets(String streamId, long era) {
     return lost == null ? 0 : Math.max(1, lost.era - endOffset / SKIP);
   }
 
+  /** Whether the stream goes on from partitions that were lost, and that clients may remember. */
+  public static boolean replacesPartitions(Rows rows, String streamId) {
+    LostOffsets lost = rows.get(TABLE, streamId);
+    return lost != null && lost.era > 0;
+  }
+
   public static boolean marked(Rows rows, String streamId) {
     return rows.get(TABLE, streamId) != null;
   }

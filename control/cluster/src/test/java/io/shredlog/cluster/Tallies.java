@@ -12,10 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Hosts every kind of group as a count of its commands, to test placement without the rest. */
-final class Tallies {
+public final class Tallies {
   private final Map<GroupId, Tally> tallies = new HashMap<>();
 
-  Tallies(NodeContext node) {
+  public Tallies(NodeContext node) {
     for (GroupKind kind : GroupKind.values()) {
       if (kind != GroupKind.CONTROLLER && kind != GroupKind.AUDIT) {
         node.hosting().register(kind, (placement, founded) -> open(node, placement, founded));

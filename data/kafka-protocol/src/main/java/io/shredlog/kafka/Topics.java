@@ -1,5 +1,6 @@
 package io.shredlog.kafka;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import java.util.HexFormat;
@@ -10,9 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class Topics {
   private Topics() {}
 
-  /** The leader epoch of a Raft term. */
-  public static int epochOf(long term) {
-    return Math.clamp(term, 0, Integer.MAX_VALUE);
+  /**
+   * The leader epoch of a Raft term. Clients ignore a lower one than they have seen, so it is the
+   * highest after a recovery, and where terms have begun again, as after a takeover.
+   */
+  public static int epochOf(Rows rows, StreamInfo stream, long term) {
+    return LostOffsets.replacesPartitions(rows, stream.id())
+        ? Integer.MAX_VALUE
+        : Math.clamp(term, 0, Integer.MAX_VALUE);
   }
 
   /** The topic id, which is the stream's id and so survives every migration. */

@@ -5,6 +5,10 @@ import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.envsim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,62 @@ class ProducersTest {
 
     log.world.runFor(Duration.ofSeconds(65));
     assertThat(crowdIn(10_000)).isGreaterThanOrEqualTo(MOST_PRODUCERS - 1);
+  }
+
+  @Test
+  void aCrowdCostsNoProducerItsLateRetryOnAnyReplica() {
+    log.offer(batch(7000, 3, 0, "a", "b"));
+    log.offer(batch(7000, 3, 2, "c"));
+    crowdIn(0);
+    log.world.runFor(Duration.ofSeconds(65));
+    long end = log.offer(batch(5000, 0, 0, "room again")).baseOffset() + 1;
+    assertThat(end).isGreaterThan(MOST_PRODUCERS);
+    LogWorld.NODES.forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).kill());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(log.offer(batch(7000, 3, 0, "a", "b")).baseOffset()).isZero();
+    assertThat(log.offer(batch(0, 0, 0, "e")).baseOffset()).isEqualTo(3);
+    assertThat(log.offer(batch(7000, 3, 3, "d")).baseOffset()).isEqualTo(end);
+    assertThat(log.offer(batch(7000, 3, 2, "c")).baseOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void aCrowdIsForgottenInTheEndThoughNoLeaderLastsThatLong() {
+    crowdIn(0);
+    log.world.runFor(Duration.ofSeconds(65));
+    for (int term = 0; term < 5; term++) {
+      log.cluster.machine(log.leader()).kill();
+      log.cluster.startAll();
+      log.world.runFor(Duration.ofSeconds(60));
+    }
+
+    assertThat(log.offer(batch(0, 0, 0, "e")).baseOffset()).isEqualTo(MOST_PRODUCERS);
+  }
+
+  @Test
+  void producersWhoseBatchesARecoveryLostGoOn() {
+    log.offer(batch(7, 0, 0, "kept"));
+    int survivor = log.follower();
+    log.world.runFor(Duration.ofSeconds(1));
+    log.world.network().isolate(new NodeId(survivor));
+    log.offer(batch(7, 0, 1, "lost"));
+    log.offer(batch(8, 0, 0, "lost"));
+    List<Integer> lost = LogWorld.NODES.stream().filter(node -> node != survivor).toList();
+    lost.forEach(node -> log.cluster.machine(node).replaceDisk(new SimDisk()));
+    log.world.network().heal();
+    lost.forEach(log.cluster::start);
+    log.world.runFor(Duration.ofSeconds(10));
+    var admin = log.cluster.context(survivor).admin();
+    log.world.await(admin.call("admin", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
+    log.world.runFor(Duration.ofSeconds(10));
+    log.world.await(admin.call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
+    log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(log.offer(batch(7, 0, 2, "a")).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.offer(batch(8, 0, 1, "b")).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.offer(batch(7, 0, 9, "gap")).outcome()).isEqualTo(Outcome.TRY_AGAIN);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.shredlog.raft.host;
 
 import io.shredlog.env.RecentTimes;
+import io.shredlog.raft.GroupId;
+import java.util.function.Predicate;
 
 /** What all of a node's replicas share. */
 record HostResources(
@@ -8,4 +10,5 @@ record HostResources(
     SharedVotes votes,
     ElectionLimit elections,
     FitnessExchange fitness,
-    RecentTimes syncTimes) {}
+    RecentTimes syncTimes,
+    Predicate<GroupId> reopener) {}

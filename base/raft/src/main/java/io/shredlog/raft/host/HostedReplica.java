@@ -73,6 +73,7 @@ final class HostedReplica<R> implements Replica<R> {
   // The host lists a replica before its first step has run, and a message may be ahead of that
   // step.
   private boolean started;
+  private boolean superseded;
   private boolean knownToRun;
   private boolean eraKnown;
   private boolean appendQueued;
@@ -164,7 +165,7 @@ final class HostedReplica<R> implements Replica<R> {
 
   /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    if (started && isKnownToRun() && (!(message instanceof Message.VoteRequest) || mayVote())) {
+    if (started && !superseded && isKnownToRun() && (!(message instanceof Message.VoteRequest) || mayVote())) {
       executor.run(() -> core.receive(from, message));
     }
   }
@@ -553,7 +554,7 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public boolean mayCampaign(long waitedNanos, boolean again) {
-      return mayVote() && (waitedNanos >= GIVE_WAY_NANOS || !givesWay()) && takesTurn(again);
+      return !superseded && mayVote() && (waitedNanos >= GIVE_WAY_NANOS || !givesWay()) && takesTurn(again);
     }
 
     @Override
@@ -593,6 +594,11 @@ final class HostedReplica<R> implements Replica<R> {
     @Override
     public void superseded() {
       files.markVoid();
+      superseded = true;
+      if (resources.reopener().test(id())) {
+        LOG.warn("Group {} was recovered from another replica, and will be copied afresh.", id());
+        return;
+      }
       String reason =
           "Group "
               + id()

@@ -40,6 +40,7 @@ public final class ReplicaHost implements GroupHost {
   private final Map<NodeId, Long> heardNanos = new ConcurrentHashMap<>();
   private final CommitMarks marks;
   private final Timer ticks;
+  private volatile Predicate<GroupId> reopener = _ -> false;
 
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
@@ -57,7 +58,8 @@ public final class ReplicaHost implements GroupHost {
             new SharedVotes(env),
             new ElectionLimit(),
             new FitnessExchange(env, this::peers),
-            new RecentTimes(env.clock()));
+            new RecentTimes(env.clock()),
+            group -> reopener.test(group));
     var witness = new Witness(env);
     counter =
         new DiskCounter(
@@ -128,8 +130,17 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
+  public void reopenWith(Predicate<GroupId> reopener) {
+    this.reopener = reopener;
+  }
+
+  // Whoever has closed a replica may hear of that before it has left the list.
+  @Override
   public Optional<Replica<?>> find(GroupId id) {
-    return Optional.ofNullable(replicas.get(id.name()));
+    HostedReplica<?> replica = replicas.get(id.name());
+    return replica == null || replica.whenClosed().isDone()
+        ? Optional.empty()
+        : Optional.of(replica);
   }
 
   @Override
@@ -240,7 +251,7 @@ public final class ReplicaHost implements GroupHost {
   }
 
   private void requireNotOpen(GroupId id) {
-    if (replicas.containsKey(id.name())) {
+    if (find(id).isPresent()) {
       throw new IllegalStateException("group " + id + " is open");
     }
   }

@@ -32,7 +32,7 @@ public final class HealthBoard {
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
   private static final Report NO_REPORT =
-      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null);
+      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null, List.of());
 
   private record Heard(Report report, long atNanos) {}
 
@@ -58,6 +58,7 @@ public final class HealthBoard {
     env.rpc().serve(HealthCalls.REPORT, (from, report) -> loop.submit(() -> take(from, report)));
     env.rpc().serve(HealthCalls.OVERVIEW, (_, _) -> loop.compose(this::overview));
     env.rpc().serve(SilentNodes.LIST, (_, _) -> loop.submit(this::latelySilent));
+    env.rpc().serve(LaggingReplicas.LIST, (_, _) -> loop.submit(this::lags));
   }
 
   /** The nodes not heard from for this long, counting from when this node began to lead. */
@@ -133,6 +134,16 @@ public final class HealthBoard {
   private NodeId[] latelySilent() {
     requireLeading();
     return silentFor(SilentNodes.AFTER).toArray(NodeId[]::new);
+  }
+
+  private LaggingReplicas.Lag[] lags() {
+    requireLeading();
+    Set<NodeId> silent = silentFor(SilentNodes.AFTER);
+    return heard.entrySet().stream()
+        .filter(one -> !silent.contains(one.getKey()))
+        .flatMap(one -> one.getValue().report().lags().stream())
+        .distinct()
+        .toArray(LaggingReplicas.Lag[]::new);
   }
 
   private void requireLeading() {

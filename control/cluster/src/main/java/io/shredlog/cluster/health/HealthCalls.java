@@ -7,6 +7,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
@@ -16,6 +17,7 @@ public final class HealthCalls {
    * a replica here that is not open or not whole.
    *
    * @param release the one that it runs. Those before 0.3.0 name none.
+   * @param lags the members of its groups that are not in sync, from 0.3.0
    */
   public record Report(
       List<Alarm> alarms,
@@ -25,7 +27,12 @@ public final class HealthCalls {
       List<GroupSize> led,
       List<Lead> leads,
       int partitionCapacity,
-      @Nullable Release release) {}
+      @Nullable Release release,
+      List<LaggingReplicas.Lag> lags) {
+    public Report {
+      lags = Objects.requireNonNullElse(lags, List.of());
+    }
+  }
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}

@@ -189,7 +189,14 @@ public final class HealthReporter implements Alarms {
             sizes.latest(),
             led,
             partitionCapacity,
-            Release.CURRENT);
+            Release.CURRENT,
+            groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList());
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
+  }
+
+  private static Stream<LaggingReplicas.Lag> lagsOf(Replica<?> replica) {
+    return replica.status().peers().stream()
+        .filter(peer -> !peer.inSync())
+        .map(peer -> new LaggingReplicas.Lag(replica.id(), peer.node()));
   }
 }

@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -46,6 +48,7 @@ public final class ReplicaKeeper implements Hosting {
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
       new ConcurrentSkipListMap<>(Comparator.comparing(GroupId::name));
+  private final Set<GroupId> superseded = new HashSet<>();
   private volatile int unopened;
   private long placementsSeen;
   private boolean opening;
@@ -59,6 +62,7 @@ public final class ReplicaKeeper implements Hosting {
     this.host = host;
     this.metadata = metadata;
     this.ledgerExit = new LedgerExit(env, host, leaders);
+    host.reopenWith(this::reopenSoon);
     metadata.watch(loop, this::imageChanged);
     loop.every(RETRY, this::tick);
   }
@@ -105,7 +109,9 @@ public final class ReplicaKeeper implements Hosting {
       openAgain = false;
       opening = true;
       loop.when(
-          openMissing(),
+          superseded.isEmpty()
+              ? openMissing()
+              : closeSuperseded().thenComposeAsync(_ -> openMissing(), loop),
           _ -> {
             opening = false;
             unopened = 0;
@@ -147,7 +153,32 @@ public final class ReplicaKeeper implements Hosting {
     }
   }
 
-  private CompletableFuture<?> openMissing() {
+  /** A keeper's state can't be made twice in one process, and it hosts nothing else. */
+  private boolean reopenSoon(GroupId group) {
+    if (group.equals(LedgerExit.LEDGER) || !open.containsKey(group)) {
+      return false;
+    }
+    loop.execute(
+        () -> {
+          superseded.add(group);
+          openAgain = true;
+          proceed();
+        });
+    return true;
+  }
+
+  /** They are not deleted: a file that lies outside the log may be the last of its kind. */
+  private CompletableFuture<?> closeSuperseded() {
+    List<Hosted> closing =
+        open.keySet().stream()
+            .filter(superseded::contains)
+            .map(group -> Objects.requireNonNull(open.remove(group)).hosted())
+            .toList();
+    superseded.clear();
+    return inTurns(closing, hosted -> hosted.release().thenCompose(_ -> hosted.replica().close()));
+  }
+
+  private CompletableFuture<Void> openMissing() {
     List<Placement> missing =
         placedHere(metadata.image()).stream()
             .filter(p -> factories.containsKey(p.kind()) && !open.containsKey(p.group()))

@@ -46,14 +46,7 @@ class PartitionRecoveryTest {
 
   @Test
   void partitionWithTwoEmptyDisksGoesOnFromTheThirdAndRegainsItsVoters() {
-    Placement placement =
-        cluster.context(1).metadata().image().all(Placement.TABLE).stream()
-            .filter(
-                p ->
-                    stream.id().equals(p.streamId())
-                        && p.replicas().stream().filter(node -> node.value() > 3).count() >= 2)
-            .findFirst()
-            .orElseThrow();
+    Placement placement = mostlyOffTheControllers();
     List<NodeId> replicas = placement.replicas().stream().sorted().toList();
     Replica<?> survivor =
         cluster.context(replicas.getFirst().value()).groups().find(placement.group()).orElseThrow();
@@ -68,6 +61,45 @@ class PartitionRecoveryTest {
     world.runUntil("the survivor leads", survivor::hasLeaderLease);
     world.runUntil(
         "it has three voters again", () -> survivor.status().membership().voters().size() == 3);
+  }
+
+  @Test
+  void aReplicaThatARecoveryOverrulesIsCopiedAfreshWhileItsNodeRunsOn() {
+    Placement placement = mostlyOffTheControllers();
+    List<NodeId> nodes = placement.replicas().stream().sorted().toList();
+    NodeId survivor = nodes.getFirst();
+    List<NodeId> lost = nodes.subList(1, 3);
+    world.runFor(Duration.ofSeconds(2));
+    world.network().partition(List.of(survivor), lost);
+    world.runFor(Duration.ofSeconds(10));
+    NodeId leader =
+        lost.stream().filter(node -> replica(node, placement).hasLeaderLease()).findAny().get();
+    world.await(replica(leader, placement).propose(new byte[] {1}));
+    world.runFor(Duration.ofSeconds(3));
+    world.await(replica(survivor, placement).recoverAlone());
+    List<Replica<?>> overruled = lost.stream().<Replica<?>>map(n -> replica(n, placement)).toList();
+
+    world.network().heal();
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(replica(survivor, placement).status().membership().voters()).hasSize(3);
+    assertThat(lost)
+        .allMatch(node -> !overruled.contains(replica(node, placement)))
+        .allMatch(node -> replica(node, placement).status().standing() == Standing.SOUND);
+  }
+
+  private Replica<?> replica(NodeId node, Placement placement) {
+    return cluster.context(node.value()).groups().find(placement.group()).orElseThrow();
+  }
+
+  private Placement mostlyOffTheControllers() {
+    return cluster.context(1).metadata().image().all(Placement.TABLE).stream()
+        .filter(
+            p ->
+                stream.id().equals(p.streamId())
+                    && p.replicas().stream().filter(node -> node.value() > 3).count() >= 2)
+        .findFirst()
+        .orElseThrow();
   }
 
   private Survey recover(int partition) {

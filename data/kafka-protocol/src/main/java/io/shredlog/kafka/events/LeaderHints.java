@@ -30,7 +30,7 @@ final class LeaderHints {
 
   private static final int MOST_POLLS = 8;
 
-  private record Misdirected(PartitionProduceResponse line, Replica<?> replica) {}
+  private record Misdirected(StreamInfo stream, PartitionProduceResponse line, Replica<?> replica) {}
 
   private final NodeContext node;
 
@@ -44,9 +44,10 @@ final class LeaderHints {
     for (var topic : response.responses()) {
       for (PartitionProduceResponse line : topic.partitionResponses()) {
         if (line.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+          StreamInfo stream = StreamInfo.require(image, topic.name());
           node.groups()
-              .find(StreamInfo.require(image, topic.name()).group(line.index()))
-              .ifPresent(replica -> lines.add(new Misdirected(line, replica)));
+              .find(stream.group(line.index()))
+              .ifPresent(replica -> lines.add(new Misdirected(stream, line, replica)));
         }
       }
     }
@@ -75,7 +76,7 @@ final class LeaderHints {
         .setCurrentLeader(
             new LeaderIdAndEpoch()
                 .setLeaderId(leader.id().value())
-                .setLeaderEpoch(Topics.epochOf(status.term())));
+                .setLeaderEpoch(Topics.epochOf(image, misdirected.stream(), status.term())));
     if (response.nodeEndpoints().find(leader.id().value()) == null) {
       response
           .nodeEndpoints()

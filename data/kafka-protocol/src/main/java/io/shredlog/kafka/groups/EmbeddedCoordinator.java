@@ -199,9 +199,9 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   private record HostedShard(Replica<?> replica, Runnable gone) implements Hosting.Hosted {
     @Override
-    public CompletableFuture<Void> delete() {
+    public CompletableFuture<Void> release() {
       gone.run();
-      return replica.delete();
+      return CompletableFuture.completedFuture(null);
     }
   }
 

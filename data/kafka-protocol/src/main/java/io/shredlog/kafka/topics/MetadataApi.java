@@ -7,6 +7,8 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.health.LaggingReplicas;
+import io.shredlog.cluster.health.LaggingReplicas.Lag;
 import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.env.NodeId;
 import io.shredlog.kafka.Directions;
@@ -23,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -43,11 +44,13 @@ public final class MetadataApi {
   private final NodeContext node;
   private final Guard guard;
   private final SilentNodes silentNodes;
+  private final LaggingReplicas lagging;
 
   public MetadataApi(NodeContext node, Guard guard) {
     this.node = node;
     this.guard = guard;
     this.silentNodes = new SilentNodes(node.env().clock(), node.leaders());
+    this.lagging = new LaggingReplicas(node);
   }
 
   public List<Api<?>> apis() {
@@ -78,16 +81,17 @@ public final class MetadataApi {
             .setControllerId(node.self().id().value());
     Set<StreamInfo> streams = choose(request, image, ifMissing, response);
     List<GroupId> groups = streams.stream().flatMap(stream -> stream.groups().stream()).toList();
+    CompletableFuture<Set<Lag>> lags = lagging.get();
     return node.leaders()
         .locate(groups)
         .thenCombine(
-            deadNodes(),
+            deadNodes().thenCombine(lags, (silent, _) -> silent),
             (leaders, silent) -> {
               Set<NodeId> dead = new HashSet<>(silent);
               leaders.values().forEach(leader -> dead.remove(leader.node()));
               listBrokers(image, dead, response);
               streams.forEach(
-                  stream -> response.topics().add(describe(image, stream, leaders, dead)));
+                  stream -> response.topics().add(describe(image, stream, leaders, dead, lags.resultNow())));
               return Directions.give(
                   node, request.peer(), response, !groups.isEmpty() && leaders.isEmpty());
             })
@@ -168,26 +172,35 @@ public final class MetadataApi {
   }
 
   private static MetadataResponseTopic describe(
-      Image image, StreamInfo stream, Map<GroupId, Leaders.Leader> leaders, Set<NodeId> dead) {
+      Image image, StreamInfo stream, Map<GroupId, Leaders.Leader> leaders, Set<NodeId> dead, Set<Lag> lags) {
     var topic = new MetadataResponseTopic().setName(stream.name()).setTopicId(Topics.idOf(stream));
     for (int index = 0; index < stream.partitions(); index++) {
       GroupId group = stream.group(index);
       Placement placement = Placement.find(image, group);
       List<Integer> replicas =
           placement == null ? List.of() : placement.hosts().stream().map(NodeId::value).toList();
-      var byDeath =
-          replicas.stream().collect(Collectors.partitioningBy(id -> dead.contains(new NodeId(id))));
+      Leaders.Leader leader = leaders.get(group);
+      List<Integer> inSync =
+          replicas.stream()
+              .map(NodeId::new)
+              .filter(id -> !dead.contains(id))
+              .filter(
+                  id ->
+                      !lags.contains(new Lag(group, id))
+                          || (leader != null && leader.node().equals(id)))
+              .map(NodeId::value)
+              .toList();
       var partition =
           new MetadataResponsePartition()
               .setPartitionIndex(index)
               .setReplicaNodes(replicas)
-              .setIsrNodes(byDeath.get(false))
-              .setOfflineReplicas(byDeath.get(true));
-      Leaders.Leader leader = leaders.get(group);
+              .setIsrNodes(inSync)
+              .setOfflineReplicas(
+                  replicas.stream().filter(id -> dead.contains(new NodeId(id))).toList());
       if (leader == null || NodeInfo.find(image, leader.node()) == null) {
         partition.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
       } else {
-        partition.setLeaderId(leader.node().value()).setLeaderEpoch(Topics.epochOf(leader.term()));
+        partition.setLeaderId(leader.node().value()).setLeaderEpoch(Topics.epochOf(image, stream, leader.term()));
       }
       topic.partitions().add(partition);
     }

@@ -176,8 +176,14 @@ sealed interface Control {
     }
   }
 
-  /** Forgets the idempotent producers whose last batch began below an offset. */
-  record Forget(long offset) implements Control {
+  /**
+   * Forgets the idempotent producers whose last batch began below an offset. Releases before 0.3.0
+   * know of nothing more.
+   *
+   * @param shelfMillis if not 0, they are first kept on the {@link ProducerShelf} for this long
+   * @param passedMillis the time that has passed for those already there
+   */
+  record Forget(long offset, long shelfMillis, long passedMillis) implements Control {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;

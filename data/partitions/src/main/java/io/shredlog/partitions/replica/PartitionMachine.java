@@ -42,7 +42,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       @Nullable List<Control.Assign> assignments,
       Producers.@Nullable Tenure tenure,
       Control.@Nullable Absent absent,
-      @Nullable Long firstOffset) {}
+      @Nullable Long firstOffset,
+      @Nullable List<long[]> shelvedProducers) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
@@ -116,7 +117,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     } else if (control instanceof Control.Begin begin) {
       firstOffset = begin.offset();
     } else if (control instanceof Control.Forget forget) {
-      producers.forgetIdleSince(forget.offset());
+      producers.forget(forget);
     }
     applied = before.after(command.index(), control);
     if (!applied.state().equals(before.state())) {
@@ -137,7 +138,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             assignments.all(),
             producers.tenure(),
             absent,
-            firstOffset == 0 ? null : firstOffset);
+            firstOffset == 0 ? null : firstOffset,
+            producers.shelved());
     return out -> out.write(SAVED.encode(saved));
   }
 
@@ -146,6 +148,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     Saved saved = SAVED.decode("A partition's snapshot", in.readAllBytes());
     return () -> {
       producers.restore(saved.producers(), saved.forgotProducers(), saved.tenure());
+      producers.restoreShelf(Objects.requireNonNullElse(saved.shelvedProducers(), List.of()));
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       assignmentChanges.incrementAndGet();
       absent = Objects.requireNonNullElse(saved.absent(), Control.Absent.NOTHING_KNOWN);

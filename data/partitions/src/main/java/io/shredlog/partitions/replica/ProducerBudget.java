@@ -8,14 +8,15 @@ public final class ProducerBudget {
   /** About what one producer's window on one partition takes. */
   private static final int WINDOW_BYTES = 256;
 
-  /** However crowded the node is, no producer is forgotten sooner. Clients retry for less long. */
+  /** However crowded the node is, no producer is shelved sooner. */
   final Duration leastIdle;
 
-  /** A producer is forgotten after this long in any case. It is Kafka's default. */
+  /** No producer is forgotten sooner, however crowded the node is. It is Kafka's default. */
   final Duration usualIdle;
 
   private final long limit;
   private final AtomicLong windows = new AtomicLong();
+  private final AtomicLong shelvedRows = new AtomicLong();
 
   public ProducerBudget(long limit, Duration leastIdle, Duration usualIdle) {
     this.limit = limit;
@@ -37,9 +38,17 @@ public final class ProducerBudget {
     windows.addAndGet(more);
   }
 
-  /** Whether idle producers should go early, so that the room is not full when a new one comes. */
-  boolean isCrowded() {
-    return windows.get() >= limit / 2;
+  void addShelved(long moreRows) {
+    shelvedRows.addAndGet(moreRows);
+  }
+
+  /**
+   * Whether idle producers should be shelved, so that the room is not full when a new one comes.
+   * The shelves may take as much memory as the windows.
+   */
+  boolean wantsShelving() {
+    return windows.get() >= limit / 2
+        && shelvedRows.get() < limit * (WINDOW_BYTES / ProducerShelf.ROW_BYTES);
   }
 
   /** No window grows past its ordinary size meanwhile. */

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,11 @@ final class Producers {
   /** Least recently written first. */
   private final LinkedHashMap<Long, ProducerWindow> windows = new LinkedHashMap<>();
 
+  /** Nobody is both here and among the windows. */
+  private final ProducerShelf shelf = new ProducerShelf();
+
   private final ProducerBudget room;
+  private long rowsCounted;
   private Tenure tenure = Tenure.UNKNOWN;
   private boolean forgotAny;
   private boolean closed;
@@ -37,6 +42,11 @@ final class Producers {
     forgotAny = forgotBefore || saved.size() == FORMER_LIMIT;
   }
 
+  void restoreShelf(List<long[]> saved) {
+    shelf.restore(saved);
+    countShelf();
+  }
+
   void add(EventsEntry entry, long entryTerm) {
     if (entryTerm != tenure.term) {
       tenure = new Tenure(entryTerm, entry.baseOffset());
@@ -45,7 +55,12 @@ final class Producers {
     if (sequence.idempotent()) {
       Long id = sequence.producerId();
       long keptBelow = room.isFull() ? 0 : tenure.startOffset;
-      ProducerWindow after = ProducerWindow.after(windows.get(id), entry, keptBelow);
+      ProducerWindow known = windows.get(id);
+      if (known == null) {
+        known = shelf.take(id);
+        countShelf();
+      }
+      ProducerWindow after = ProducerWindow.after(known, entry, keptBelow);
       ProducerWindow before = windows.putLast(id, after);
       count(after.weight() - (before == null ? 0 : before.weight()));
     }
@@ -57,17 +72,34 @@ final class Producers {
         && windows.firstEntry().getValue().batches().getLast().baseOffset() < offset;
   }
 
-  void forgetIdleSince(long offset) {
-    while (anyIdleSince(offset)) {
-      count(-windows.pollFirstEntry().getValue().weight());
+  void forget(Control.Forget command) {
+    if (command.passedMillis() > 0) {
+      shelf.age(command.passedMillis());
+    }
+    List<ProducerWindow> idle = new ArrayList<>();
+    while (anyIdleSince(command.offset())) {
+      idle.add(windows.pollFirstEntry().getValue());
       forgotAny = true;
     }
+    count(-weightOf(idle));
+    if (command.shelfMillis() > 0) {
+      shelf.add(idle, command.shelfMillis());
+    }
+    countShelf();
   }
 
   /** Gives the room back. Commands may still be applied until the replica is deleted. */
   void close() {
     count(-weightOf(windows.values()));
+    restoreShelf(List.of());
     closed = true;
+  }
+
+  private void countShelf() {
+    if (!closed) {
+      room.addShelved(shelf.rows() - rowsCounted);
+      rowsCounted = shelf.rows();
+    }
   }
 
   private static long weightOf(Collection<ProducerWindow> some) {
@@ -81,7 +113,21 @@ final class Producers {
   }
 
   @Nullable ProducerWindow of(long producerId) {
-    return windows.get(producerId);
+    ProducerWindow window = windows.get(producerId);
+    return window != null ? window : shelf.find(producerId);
+  }
+
+  /** Whether the producer has a window that is not on the shelf. */
+  boolean isActive(long producerId) {
+    return windows.containsKey(producerId);
+  }
+
+  boolean anyShelved() {
+    return shelf.rows() > 0;
+  }
+
+  List<long[]> shelved() {
+    return shelf.saved();
   }
 
   Tenure tenure() {

@@ -213,14 +213,13 @@ public final class Replicas {
     }
 
     @Override
-    public CompletableFuture<Void> delete() {
+    public CompletableFuture<Void> release() {
       open.remove(key, partition);
       upkeep.cancel();
       return replica()
           .loop()
           .run(partition::close)
-          .thenRunAsync(() -> partition.history().awaitWriters(), node.env().threads().disk())
-          .thenCompose(_ -> replica().delete());
+          .thenRunAsync(() -> partition.history().awaitWriters(), node.env().threads().disk());
     }
 
     @Override

@@ -66,6 +66,7 @@ final class Sequencer {
   private volatile PartitionState draft;
   private boolean hasClientEvents;
   private long recoveries;
+  private @Nullable Long shelfAgedAtNanos;
   private CompletableFuture<PartitionState> lastProposal;
 
   Sequencer(
@@ -171,17 +172,35 @@ final class Sequencer {
   }
 
   /**
-   * Forgets idle producers. Only time in this term counts: a client can't retry while the partition
-   * has no leader.
+   * Shelves or forgets idle producers. Only time under a leader counts: a client can't retry while
+   * the partition has none.
    */
   void forgetIdleProducers(long nowNanos) {
     long end = machine.applied().state().endOffset();
     long early = leastIdle.olderThan(room.leastIdle, nowNanos, end);
     long usual = usualIdle.olderThan(room.usualIdle, nowNanos, end);
-    long offset = room.isCrowded() ? early : usual;
-    if (machine.producers().anyIdleSince(offset)) {
-      propose(new Control.Forget(offset));
+    Producers producers = machine.producers();
+    long passed = producers.anyShelved() ? takeShelfTime(nowNanos) : 0;
+    if (producers.anyIdleSince(usual) || passed > 0) {
+      propose(new Control.Forget(usual, 0, passed));
     }
+    if (room.wantsShelving() && producers.anyIdleSince(early)) {
+      // The next ageing counts time from before they were shelved, for which they had been idle.
+      propose(new Control.Forget(early, room.usualIdle.toMillis(), 0));
+    }
+    if (!producers.anyShelved()) {
+      shelfAgedAtNanos = null;
+    }
+  }
+
+  /** The milliseconds by which the shelf is due to age, if any. */
+  private long takeShelfTime(long nowNanos) {
+    if (shelfAgedAtNanos != null && nowNanos - shelfAgedAtNanos < room.leastIdle.toNanos()) {
+      return 0;
+    }
+    long millis = shelfAgedAtNanos == null ? 0 : room.leastIdle.toMillis();
+    shelfAgedAtNanos = nowNanos;
+    return millis;
   }
 
   boolean hasWritten(Sequence sequence) {
@@ -199,12 +218,24 @@ final class Sequencer {
     if (!sequence.idempotent()) {
       return null;
     }
+    Result outOfOrder = checkSequence(sequence, window, sender);
+    long id = sequence.producerId();
+    boolean takesRoom = !uncommitted.containsKey(id) && !machine.producers().isActive(id);
+    return outOfOrder == null
+            && takesRoom
+            && !room.admitsTo(machine.producers().size(), replicasHere.getAsInt())
+        ? CROWDED
+        : outOfOrder;
+  }
+
+  private @Nullable Result checkSequence(
+      Sequence sequence, @Nullable ProducerWindow window, Offer.Sender sender) {
     if (window == null) {
-      boolean forgotten = machine.producers().mayHaveForgotten() && sender.mayBeginAnywhere();
-      if (sequence.first() != 0 && !forgotten) {
-        return gap(sender);
-      }
-      return room.admitsTo(machine.producers().size(), replicasHere.getAsInt()) ? null : CROWDED;
+      return sequence.first() == 0
+              || (sender.mayBeginAnywhere()
+                  && (machine.producers().mayHaveForgotten() || lostEventsSince(0)))
+          ? null
+          : gap(sender);
     }
     if (window.supersedes(sequence.epoch())) {
       return FENCED;
@@ -215,9 +246,20 @@ final class Sequencer {
       return null;
     }
     if (ahead > 0) {
-      return gap(sender);
+      return sender.mayBeginAnywhere() && lostEventsSince(window.batches().getLast().baseOffset())
+          ? null
+          : gap(sender);
     }
     return sequence.mayBeReused() && window.beginsAt(sequence.first()) ? Result.REUSED : BEHIND;
+  }
+
+  /** Whether a recovery or a takeover came after that offset, and may have lost batches. */
+  private boolean lostEventsSince(long offset) {
+    return skipsOwed() > 0 || draft.endOffset() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
+  }
+
+  private long skipsOwed() {
+    return recoveries + (hasClientEvents ? 0 : firstSkipsFrom.applyAsLong(draft.endOffset()));
   }
 
   /**
@@ -248,7 +290,7 @@ final class Sequencer {
     // A consumer that had read further in the lost log would skip events at the offsets that it
     // passed. The gap waits for an event to follow it, as some clients never get past one that
     // doesn't.
-    long skips = recoveries + (hasClientEvents ? 0 : firstSkipsFrom.applyAsLong(draft.endOffset()));
+    long skips = skipsOwed();
     if (skips > 0) {
       long end = draft.endOffset();
       propose(EventsEntry.gap(new Origin.Stretch(end, end + skips * LostOffsets.SKIP, false)));

@@ -234,15 +234,14 @@ public final class HostedShards implements LeaseHolder.Sink {
       }
 
       @Override
-      public CompletableFuture<Void> delete() {
+      public CompletableFuture<Void> release() {
         return replica
             .loop()
-            .compose(
+            .run(
                 () -> {
                   departures.incrementAndGet();
                   shards.compareAndSet(shard.number(), shard, null);
                   shard.close();
-                  return replica.delete();
                 });
       }
     };

@@ -75,13 +75,6 @@ final class Disasters {
     world.runFor(Duration.ofMillis(world.random().nextInt(6000)));
     controllers.forEach(controller -> controller.replaceDisk(new SimDisk()));
     world.network().heal();
-    // One that has begun to copy the survivor can't compare logs after the recovery, and says so.
-    controllers.forEach(
-        controller ->
-            controller.expectHalts(
-                cause ->
-                    String.valueOf(cause.getMessage())
-                        .endsWith("Start this node again to copy it.")));
     Runnable start = () -> controllers.stream().filter(one -> !one.running()).forEach(site::boot);
     if (world.random().nextBoolean()) {
       start.run();
