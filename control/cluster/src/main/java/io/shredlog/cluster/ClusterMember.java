@@ -261,7 +261,12 @@ public final class ClusterMember {
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);
     RoleReach.start(env, setup.self(), metadata, fitness);
-    fitness.watchFor(new BrokenLinks(env, groups, leaders::takeMissedShardHosts, node -> NodeInfo.nameOf(metadata.image(), node)));
+    fitness.watchFor(
+        new BrokenLinks(
+            env,
+            groups,
+            leaders::takeMissedShardHosts,
+            node -> NodeInfo.nameOf(metadata.image(), node)));
     var context =
         new NodeContext(
             env,

@@ -5,12 +5,15 @@ import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProducersTest {
@@ -93,9 +96,30 @@ class ProducersTest {
     log.world.await(admin.call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
     log.world.runFor(Duration.ofSeconds(10));
 
-    assertThat(log.offer(batch(7, 0, 2, "a")).outcome()).isEqualTo(Outcome.OK);
-    assertThat(log.offer(batch(8, 0, 1, "b")).outcome()).isEqualTo(Outcome.OK);
-    assertThat(log.offer(batch(7, 0, 9, "gap")).outcome()).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(tryTwice(7, 2)).containsExactly(Outcome.TRY_AGAIN, Outcome.OK);
+    assertThat(tryTwice(8, 1)).containsExactly(Outcome.TRY_AGAIN, Outcome.OK);
+    assertThat(tryTwice(7, 9)).containsOnly(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void aProducerGoesOnInAStreamThatWasMadeAgain() {
+    log.offer(batch(7, 0, 0, "old"));
+    assertThat(tryTwice(8, 1)).containsOnly(Outcome.TRY_AGAIN);
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    log.world.await(
+        streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(tryTwice(7, 1)).containsExactly(Outcome.TRY_AGAIN, Outcome.OK);
+  }
+
+  private List<Outcome> tryTwice(long producer, int sequence) {
+    Appender connection = log.appender();
+    return Stream.generate(() -> send(connection, batch(producer, 0, sequence, "e")))
+        .limit(2)
+        .map(answer -> log.world.await(answer).outcome())
+        .toList();
   }
 
   @Test

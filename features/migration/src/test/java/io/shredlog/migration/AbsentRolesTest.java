@@ -49,7 +49,8 @@ class AbsentRolesTest {
     quayside
         .world
         .network()
-        .intercept((_, _, method, _) -> method.startsWith("metadata.commit") ? null : Duration.ZERO);
+        .intercept(
+            (_, _, method, _) -> method.startsWith("metadata.commit") ? null : Duration.ZERO);
 
     for (int n = 0; n < 2; n++) {
       var junk = EventBatch.of(List.of(Orders.event(0, "junk")));

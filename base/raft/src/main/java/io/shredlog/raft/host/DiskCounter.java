@@ -129,7 +129,9 @@ final class DiskCounter {
     lastRun = stored.company();
     testimony = new Testimony(lastRun);
     end = new EndProof(env.disk(), id, stored);
-    run = new Witness.Run(env.entropy().nextLong() | 1, stored.count(), stored.inDoubt(), !end.wasFound());
+    run =
+        new Witness.Run(
+            env.entropy().nextLong() | 1, stored.count(), stored.inDoubt(), !end.wasFound());
     judged = known.isEmpty() || witnesses().isEmpty();
     stored = stored.started(!judged, run.id());
     screened = outsideWitnesses().isEmpty();

@@ -165,7 +165,10 @@ final class HostedReplica<R> implements Replica<R> {
 
   /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    if (started && !superseded && isKnownToRun() && (!(message instanceof Message.VoteRequest) || mayVote())) {
+    if (started
+        && !superseded
+        && isKnownToRun()
+        && (!(message instanceof Message.VoteRequest) || mayVote())) {
       executor.run(() -> core.receive(from, message));
     }
   }
@@ -554,7 +557,10 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public boolean mayCampaign(long waitedNanos, boolean again) {
-      return !superseded && mayVote() && (waitedNanos >= GIVE_WAY_NANOS || !givesWay()) && takesTurn(again);
+      return !superseded
+          && mayVote()
+          && (waitedNanos >= GIVE_WAY_NANOS || !givesWay())
+          && takesTurn(again);
     }
 
     @Override

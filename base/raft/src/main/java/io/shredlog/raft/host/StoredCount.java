@@ -39,7 +39,8 @@ record StoredCount(
   StoredCount started(boolean doubted, long newRun) {
     long from = Math.max(0, count);
     long trusted = inDoubt ? trustedCount : from;
-    return new StoredCount(from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun);
+    return new StoredCount(
+        from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun);
   }
 
   StoredCount stopped() {

@@ -30,7 +30,8 @@ final class LeaderHints {
 
   private static final int MOST_POLLS = 8;
 
-  private record Misdirected(StreamInfo stream, PartitionProduceResponse line, Replica<?> replica) {}
+  private record Misdirected(
+      StreamInfo stream, PartitionProduceResponse line, Replica<?> replica) {}
 
   private final NodeContext node;
 

@@ -91,7 +91,10 @@ public final class MetadataApi {
               leaders.values().forEach(leader -> dead.remove(leader.node()));
               listBrokers(image, dead, response);
               streams.forEach(
-                  stream -> response.topics().add(describe(image, stream, leaders, dead, lags.resultNow())));
+                  stream ->
+                      response
+                          .topics()
+                          .add(describe(image, stream, leaders, dead, lags.resultNow())));
               return Directions.give(
                   node, request.peer(), response, !groups.isEmpty() && leaders.isEmpty());
             })
@@ -172,7 +175,11 @@ public final class MetadataApi {
   }
 
   private static MetadataResponseTopic describe(
-      Image image, StreamInfo stream, Map<GroupId, Leaders.Leader> leaders, Set<NodeId> dead, Set<Lag> lags) {
+      Image image,
+      StreamInfo stream,
+      Map<GroupId, Leaders.Leader> leaders,
+      Set<NodeId> dead,
+      Set<Lag> lags) {
     var topic = new MetadataResponseTopic().setName(stream.name()).setTopicId(Topics.idOf(stream));
     for (int index = 0; index < stream.partitions(); index++) {
       GroupId group = stream.group(index);
@@ -200,7 +207,9 @@ public final class MetadataApi {
       if (leader == null || NodeInfo.find(image, leader.node()) == null) {
         partition.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
       } else {
-        partition.setLeaderId(leader.node().value()).setLeaderEpoch(Topics.epochOf(image, stream, leader.term()));
+        partition
+            .setLeaderId(leader.node().value())
+            .setLeaderEpoch(Topics.epochOf(image, stream, leader.term()));
       }
       topic.partitions().add(partition);
     }

@@ -21,8 +21,10 @@ public record Offer(Origin origin, Content content) {
    * @param mayBeginAnywhere if the partition has forgotten it, this batch is truly its next
    * @param mayRenumber it answers {@code OUT_OF_ORDER} by numbering its batches afresh, and none of
    *     them is still on its way into the log
+   * @param retriesEarliest it may begin anywhere, and repeats the earliest batch that was refused,
+   *     so it has settled all before that, on any connection
    */
-  public record Sender(boolean mayBeginAnywhere, boolean mayRenumber) {}
+  public record Sender(boolean mayBeginAnywhere, boolean mayRenumber, boolean retriesEarliest) {}
 
   /** The same batch, not to be written. */
   public Offer declined(Appender.Result result) {

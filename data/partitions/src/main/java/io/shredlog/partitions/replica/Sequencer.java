@@ -231,11 +231,9 @@ final class Sequencer {
   private @Nullable Result checkSequence(
       Sequence sequence, @Nullable ProducerWindow window, Offer.Sender sender) {
     if (window == null) {
-      return sequence.first() == 0
-              || (sender.mayBeginAnywhere()
-                  && (machine.producers().mayHaveForgotten() || lostEventsSince(0)))
-          ? null
-          : gap(sender);
+      boolean forgotten = machine.producers().mayHaveForgotten() && sender.mayBeginAnywhere();
+      boolean lost = sender.retriesEarliest() && (lostEventsSince(0) || wasMadeAgain());
+      return sequence.first() == 0 || forgotten || lost ? null : gap(sender);
     }
     if (window.supersedes(sequence.epoch())) {
       return FENCED;
@@ -246,7 +244,7 @@ final class Sequencer {
       return null;
     }
     if (ahead > 0) {
-      return sender.mayBeginAnywhere() && lostEventsSince(window.batches().getLast().baseOffset())
+      return sender.retriesEarliest() && lostEventsSince(window.batches().getLast().baseOffset())
           ? null
           : gap(sender);
     }
@@ -256,6 +254,10 @@ final class Sequencer {
   /** Whether a recovery or a takeover came after that offset, and may have lost batches. */
   private boolean lostEventsSince(long offset) {
     return skipsOwed() > 0 || draft.endOffset() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
+  }
+
+  private boolean wasMadeAgain() {
+    return usedByName.getAsLong() > 0;
   }
 
   private long skipsOwed() {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The answering of one question by one replica. Keys never change, so any replica with a lease may
- * give one out that the keepers have {@linkplain RecordedSlots recorded}. Only a new key, or the word
- * that there is none, needs the leader.
+ * give one out that the keepers have {@linkplain RecordedSlots recorded}. Only a new key, or the
+ * word that there is none, needs the leader.
  */
 final class ShardLookup {
   /** Starts work on so many people, now or in its turn. */
@@ -153,8 +153,8 @@ final class ShardLookup {
   }
 
   /**
-   * False if the leaf is gone though no tombstone is here yet: this replica is behind. A key that is
-   * not yet recorded counts as none, since nobody has had it.
+   * False if the leaf is gone though no tombstone is here yet: this replica is behind. A key that
+   * is not yet recorded counts as none, since nobody has had it.
    */
   private boolean lookUp(int i, ShardTable table, ShardKeyring keyring, LookupResults answers) {
     int row = table.find(question.hi(i), question.lo(i));
