@@ -12,4 +12,4 @@
 
 **Cost.** Erasures and new people are refused at three quarters of a node's memory. On three default nodes that is 30 million erasures, where they used to stop at about 40.
 
-**Still open.** The second half of known-11: a stored batch that is read whole, and plaintext that is scrubbed for a peer, are not charged to a budget.
+The second half of known-11 has [its own entry](bug-known-11-unbudgeted-reads.md).

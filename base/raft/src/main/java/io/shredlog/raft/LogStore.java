@@ -79,12 +79,17 @@ public interface LogStore extends AutoCloseable {
    */
   List<Entry> read(long from, long to, int maxBytes);
 
-  /**
-   * Like {@link #read}, for entries that will leave the node. A store may rewrite them on the way
-   * out, or give none for now.
-   */
-  default List<Entry> readToSend(long from, long to, int maxBytes) {
-    return read(from, to, maxBytes);
+  /** What entries are loaded for. */
+  enum Use {
+    APPLY,
+    /** They will leave the node. A store may rewrite them on the way out, or give none for now. */
+    SEND
+  }
+
+  /** Like {@link #read}, on the workers. A store may first wait for room for large entries. */
+  default CompletableFuture<List<Entry>> load(
+      long from, long to, int maxBytes, Use use, Workers workers) {
+    return workers.submit(() -> read(from, to, maxBytes));
   }
 
   /**

@@ -9,6 +9,12 @@ public final class LargeEventException extends RuntimeException {
     this.bytes = bytes;
   }
 
+  /** For a stored batch, whose reading takes as much as an event of that size would. */
+  public LargeEventException(int bytes) {
+    super("A stored batch is too large to read without asking for room.");
+    this.bytes = bytes;
+  }
+
   public int bytes() {
     return bytes;
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,7 @@ final class Frames {
     private long position;
     private long index;
     private boolean unreadable;
+    private IntConsumer admit = _ -> {};
 
     Reader(DiskFile file, long position, long index, long endPosition, int blockBytes) {
       this.file = file;
@@ -92,6 +94,12 @@ final class Frames {
     /** Reads through this buffer, where it is large enough. Call it first. */
     Reader using(ByteBuffer buffer) {
       block = buffer.limit(0);
+      return this;
+    }
+
+    /** Shows each frame's size to a check, which may throw, before the frame is read. */
+    Reader admitting(IntConsumer check) {
+      admit = check;
       return this;
     }
 
@@ -186,6 +194,7 @@ final class Frames {
         return -1;
       }
       int size = HEADER_BYTES + block.getInt(block.position() + LENGTH_AT);
+      admit.accept(size);
       return fill(size) ? size : -1;
     }
 

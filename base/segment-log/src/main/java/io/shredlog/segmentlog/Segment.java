@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One file of consecutive entries. One thread at a time may change it; any may read it. */
@@ -197,22 +198,23 @@ final class Segment {
   }
 
   /** Entries from one that the segment holds, up to any damage after the first. */
-  List<Entry> read(long from, long to, int maxBytes) {
+  List<Entry> read(long from, long to, int maxBytes, IntConsumer admit) {
     ByteBuffer block = BLOCKS.take();
     try {
-      return read(from, to, maxBytes, block);
+      return read(from, to, maxBytes, admit, block);
     } finally {
       BLOCKS.giveBack(block, 0);
     }
   }
 
-  private List<Entry> read(long from, long to, int maxBytes, ByteBuffer block) {
+  private List<Entry> read(long from, long to, int maxBytes, IntConsumer admit, ByteBuffer block) {
     Point start = index.lastWhere(point -> point.nextIndex() <= from);
     Point end = index.end();
     int blockBytes = Math.clamp(maxBytes / 4, SegmentIndex.SPACING_BYTES, block.capacity());
     var reader =
         new Frames.Reader(file, start.position(), start.nextIndex(), end.position(), blockBytes)
-            .using(block);
+            .using(block)
+            .admitting(admit);
     while (reader.index() < from) {
       if (!reader.skip()) {
         throw new DamagedException(path);

@@ -12,8 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +46,7 @@ public final class SegmentLog implements LogStore {
   private volatile boolean endsInDamage;
   private volatile boolean endsInDoubt;
   private volatile boolean closed;
-  private volatile UnaryOperator<List<Entry>> outbound = UnaryOperator.identity();
+  private volatile Loader loader = (read, _, workers) -> workers.submit(() -> read.apply(_ -> {}));
 
   /** The segments written since the last sync began, oldest first. */
   private final List<Segment> unsynced = new ArrayList<>();
@@ -151,14 +152,21 @@ public final class SegmentLog implements LogStore {
     }
   }
 
-  /** Passes all that {@link #readToSend} gives through a filter, on the reader's thread. */
-  public void beforeSending(UnaryOperator<List<Entry>> filter) {
-    outbound = filter;
+  /** Carries out {@link #load}: it finds room for the entries, and may rewrite those that leave. */
+  public interface Loader {
+    /** The read takes a check of each entry's size, and may be repeated. */
+    CompletableFuture<List<Entry>> load(
+        Function<IntConsumer, List<Entry>> read, Use use, Workers workers);
+  }
+
+  public void loadThrough(Loader loader) {
+    this.loader = loader;
   }
 
   @Override
-  public List<Entry> readToSend(long from, long to, int maxBytes) {
-    return outbound.apply(read(from, to, maxBytes));
+  public CompletableFuture<List<Entry>> load(
+      long from, long to, int maxBytes, Use use, Workers workers) {
+    return loader.load(admit -> read(from, to, maxBytes, admit), use, workers);
   }
 
   /** No file holds an entry before this index, even after a crash. */
@@ -444,8 +452,13 @@ public final class SegmentLog implements LogStore {
 
   /** Gives entries from one segment only. */
   @Override
-  @SuppressWarnings("ReferenceEquality") // An equal shape may follow a truncation.
   public List<Entry> read(long from, long to, int maxBytes) {
+    return read(from, to, maxBytes, _ -> {});
+  }
+
+  /** The same, but each entry's size is first shown to a check, which may throw. */
+  @SuppressWarnings("ReferenceEquality") // An equal shape may follow a truncation.
+  public List<Entry> read(long from, long to, int maxBytes, IntConsumer admit) {
     while (true) {
       FileSet before = shape;
       Segment segment = before.holding(from);
@@ -453,7 +466,7 @@ public final class SegmentLog implements LogStore {
         return List.of();
       }
       try {
-        List<Entry> entries = segment.read(from, to, maxBytes);
+        List<Entry> entries = segment.read(from, to, maxBytes, admit);
         if (shape == before) {
           return entries;
         }

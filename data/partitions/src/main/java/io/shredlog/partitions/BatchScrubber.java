@@ -57,15 +57,21 @@ public final class BatchScrubber {
    *
    * @throws Refusal unavailable, if the node does not know of all those erasures
    */
-  public static StoredBatch afterEarlierScrubs(Partition partition, Keys keys, StoredBatch batch) {
+  public static StoredBatch afterEarlierScrubs(
+      Partition partition, Keys keys, StoredBatch batch, int largestEventBytes) {
     return batch.form() == Form.SEALED
         ? batch
-        : afterEarlierScrubs(partition, partition.state().versionsOf(1), keys, batch);
+        : afterEarlierScrubs(
+            partition, partition.state().versionsOf(1), keys, batch, largestEventBytes);
   }
 
   /** The same, for plaintext and these versions of the policy. */
   public static StoredBatch afterEarlierScrubs(
-      Partition partition, List<AttachedPolicy> versions, Keys keys, StoredBatch batch) {
+      Partition partition,
+      List<AttachedPolicy> versions,
+      Keys keys,
+      StoredBatch batch,
+      int largestEventBytes) {
     StoredBatch result = batch;
     for (int n = 1; n < versions.size(); n++) {
       long position = versions.get(n).scrubbedThrough();
@@ -73,7 +79,7 @@ public final class BatchScrubber {
         throw Refusal.unavailable("This node has yet to hear of some erasures. Try again.");
       }
       if (position > 0) {
-        var scrubber = new BatchScrubber(keys, Integer.MAX_VALUE).through(position);
+        var scrubber = new BatchScrubber(keys, largestEventBytes).through(position);
         scrubber.again = true;
         result = scrubber.scrub(partition.rules(versions.get(n - 1)), result);
       }

@@ -6,12 +6,13 @@ import io.shredlog.env.Workers;
 import io.shredlog.records.EventBatch;
 import io.shredlog.records.LargeEventException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
  * Bounds the memory that a node's readers of stored events spend on very large ones. A batch can be
- * read a window at a time, but an event can't, so work that meets one starts again once there is
- * room. Thread-safe.
+ * decoded a window at a time, but it is read whole, and so is an event. So work that meets a large
+ * one of either starts again once there is room. Thread-safe.
  */
 public final class LargeEvents {
   /** The largest event that any work may decode without asking. */
@@ -22,6 +23,18 @@ public final class LargeEvents {
 
   public LargeEvents(Workers workers, long nodeMemoryBytes) {
     room = new ByteBudget(workers, nodeMemoryBytes / 64);
+  }
+
+  /**
+   * Checks a stored batch's size before it is read, for work that was given this limit. It isn't
+   * copied as often as an event is, so it counts as one of half its size.
+   */
+  public static IntConsumer admitting(int largestEventBytes) {
+    return storedBytes -> {
+      if (storedBytes / 2 > largestEventBytes) {
+        throw new LargeEventException(storedBytes / 2);
+      }
+    };
   }
 
   /**

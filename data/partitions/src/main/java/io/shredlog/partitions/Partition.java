@@ -45,9 +45,11 @@ public interface Partition {
   /**
    * Reads a generation's stored batches, from the log or from its history, on the bulk workers. The
    * page ends at a batch boundary, after about {@code maxBytes} of stored bytes, and does not cross
-   * a marker. Fails as {@code UNAVAILABLE} while this replica lacks the offset or repairs it.
+   * a marker. Fails as {@code UNAVAILABLE} while this replica lacks the offset or repairs it. For
+   * work that {@link LargeEvents} runs.
    */
-  CompletableFuture<StoredPage> readStored(int generation, long offset, int maxBytes);
+  CompletableFuture<StoredPage> readStored(
+      int generation, long offset, int maxBytes, int largestEventBytes);
 
   /**
    * Reads from the disk through the consumers' read path, past its cache, on the bulk workers. The
@@ -72,7 +74,7 @@ public interface Partition {
   default CompletableFuture<StoredPage> readPlaintext(
       int generation, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     if (generation == 0) {
-      return readStored(0, offset, maxBytes);
+      return readStored(0, offset, maxBytes, largestEventBytes);
     }
     var page = new EventPage(largestEventBytes);
     return readInto(page, View.unmasked(generation), offset, endOffset, maxBytes)

@@ -27,10 +27,12 @@ public interface PartitionFiles {
    * peer's copy that is clean through as much.
    *
    * @param stamp what to record in the new file
+   * @param largestEventBytes the limit that {@link LargeEvents} gave the work
    */
   CompletableFuture<Void> rewrite(
       Segment segment,
       ScrubStamp stamp,
+      int largestEventBytes,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change);
 
   /**
@@ -38,7 +40,9 @@ public interface PartitionFiles {
    * true. Gives whether it saw the whole of a file that is committed and still as it was listed.
    */
   CompletableFuture<Boolean> readWhile(
-      Segment segment, Function<List<StoredBatch>, CompletableFuture<Boolean>> reader);
+      Segment segment,
+      int largestEventBytes,
+      Function<List<StoredBatch>, CompletableFuture<Boolean>> reader);
 
   /**
    * Durably records that segments are clean through a ledger position as they are. Any that has

@@ -32,8 +32,10 @@ public interface PartitionHistory {
   /**
    * About {@code maxBytes} of sealed batches, and at least one offset, from below the generation's
    * marker. Fails as {@code UNAVAILABLE} while this replica lacks them. Only the workers may block.
+   * See {@link LargeEvents} for the limit.
    */
-  CompletableFuture<StoredPage> read(int generation, long offset, int maxBytes, Workers workers);
+  CompletableFuture<StoredPage> read(
+      int generation, long offset, int maxBytes, int largestEventBytes, Workers workers);
 
   /**
    * An offset before which no event of the generation's history has this timestamp or a later one.

@@ -2,11 +2,13 @@ package io.shredlog.partitions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.records.EventBatch;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Work that decodes a large event waits for room in its node's budget. */
@@ -18,7 +20,6 @@ class LargeEventsTest {
   private final LogWorld log = LogWorld.plaintext(3);
 
   @Test
-  @KnownBug("known-11")
   void aLargeEventIsScrubbedForAPeerOnlyOnceThereIsRoom() {
     log.append(LARGE);
     log.attach(1, LogWorld.POLICY);
@@ -40,6 +41,38 @@ class LargeEventsTest {
 
     otherWork.complete(null);
     log.world.runUntil("it has the event", () -> log.replica(fresh).state().endOffset() == 1);
+  }
+
+  @Test
+  void aLargeBatchOfSmallEventsIsReadOnlyOnceThereIsRoomButIsStillReplicated() {
+    var random = new Random(11);
+    var noise = new byte[60_000];
+    log.offer(
+        LogWorld.batch(
+            IntStream.range(0, 100)
+                .mapToObj(
+                    _ -> {
+                      random.nextBytes(noise);
+                      return LogWorld.order("ada")
+                          .replace("Oslo", Base64.getEncoder().encodeToString(noise));
+                    })
+                .toArray(String[]::new)));
+    var otherWork = new CompletableFuture<Void>();
+    int fresh = log.follower();
+    LogWorld.NODES.stream().filter(n -> n != fresh).forEach(n -> fillBudget(n, otherWork));
+
+    var read = log.replica(log.leader()).read(new View(0, true, true), 0, 1, 1000);
+    var search = log.partitions(log.leader()).offsetAt(LogWorld.ORDERS, 0);
+    log.cluster.machine(fresh).replaceDisk(new SimDisk());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(30));
+    assertThat(log.replica(fresh).state().endOffset()).isEqualTo(100);
+    assertThat(read).isNotDone();
+    assertThat(search).isNotDone();
+
+    otherWork.complete(null);
+    assertThat(log.world.await(read).endOffset()).isOne();
+    assertThat(log.world.await(search).offset()).isZero();
   }
 
   private void fillBudget(int node, CompletableFuture<Void> until) {

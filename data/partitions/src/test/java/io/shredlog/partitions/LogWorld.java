@@ -300,7 +300,7 @@ final class LogWorld {
   void backfill() {
     int node = leader();
     Partition partition = replica(node);
-    StoredPage page = world.await(partition.readStored(0, 0, 1 << 20));
+    StoredPage page = world.await(partition.readStored(0, 0, 1 << 20, Integer.MAX_VALUE));
     var events = new EventBatch();
     page.batches().forEach(batch -> events.read(batch.bytes().duplicate()));
     var people = new KeyBatch();

@@ -40,7 +40,7 @@ final class NotedHistory implements PartitionHistory {
 
   @Override
   public CompletableFuture<StoredPage> read(
-      int generation, long offset, int maxBytes, Workers workers) {
+      int generation, long offset, int maxBytes, int largestEventBytes, Workers workers) {
     if (batch.length == 0) {
       return CompletableFuture.failedFuture(Refusal.unavailable("Not backfilled."));
     }

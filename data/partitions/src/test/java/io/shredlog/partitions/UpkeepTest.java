@@ -56,6 +56,7 @@ class UpkeepTest {
               .rewrite(
                   segment,
                   new ScrubStamp(1, 5),
+                  LargeEvents.ORDINARY_BYTES,
                   batches ->
                       CompletableFuture.completedFuture(
                           batches.stream().map(UpkeepTest::withoutName).toList())));

@@ -12,7 +12,6 @@ import io.shredlog.raft.host.PeerCalls.Entries;
 import io.shredlog.raft.host.PeerCalls.EntriesRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -48,17 +47,18 @@ final class LogReads {
   }
 
   void toApply(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
-    load(from, to, () -> store.read(from, to, maxBytes), loaded);
+    load(from, to, maxBytes, LogStore.Use.APPLY, loaded);
   }
 
   void toSend(long from, long to, int maxBytes, Consumer<List<Entry>> loaded) {
-    load(from, to, () -> store.readToSend(from, to, maxBytes), loaded);
+    load(from, to, maxBytes, LogStore.Use.SEND, loaded);
   }
 
-  private void load(long from, long to, Callable<List<Entry>> read, Consumer<List<Entry>> loaded) {
-    executor.call(
-        env.threads().disk(),
-        read,
+  /** A replica that closes doesn't wait for a load, which may itself be waiting for room. */
+  private void load(
+      long from, long to, int maxBytes, LogStore.Use use, Consumer<List<Entry>> loaded) {
+    executor.when(
+        store.load(from, to, maxBytes, use, env.threads().disk()),
         loaded,
         error -> {
           LOG.warn(
@@ -78,10 +78,10 @@ final class LogReads {
       throw Refusal.unavailable("This replica does not have those entries.");
     }
     var read = new CompletableFuture<Entries>();
-    executor.call(
-        env.threads().disk(),
-        () -> new Entries(store.readToSend(request.from(), to, PeerCalls.PIECE_BYTES)),
-        read::complete,
+    executor.when(
+        store.load(
+            request.from(), to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
+        entries -> read.complete(new Entries(entries)),
         _ -> read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
     return read;
   }

@@ -97,8 +97,13 @@ public final class HeldEvents {
                 next >= to || (hasEnough() && next > partition.state().expiredOffset())
                     ? Repeat.STOP
                     : partition
-                        .readStored(generation, next, PAGE_BYTES)
-                        .thenCompose(page -> sift(page, to, workers)))
+                        .largeEvents()
+                        .run(
+                            workers,
+                            limit ->
+                                partition
+                                    .readStored(generation, next, PAGE_BYTES, limit)
+                                    .thenApplyAsync(page -> sift(page, to, limit), workers)))
         .thenApply(_ -> this);
   }
 
@@ -106,21 +111,15 @@ public final class HeldEvents {
     return pickedBytes >= MOST_PICKED_BYTES || readBytes >= MOST_READ_BYTES;
   }
 
-  private CompletableFuture<Boolean> sift(StoredPage page, long to, Workers workers) {
+  private boolean sift(StoredPage page, long to, int largestEventBytes) {
+    var stored = new StoredEvents(page, next, to, largestEventBytes);
+    while (stored.hasMore()) {
+      sift(stored.decode(events.clear(), PAGE_BYTES));
+      next = stored.position();
+    }
+    next = stored.position();
     page.batches().forEach(batch -> readBytes += batch.bytes().remaining());
-    return partition
-        .largeEvents()
-        .run(
-            workers,
-            limit -> {
-              var stored = new StoredEvents(page, next, to, limit);
-              while (stored.hasMore()) {
-                sift(stored.decode(events.clear(), PAGE_BYTES));
-                next = stored.position();
-              }
-              next = stored.position();
-              return Repeat.AGAIN;
-            });
+    return true;
   }
 
   private void sift(Form form) {

@@ -82,7 +82,7 @@ final class Assignments {
   }
 
   /** A page that was stored in a generation, as it is to be read. */
-  StoredPage applyTo(StoredPage page, int generation) {
+  StoredPage applyTo(StoredPage page, int generation, int largestEventBytes) {
     if (byOffset.isEmpty()) {
       return page;
     }
@@ -92,7 +92,7 @@ final class Assignments {
           .noneMatch(assign -> replaces(assign, generation))) {
         batches.add(batch);
       } else {
-        rewrite(batch, generation, batches);
+        rewrite(batch, generation, largestEventBytes, batches);
       }
     }
     return new StoredPage(batches, page.endOffset());
@@ -103,9 +103,10 @@ final class Assignments {
     return assign.generation() == generation && assign.batch().length > 0;
   }
 
-  private void rewrite(StoredBatch batch, int generation, List<StoredBatch> into) {
+  private void rewrite(
+      StoredBatch batch, int generation, int largestEventBytes, List<StoredBatch> into) {
     var whole = new StoredPage(List.of(batch), batch.endOffset());
-    var source = new StoredEvents(whole, batch.baseOffset(), batch.endOffset(), Integer.MAX_VALUE);
+    var source = new StoredEvents(whole, batch.baseOffset(), batch.endOffset(), largestEventBytes);
     var events = new EventBatch();
     while (source.hasMore()) {
       source.decode(events.clear(), 0);

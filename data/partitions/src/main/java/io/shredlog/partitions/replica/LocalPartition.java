@@ -107,7 +107,7 @@ public final class LocalPartition implements Partition {
 
   void open(PartitionHistory.Factory histories, boolean foundedOnThisDisk) {
     history = histories.create(this);
-    log.beforeSending(entries -> host.outbound.scrub(this, entries));
+    log.loadThrough((read, use, workers) -> host.loads.load(this, read, use, workers));
     var spec =
         GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine)
             .asOneOfMany();
@@ -294,8 +294,9 @@ public final class LocalPartition implements Partition {
   }
 
   @Override
-  public CompletableFuture<StoredPage> readStored(int generation, long offset, int maxBytes) {
-    return reads.readStored(generation, offset, maxBytes);
+  public CompletableFuture<StoredPage> readStored(
+      int generation, long offset, int maxBytes, int largestEventBytes) {
+    return reads.readStored(generation, offset, maxBytes, largestEventBytes);
   }
 
   @Override
@@ -361,7 +362,7 @@ public final class LocalPartition implements Partition {
     return machine.assignmentChanges();
   }
 
-  Repair.Found serveRepair(Repair.Wanted wanted) {
+  CompletableFuture<Repair.Found> serveRepair(Repair.Wanted wanted) {
     return repair.serve(wanted, settledIndex());
   }
 

@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
@@ -10,7 +11,10 @@ import io.shredlog.segmentlog.SegmentLog;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads committed batches from a partition's Raft log by offset or time. It blocks on the disk. */
+/**
+ * Reads committed batches from a partition's Raft log by offset or time. It blocks on the disk. See
+ * {@link LargeEvents} for the limit that each method takes.
+ */
 final class LogReader {
   /** Enough to pass the distance between two points of the log's index in one read. */
   private static final int SEEK_BYTES = 64 << 10;
@@ -24,7 +28,8 @@ final class LogReader {
   /**
    * Batches from {@code offset}, stopping at the one that reaches {@code endOffset} or a marker.
    */
-  StoredPage read(Applied applied, long offset, long endOffset, int maxBytes) {
+  StoredPage read(
+      Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.generationAt(offset);
     long end = generation < state.generation() ? state.marker(generation + 1) : state.endOffset();
@@ -35,7 +40,7 @@ final class LogReader {
     long index = log.seekOffset(offset);
     while (next < end && (batches.isEmpty() || bytes < maxBytes)) {
       int wanted = (int) Math.max(maxBytes - bytes, batches.isEmpty() ? SEEK_BYTES : 0);
-      for (Entry entry : entries(index, applied, wanted)) {
+      for (Entry entry : entries(index, applied, wanted, largestEventBytes)) {
         index = entry.index() + 1;
         if (next < end && EventsEntry.is(entry) && EventsEntry.in(entry).endOffset() > next) {
           EventsEntry events = EventsEntry.in(entry);
@@ -55,23 +60,25 @@ final class LogReader {
   }
 
   /** The first copy of held events that reaches an expired offset, and the gap after it. */
-  StoredPage readKept(Applied applied, long offset) {
+  StoredPage readKept(Applied applied, long offset, int largestEventBytes) {
     List<KeptEvents> next =
         applied.kept().stream().filter(kept -> kept.to() > offset).limit(2).toList();
     long end = next.size() == 2 ? next.getLast().from() : applied.state().expiredOffset();
     if (next.isEmpty()) {
       return new StoredPage(List.of(), end);
     }
-    var copy = (Control.Keep) Control.in(entries(next.getFirst().index(), applied, 1).getFirst());
+    var copy =
+        (Control.Keep)
+            Control.in(entries(next.getFirst().index(), applied, 1, largestEventBytes).getFirst());
     return new StoredPage(
         copy.stored().stream().filter(batch -> batch.endOffset() > offset).toList(), end);
   }
 
   /** An offset before which no event in the log has this timestamp or a later one. */
-  long offsetNear(Applied applied, long timestamp) {
+  long offsetNear(Applied applied, long timestamp, int largestEventBytes) {
     long index = log.seekTime(timestamp);
     while (index <= applied.index()) {
-      for (Entry entry : entries(index, applied, SEEK_BYTES)) {
+      for (Entry entry : entries(index, applied, SEEK_BYTES, largestEventBytes)) {
         index = entry.index() + 1;
         if (EventsEntry.is(entry) && EventsEntry.in(entry).maxTimestamp() >= timestamp) {
           return EventsEntry.in(entry).baseOffset();
@@ -82,10 +89,10 @@ final class LogReader {
   }
 
   /** At least one committed entry. */
-  List<Entry> entries(long from, Applied applied, int maxBytes) {
+  List<Entry> entries(long from, Applied applied, int maxBytes, int largestEventBytes) {
     List<Entry> entries;
     try {
-      entries = log.read(from, applied.index(), maxBytes);
+      entries = log.read(from, applied.index(), maxBytes, LargeEvents.admitting(largestEventBytes));
     } catch (StoredFormat.DamagedException _) {
       throw Refusal.unavailable("This replica is repairing a damaged file. Try again.");
     }

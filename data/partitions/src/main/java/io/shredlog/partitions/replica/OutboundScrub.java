@@ -53,8 +53,11 @@ final class OutboundScrub {
     }
   }
 
-  /** The entries as a peer may have them, or none while the node can't tell who is erased. */
-  List<Entry> scrub(LocalPartition partition, List<Entry> entries) {
+  /**
+   * The entries as a peer may have them, or none while the node can't tell who is erased. See
+   * {@link io.shredlog.partitions.LargeEvents} for the limit.
+   */
+  List<Entry> scrub(LocalPartition partition, List<Entry> entries, int largestEventBytes) {
     List<AttachedPolicy> attached = partition.state().versionsOf(1);
     if (attached.isEmpty() || entries.stream().noneMatch(OutboundScrub::isPlaintext)) {
       return entries;
@@ -67,7 +70,7 @@ final class OutboundScrub {
           Stream.concat(attached.stream(), Stream.ofNullable(scrubs.next())).toList();
       StreamRules rules = partition.rules(versions.getLast());
       var scrubber =
-          new BatchScrubber(keys, Integer.MAX_VALUE).through(Math.max(scrubs.through(), reported));
+          new BatchScrubber(keys, largestEventBytes).through(Math.max(scrubs.through(), reported));
       List<Entry> scrubbed =
           entries.stream()
               .map(
@@ -78,7 +81,11 @@ final class OutboundScrub {
                               scrubber.scrub(
                                   rules,
                                   BatchScrubber.afterEarlierScrubs(
-                                      partition, versions, keys, EventsEntry.in(entry).batch())))
+                                      partition,
+                                      versions,
+                                      keys,
+                                      EventsEntry.in(entry).batch(),
+                                      largestEventBytes)))
                           : entry)
               .toList();
       boolean doubtful =

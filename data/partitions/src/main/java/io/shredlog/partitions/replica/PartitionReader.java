@@ -43,33 +43,53 @@ public final class PartitionReader {
     this.machine = machine;
   }
 
-  CompletableFuture<StoredPage> readStored(int generation, long offset, int maxBytes) {
+  CompletableFuture<StoredPage> readStored(
+      int generation, long offset, int maxBytes, int largestEventBytes) {
     Workers bulk = env.threads().bulk();
-    return stored(machine.applied(), generation, offset, Long.MAX_VALUE, maxBytes, bulk);
+    return stored(
+        machine.applied(), generation, offset, Long.MAX_VALUE, maxBytes, largestEventBytes, bulk);
   }
 
   CompletableFuture<StoredPage> stored(
-      Applied applied, int generation, long offset, long endOffset, int maxBytes, Workers workers) {
+      Applied applied,
+      int generation,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      int largestEventBytes,
+      Workers workers) {
     int storedIn = Math.max(generation, applied.state().generationAt(offset));
     Assignments assignments = machine.assignments();
-    return inFiles(applied, generation, offset, endOffset, maxBytes, workers)
+    return inFiles(applied, generation, offset, endOffset, maxBytes, largestEventBytes, workers)
         .thenApply(
-            page -> storedIn == 0 ? afterEarlierScrubs(page) : assignments.applyTo(page, storedIn));
+            page ->
+                storedIn == 0
+                    ? afterEarlierScrubs(page, largestEventBytes)
+                    : assignments.applyTo(page, storedIn, largestEventBytes));
   }
 
-  private StoredPage afterEarlierScrubs(StoredPage page) {
+  private StoredPage afterEarlierScrubs(StoredPage page, int largestEventBytes) {
     if (partition.state().policies().size() < 2) {
       return page;
     }
     return new StoredPage(
         page.batches().stream()
-            .map(batch -> BatchScrubber.afterEarlierScrubs(partition, host.keys, batch))
+            .map(
+                batch ->
+                    BatchScrubber.afterEarlierScrubs(
+                        partition, host.keys, batch, largestEventBytes))
             .toList(),
         page.endOffset());
   }
 
   private CompletableFuture<StoredPage> inFiles(
-      Applied applied, int generation, long offset, long endOffset, int maxBytes, Workers workers) {
+      Applied applied,
+      int generation,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      int largestEventBytes,
+      Workers workers) {
     PartitionState state = applied.state();
     if (generation < state.oldestGeneration()
         || generation > state.generation()
@@ -78,11 +98,12 @@ public final class PartitionReader {
       return CompletableFuture.failedFuture(LogReader.lacking());
     }
     if (offset < state.storedFrom(generation)) {
-      return workers.submit(() -> reader.readKept(applied, offset));
+      return workers.submit(() -> reader.readKept(applied, offset, largestEventBytes));
     }
     return offset < state.marker(generation)
-        ? partition.history().read(generation, offset, maxBytes, workers)
-        : workers.submit(() -> reader.read(applied, offset, endOffset, maxBytes));
+        ? partition.history().read(generation, offset, maxBytes, largestEventBytes, workers)
+        : workers.submit(
+            () -> reader.read(applied, offset, endOffset, maxBytes, largestEventBytes));
   }
 
   CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
@@ -146,7 +167,14 @@ public final class PartitionReader {
     Workers workers = priority.workers(env.threads());
     // Asked before the read, since a range that is sealed again only gets a newer policy.
     PageMaker.Newer newer = newerThanStored(applied.state(), view, offset);
-    return stored(applied, view.generation(), offset, endOffset, maxBytes, Runnable::run)
+    return stored(
+            applied,
+            view.generation(),
+            offset,
+            endOffset,
+            maxBytes,
+            largestEventBytes,
+            Runnable::run)
         .thenCompose(
             stored -> {
               var order =
@@ -244,7 +272,13 @@ public final class PartitionReader {
 
   /** The timestamp of the event at an offset, or -1 if there is none. */
   public CompletableFuture<Long> timestampAt(long offset) {
-    return readStored(machine.applied().state().oldestGeneration(), offset, 1)
+    return host.largeEvents.run(env.threads().bulk(), limit -> timestampAt(offset, limit));
+  }
+
+  private CompletableFuture<Long> timestampAt(long offset, int largestEventBytes) {
+    Applied applied = machine.applied();
+    int generation = applied.state().oldestGeneration();
+    return stored(applied, generation, offset, Long.MAX_VALUE, 1, largestEventBytes, Runnable::run)
         .thenApply(
             page ->
                 page.batches().stream()

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
@@ -8,6 +9,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.GroupId;
+import io.shredlog.raft.LogStore;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
 import java.time.Duration;
@@ -42,18 +44,22 @@ final class Repair {
     log.mendFrom(this::fromAnyPeer);
   }
 
-  /** Answers a peer. It blocks on the disk. */
-  Found serve(Wanted wanted, long committedIndex) {
+  /** Answers a peer. */
+  CompletableFuture<Found> serve(Wanted wanted, long committedIndex) {
     Span span = log.spanAt(wanted.from());
     if (span == null || !ScrubStamp.of(span.stamp()).covers(ScrubStamp.of(wanted.cleanThrough()))) {
       throw LogReader.lacking();
     }
-    try {
-      long to = Math.min(wanted.to(), committedIndex);
-      return new Found(log.readToSend(wanted.from(), to, Rewriting.PAGE_BYTES));
-    } catch (StoredFormat.DamagedException _) {
-      throw LogReader.lacking();
-    }
+    long to = Math.min(wanted.to(), committedIndex);
+    return log.load(
+            wanted.from(), to, Rewriting.PAGE_BYTES, LogStore.Use.SEND, node.env().threads().bulk())
+        .thenApply(Found::new)
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    Futures.cause(error) instanceof StoredFormat.DamagedException
+                        ? LogReader.lacking()
+                        : error));
   }
 
   private CompletableFuture<List<Entry>> fromAnyPeer(long index, long stamp) {

@@ -47,7 +47,8 @@ public final class Replicas {
 
   final NodeContext node;
   public final LegalHolds holds;
-  final OutboundScrub outbound;
+  private final OutboundScrub outbound;
+  final LogLoads loads;
   final PartitionLayout layout;
   final Keys keys;
   final JournaledLogs logs;
@@ -62,6 +63,7 @@ public final class Replicas {
     this.producerRoom = producerRoom;
     holds = new LegalHolds(node);
     outbound = new OutboundScrub(node, keys);
+    loads = new LogLoads(node, outbound);
     this.node = node;
     this.keys = keys;
 
@@ -93,7 +95,7 @@ public final class Replicas {
                 node.env()
                     .threads()
                     .bulk()
-                    .submit(() -> require(wanted.group()).serveRepair(wanted)));
+                    .compose(() -> require(wanted.group()).serveRepair(wanted)));
     node.env()
         .rpc()
         .serve(IS_COMPLETE, (_, asked) -> awaitComplete(require(asked.group()), asked.index()));

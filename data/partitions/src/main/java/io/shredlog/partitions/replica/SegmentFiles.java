@@ -73,6 +73,7 @@ final class SegmentFiles implements PartitionFiles {
   public CompletableFuture<Void> rewrite(
       Segment segment,
       ScrubStamp stamp,
+      int largestEventBytes,
       Function<List<StoredBatch>, CompletableFuture<List<StoredBatch>>> change) {
     Applied applied = machine.applied();
     return SegmentRewrite.run(
@@ -80,12 +81,15 @@ final class SegmentFiles implements PartitionFiles {
         () -> log.rewrite(segment.firstIndex(), stamp.stored()),
         file ->
             Rewriting.changeBatches(
-                reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES), change));
+                reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES, largestEventBytes),
+                change));
   }
 
   @Override
   public CompletableFuture<Boolean> readWhile(
-      Segment segment, Function<List<StoredBatch>, CompletableFuture<Boolean>> wanted) {
+      Segment segment,
+      int largestEventBytes,
+      Function<List<StoredBatch>, CompletableFuture<Boolean>> wanted) {
     Applied applied = machine.applied();
     Span file = spanOf(segment);
     if (file == null || file.lastIndex() > applied.index()) {
@@ -94,7 +98,7 @@ final class SegmentFiles implements PartitionFiles {
     return Rewriting.readWhile(
             env.threads().bulk(),
             file,
-            from -> reader.entries(from, applied, Rewriting.PAGE_BYTES),
+            from -> reader.entries(from, applied, Rewriting.PAGE_BYTES, largestEventBytes),
             wanted)
         .thenApply(whole -> whole && spanOf(segment) != null);
   }

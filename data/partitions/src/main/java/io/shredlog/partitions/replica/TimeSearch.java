@@ -64,10 +64,24 @@ final class TimeSearch {
   }
 
   private CompletableFuture<FoundOffset> first() {
-    return workers.compose(() -> from(applied.state().startOffset()));
+    return from(applied.state().startOffset());
   }
 
+  /** What one page held, or else where to go on. */
+  private record Step(@Nullable FoundOffset found, long next) {}
+
   private CompletableFuture<FoundOffset> from(long earliest) {
+    return partition
+        .largeEvents()
+        .run(workers, limit -> step(earliest, limit))
+        .thenCompose(
+            step ->
+                step.found() == null
+                    ? from(step.next())
+                    : CompletableFuture.completedFuture(step.found()));
+  }
+
+  private CompletableFuture<Step> step(long earliest, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.oldestGeneration();
     long marker = state.marker(generation);
@@ -77,29 +91,37 @@ final class TimeSearch {
       offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, marker);
     }
     if (indexed && offset >= marker) {
-      offset = Math.max(offset, log.offsetNear(applied, timestamp));
+      offset = Math.max(offset, log.offsetNear(applied, timestamp, largestEventBytes));
     }
     if (offset >= state.endOffset()) {
-      return CompletableFuture.completedFuture(new FoundOffset(Outcome.OK, -1, -1));
+      return CompletableFuture.completedFuture(
+          new Step(new FoundOffset(Outcome.OK, -1, -1), offset));
     }
     long start = offset;
     return partition
         .reads()
-        .stored(applied, generation, start, Long.MAX_VALUE, PAGE_BYTES, workers)
-        .thenComposeAsync(page -> within(page, start), workers);
+        .stored(
+            applied,
+            generation,
+            start,
+            Long.MAX_VALUE,
+            PAGE_BYTES,
+            largestEventBytes,
+            Runnable::run)
+        .thenApply(page -> new Step(within(page, start), page.endOffset()));
   }
 
-  private CompletableFuture<FoundOffset> within(StoredPage page, long start) {
+  private @Nullable FoundOffset within(StoredPage page, long start) {
     for (StoredBatch batch : page.batches()) {
       FoundOffset found =
           BatchHeader.maxTimestamp(batch.bytes()) < timestamp
               ? null
               : within(batch.bytes(), start, time -> time >= timestamp);
       if (found != null) {
-        return CompletableFuture.completedFuture(found);
+        return found;
       }
     }
-    return from(page.endOffset());
+    return null;
   }
 
   /** A batch's first event from an offset on whose timestamp passes a test. */

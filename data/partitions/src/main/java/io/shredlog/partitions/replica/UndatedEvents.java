@@ -63,8 +63,13 @@ final class UndatedEvents {
                   undatedIsNext || reached >= to
                       ? Repeat.STOP
                       : partition
-                          .readStored(generation, reached, PAGE_BYTES)
-                          .thenApplyAsync(this::pass, workers));
+                          .largeEvents()
+                          .run(
+                              workers,
+                              limit ->
+                                  partition
+                                      .readStored(generation, reached, PAGE_BYTES, limit)
+                                      .thenApplyAsync(this::pass, workers)));
     }
     return Math.max(from, reached);
   }

@@ -89,7 +89,7 @@ final class ChunkReader {
             || (generation <= state.generation() && offset >= state.marker(generation));
     if (stored && !mayBeOutdated(partition, stream, offset)) {
       return partition
-          .readStored(generation, offset, STORED_BYTES)
+          .readStored(generation, offset, STORED_BYTES, largestEventBytes)
           .thenApplyAsync(
               page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }

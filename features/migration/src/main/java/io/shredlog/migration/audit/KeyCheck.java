@@ -17,6 +17,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.EventBatch;
@@ -163,7 +164,14 @@ public final class KeyCheck {
         return false;
       }
       StoredPage page =
-          history.rangeFiles().page(file, next[0], PAGE_BYTES, history.partition()::hasher);
+          history
+              .rangeFiles()
+              .page(
+                  file,
+                  next[0],
+                  PAGE_BYTES,
+                  LargeEvents.admitting(largestEventBytes),
+                  history.partition()::hasher);
       var stored = new StoredEvents(page, next[0], file.to(), largestEventBytes);
       events.clear();
       if (stored.hasMore()) {

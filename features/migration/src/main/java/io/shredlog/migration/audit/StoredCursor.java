@@ -47,7 +47,7 @@ final class StoredCursor {
     long from = stored.position();
     return extent
         .partition()
-        .readStored(generation, from, readBytes)
+        .readStored(generation, from, readBytes, extent.largestEventBytes())
         .thenAccept(page -> stored = events(page, from));
   }
 

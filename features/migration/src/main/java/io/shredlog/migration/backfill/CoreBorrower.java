@@ -12,6 +12,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Hosts;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
@@ -147,7 +148,7 @@ final class CoreBorrower {
                   next >= to
                       ? Repeat.STOP
                       : partition
-                          .readStored(0, next, PIECE_BYTES)
+                          .readStored(0, next, PIECE_BYTES, LargeEvents.ORDINARY_BYTES)
                           .thenCompose(page -> send(order, page, to))
                           .thenComposeAsync(reply -> take(reply, sink), env.threads().bulk())
                           .thenApply(_ -> true))

@@ -50,7 +50,7 @@ final class TrialSeal {
             env.threads().bulk(),
             limit ->
                 partition
-                    .readStored(policy.generation() - 1, offset, SAMPLE_STORED_BYTES)
+                    .readStored(policy.generation() - 1, offset, SAMPLE_STORED_BYTES, limit)
                     .thenCompose(page -> new Sample().measure(partition, policy, page, limit)));
   }
 

@@ -17,6 +17,7 @@ import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionState;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,9 +171,10 @@ public final class History implements PartitionHistory {
 
   @Override
   public CompletableFuture<StoredPage> read(
-      int generation, long offset, int maxBytes, Workers workers) {
+      int generation, long offset, int maxBytes, int largestEventBytes, Workers workers) {
+    IntConsumer admit = LargeEvents.admitting(largestEventBytes);
     return workers
-        .submit(() -> page(generation, offset, maxBytes))
+        .submit(() -> page(generation, offset, maxBytes, admit))
         .exceptionallyCompose(
             error -> {
               RangeRef file = fileAt(generation, offset);
@@ -179,7 +182,7 @@ public final class History implements PartitionHistory {
                 return CompletableFuture.failedFuture(error);
               }
               // The caller decodes the page, which is no work for a thread of the network.
-              return PeerPages.read(node.env(), this, file, offset, maxBytes)
+              return PeerPages.read(node.env(), this, file, offset, maxBytes, admit)
                   .thenApplyAsync(page -> page, node.env().threads().bulk());
             });
   }
@@ -191,7 +194,7 @@ public final class History implements PartitionHistory {
         : build.ranges().get(build.indexOf(offset)).file();
   }
 
-  private StoredPage page(int generation, long offset, int maxBytes) {
+  private StoredPage page(int generation, long offset, int maxBytes, IntConsumer admit) {
     BackfillState build = build(generation);
     if (build != null && offset < build.start()) {
       return new StoredPage(List.of(), build.start());
@@ -200,7 +203,7 @@ public final class History implements PartitionHistory {
     if (file == null) {
       throw Refusal.unavailable("That part of the new stream is not sealed yet. Try again.");
     }
-    return rangeFiles().page(file, offset, maxBytes, partition::hasher);
+    return rangeFiles().page(file, offset, maxBytes, admit, partition::hasher);
   }
 
   @Override

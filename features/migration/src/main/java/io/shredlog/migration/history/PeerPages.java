@@ -4,6 +4,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.GroupId;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Reads a range that this replica lacks from a peer that has it. A leader may be without a file for
@@ -33,14 +35,30 @@ final class PeerPages {
         .serve(
             READ,
             (_, wanted) ->
-                env.threads().disk().submit(() -> read(histories.require(wanted.group()), wanted)));
+                env.threads()
+                    .disk()
+                    .compose(() -> serve(env, histories.require(wanted.group()), wanted)));
   }
 
-  private static Page read(History history, Wanted wanted) {
+  private static CompletableFuture<Page> serve(Env env, History history, Wanted wanted) {
+    return history
+        .partition()
+        .largeEvents()
+        .run(
+            env.threads().disk(),
+            limit -> CompletableFuture.completedFuture(read(history, wanted, limit)));
+  }
+
+  private static Page read(History history, Wanted wanted, int largestEventBytes) {
     StoredPage page =
         history
             .rangeFiles()
-            .page(wanted.file(), wanted.offset(), wanted.maxBytes(), history.partition()::hasher);
+            .page(
+                wanted.file(),
+                wanted.offset(),
+                wanted.maxBytes(),
+                LargeEvents.admitting(largestEventBytes),
+                history.partition()::hasher);
     return new Page(page.batches().stream().map(PeerPages::bytesOf).toList(), page.endOffset());
   }
 
@@ -52,7 +70,7 @@ final class PeerPages {
 
   /** Asks each peer in turn, and fails as unavailable if none has the file. */
   static CompletableFuture<StoredPage> read(
-      Env env, History history, RangeRef file, long offset, int maxBytes) {
+      Env env, History history, RangeRef file, long offset, int maxBytes, IntConsumer admit) {
     var wanted = new Wanted(history.group(), file, offset, maxBytes);
     CompletableFuture<Page> found = CompletableFuture.failedFuture(lacking());
     for (NodeId peer : history.partition().replica().status().membership().all()) {
@@ -65,6 +83,7 @@ final class PeerPages {
           if (page == null) {
             throw lacking();
           }
+          page.batches().forEach(bytes -> admit.accept(bytes.length));
           return new StoredPage(
               page.batches().stream()
                   .map(

@@ -13,6 +13,7 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.PersonHasher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
@@ -68,8 +69,12 @@ public final class RangeFile implements AutoCloseable {
     return format;
   }
 
-  /** The blocks from the one that holds an offset, up to about that many bytes. */
-  public StoredPage page(long offset, int maxBytes, Supplier<PersonHasher> hasher) {
+  /**
+   * The blocks from the one that holds an offset, up to about that many bytes. Each one's size is
+   * first shown to a check, which may throw.
+   */
+  public StoredPage page(
+      long offset, int maxBytes, IntConsumer admit, Supplier<PersonHasher> hasher) {
     int first = 0;
     long position = HEADER_BYTES;
     while (first < blocks() && endOffset(first) <= offset) {
@@ -78,6 +83,7 @@ public final class RangeFile implements AutoCloseable {
     int end = first;
     int bytes = 0;
     while (end < blocks() && (end == first || bytes + length(end) <= maxBytes)) {
+      admit.accept(length(end));
       bytes += length(end++);
     }
     ByteBuffer content = read(position, bytes);

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -119,8 +120,9 @@ public final class RangeFiles {
   }
 
   /** Some of a file's batches, or an unavailable refusal if it is missing or damaged. */
-  public StoredPage page(RangeRef ref, long offset, int maxBytes, Supplier<PersonHasher> hasher) {
-    return reading(ref, file -> file.page(offset, maxBytes, hasher));
+  public StoredPage page(
+      RangeRef ref, long offset, int maxBytes, IntConsumer admit, Supplier<PersonHasher> hasher) {
+    return reading(ref, file -> file.page(offset, maxBytes, admit, hasher));
   }
 
   /** One of {@link RangeFile}'s formats, with the same refusal. */

@@ -94,6 +94,7 @@ final class SegmentScrub {
         .files()
         .readWhile(
             segment,
+            largestEventBytes,
             page ->
                 reading
                     .scrub(page)
@@ -112,7 +113,7 @@ final class SegmentScrub {
   private CompletableFuture<Result> rewrite(Reading reading) {
     return partition
         .files()
-        .rewrite(segment, stamp, reading::scrubAttributed)
+        .rewrite(segment, stamp, reading.largestEventBytes, reading::scrubAttributed)
         .thenApplyAsync(
             _ -> {
               partition.files().segmentsBelow(partition.state().marker(1)).stream()
@@ -126,7 +127,8 @@ final class SegmentScrub {
                 Futures.cause(error) instanceof UnattributedException
                     ? partition
                         .files()
-                        .rewrite(segment, segment.stamp(), reading::scrub)
+                        .rewrite(
+                            segment, segment.stamp(), reading.largestEventBytes, reading::scrub)
                         .thenApply(_ -> Result.UNATTRIBUTED)
                     : CompletableFuture.failedFuture(error));
   }
@@ -161,9 +163,11 @@ final class SegmentScrub {
   private final class Reading {
     final PeopleFilter filter = new PeopleFilter(segment);
     private final StreamRules noting = filter.noting(rules, position);
+    final int largestEventBytes;
     private final BatchScrubber scrubber;
 
     Reading(int largestEventBytes) {
+      this.largestEventBytes = largestEventBytes;
       scrubber =
           new BatchScrubber(keys, largestEventBytes, people -> filter.add(people, position))
               .through(position);
@@ -177,7 +181,9 @@ final class SegmentScrub {
       requireWanted();
       List<StoredBatch> result =
           page.stream()
-              .map(batch -> BatchScrubber.afterEarlierScrubs(partition, keys, batch))
+              .map(
+                  batch ->
+                      BatchScrubber.afterEarlierScrubs(partition, keys, batch, largestEventBytes))
               .map(batch -> scrubber.scrub(noting, batch, partition.state().startOffset()))
               .toList();
       if (scrubber.metNobodysEvent()) {

@@ -200,7 +200,10 @@ final class LogStagings {
         _ ->
             partitionOn(id)
                 .<CompletableFuture<Object>>map(
-                    partition -> partition.readStored(0, 0, 1 << 20).thenApply(page -> page))
+                    partition ->
+                        partition
+                            .readStored(0, 0, 1 << 20, Integer.MAX_VALUE)
+                            .thenApply(page -> page))
                 .orElse(CompletableFuture.completedFuture(id)));
   }
 
