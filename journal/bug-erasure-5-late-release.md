@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each release. 
 
-**Still open.** A hold or a ledger's note whose request timed out can still be committed late. Such a hold shows in `hold list`, and destroys nothing.
+**Holds and notes.** A try that had timed out could still be committed, after a later try and a later release. Every command to the ledger now carries its time limit, as [ledger-1](bug-ledger-1-release-read-late.md) tells. The tests are `HeldPeopleTest.aHoldThatArrivesAgainAfterItsReleaseIsNotPlacedAgain` and `aNoteThatArrivesAgainReplacesNoNewerOne`. The first used to submit one command twice, which is two requests. It now holds the first try up in the network.

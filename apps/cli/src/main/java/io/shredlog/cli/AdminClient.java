@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.node.Documents;
@@ -46,6 +47,7 @@ public final class AdminClient {
   private static final int PROBE_MILLIS = 2000;
   private static final int PROBE_EVERY_MILLIS = 500;
   private static final int MOST_PROBES_MISSED = 2;
+  private static final int MOST_TRIES_WHEN_LATE = 10;
   private static final int READ_MILLIS = 70_000;
   private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(60);
   private static final Executor THREADS =
@@ -77,7 +79,19 @@ public final class AdminClient {
    * once, to a node that has just shown that it is working, and may end {@code TIMED_OUT}.
    */
   public <Q, R> R call(Route<Q, R> route, Q request) {
-    return send(route, encoding.mapper().writeValueAsBytes(request), false);
+    byte[] body = encoding.mapper().writeValueAsBytes(request);
+    for (int tries = 1; ; tries++) {
+      try {
+        return send(route, body, false);
+      } catch (Refusal refusal) {
+        // A node that has just woken can't tell that this client is still waiting.
+        boolean undone = refusal.kind() == Refusal.Kind.UNAVAILABLE && Errand.isTooLate(refusal);
+        if (!undone || tries == MOST_TRIES_WHEN_LATE) {
+          throw refusal;
+        }
+        Waiting.pause(Duration.ofMillis(PROBE_EVERY_MILLIS));
+      }
+    }
   }
 
   /** A node of release 0.1.0 would misread many requests, so it gets only those that both share. */
@@ -94,7 +108,7 @@ public final class AdminClient {
       }
       current = profile.admin().indexOf(node);
       try {
-        return whileAnswering(node, () -> post(node, route, body));
+        return post(node, route, body);
       } catch (IOException | JacksonException _) {
         if (route.changes()) {
           throw Refusal.timedOut(
@@ -196,6 +210,17 @@ public final class AdminClient {
 
   private <R> R post(String node, Route<?, R> route, byte[] body) throws IOException {
     HttpURLConnection http = connect(node + ApiHandler.PREFIX + route.path(), READ_MILLIS);
+    try {
+      return whileAnswering(node, () -> exchange(http, route, body));
+    } catch (IOException silent) {
+      // The node stops a request whose connection has closed. Closing may block.
+      THREADS.execute(http::disconnect);
+      throw silent;
+    }
+  }
+
+  private <R> R exchange(HttpURLConnection http, Route<?, R> route, byte[] body)
+      throws IOException {
     http.setRequestProperty("Authorization", "Bearer " + profile.token());
     http.setRequestProperty("Content-Type", encoding.mediaType);
     http.setDoOutput(true);

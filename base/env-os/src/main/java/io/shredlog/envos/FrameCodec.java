@@ -11,9 +11,13 @@ import io.shredlog.env.Rpc;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Frames on a connection: type, id, the lengths of the method's name and the body, then both. */
+/**
+ * Frames on a connection: type, id, the lengths of the method's name and the body, when it is due
+ * if its type says so, then the name and the body.
+ */
 final class FrameCodec extends ByteToMessageCodec<Frame> {
   private static final int HEADER_BYTES = 1 + 8 + 1 + 4;
+  private static final int HAS_DUE_TIME = 0x80;
   private static final int LARGEST_GREETING = 1024;
   private static final Frame.Type[] TYPES = Frame.Type.values();
 
@@ -29,9 +33,13 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
 
   @Override
   protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-    out.ensureWritable(HEADER_BYTES + frame.method().length() + frame.body().length);
-    out.writeByte(frame.type().ordinal()).writeLong(frame.id());
+    out.ensureWritable(HEADER_BYTES + Long.BYTES + frame.method().length() + frame.body().length);
+    Long due = frame.dueNanos();
+    out.writeByte(frame.type().ordinal() | (due == null ? 0 : HAS_DUE_TIME)).writeLong(frame.id());
     out.writeByte(frame.method().length()).writeInt(frame.body().length);
+    if (due != null) {
+      out.writeLong(due);
+    }
     out.writeCharSequence(frame.method(), US_ASCII);
     out.writeBytes(frame.body());
   }
@@ -54,17 +62,22 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
   }
 
   private @Nullable Frame header(ByteBuf in) {
-    if (in.readableBytes() < HEADER_BYTES
-        || in.readableBytes() < HEADER_BYTES + in.getUnsignedByte(in.readerIndex() + 9)) {
+    if (in.readableBytes() < HEADER_BYTES) {
       return null;
     }
-    int type = in.readUnsignedByte();
+    int dueBytes = (in.getByte(in.readerIndex()) & HAS_DUE_TIME) == 0 ? 0 : Long.BYTES;
+    if (in.readableBytes() < HEADER_BYTES + dueBytes + in.getUnsignedByte(in.readerIndex() + 9)) {
+      return null;
+    }
+    int type = in.readUnsignedByte() & ~HAS_DUE_TIME;
     long id = in.readLong();
     int nameLength = in.readUnsignedByte();
     int bodyLength = in.readInt();
     if (type >= TYPES.length || bodyLength < 0 || bodyLength > largestBody) {
       throw new CorruptedFrameException("not a frame, or too large a one");
     }
-    return new Frame(TYPES[type], id, in.readString(nameLength, US_ASCII), new byte[bodyLength]);
+    Long due = dueBytes == 0 ? null : in.readLong();
+    return new Frame(
+        TYPES[type], id, in.readString(nameLength, US_ASCII), new byte[bodyLength], due);
   }
 }

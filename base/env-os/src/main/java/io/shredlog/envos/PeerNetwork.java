@@ -81,7 +81,9 @@ public final class PeerNetwork implements AutoCloseable {
     handshakes.execute(() -> {});
     raftThread = nodeThreads.raftThread();
     channels = new DefaultChannelGroup(raftThread, true);
-    this.endpoint = new RpcEndpoint(new Links(), nodeThreads.controlLoop(), entropy, _ -> {});
+    this.endpoint =
+        new RpcEndpoint(
+            new Links(), nodeThreads.controlLoop(), new SystemClock(), entropy, _ -> {});
     this.dialler =
         new Bootstrap()
             .channel(NioSocketChannel.class)

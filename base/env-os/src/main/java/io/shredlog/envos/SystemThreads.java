@@ -3,6 +3,7 @@ package io.shredlog.envos;
 import io.netty.channel.EventLoop;
 import io.netty.util.ResourceLeakDetector;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Threads;
 import io.shredlog.env.Timer;
@@ -51,17 +52,17 @@ public final class SystemThreads implements Threads {
         new ThreadLoop(raftThread) {
           @Override
           public void executeLast(Runnable task) {
-            raftThread.executeLast(() -> runGuarded(task));
+            raftThread.executeLast(guard(task));
           }
 
           @Override
           public void executeGathered(Runnable task) {
-            raftThread.executeGathered(() -> runGuarded(task));
+            raftThread.executeGathered(guard(task));
           }
 
           @Override
           public void executeTogether(Runnable task) {
-            raftThread.executeTogether(() -> runGuarded(task));
+            raftThread.executeTogether(guard(task));
           }
         };
     control = timedLoop(Urgency.PROMPT.threads("control"));
@@ -106,7 +107,12 @@ public final class SystemThreads implements Threads {
   }
 
   private Workers guarded(Executor executor) {
-    return task -> executor.execute(() -> runGuarded(task));
+    return task -> executor.execute(guard(task));
+  }
+
+  private Runnable guard(Runnable task) {
+    Runnable carried = Errand.carry(task);
+    return () -> runGuarded(carried);
   }
 
   private void runGuarded(Runnable task) {
@@ -188,12 +194,12 @@ public final class SystemThreads implements Threads {
 
     @Override
     public void execute(Runnable task) {
-      thread.execute(() -> runGuarded(task));
+      thread.execute(guard(task));
     }
 
     @Override
     public Timer after(Duration delay, Runnable task) {
-      var waiting = thread.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      var waiting = thread.schedule(guard(task), delay.toNanos(), TimeUnit.NANOSECONDS);
       return () -> waiting.cancel(false);
     }
   }

@@ -1,7 +1,22 @@
 package io.shredlog.env;
 
-/** A call between nodes. Its name is unique in the cluster. */
-public record Method<Q, R>(String name, Lane lane, Codec<Q> request, Codec<R> reply) {
+/**
+ * A call between nodes. Its name is unique in the cluster.
+ *
+ * @param changes whether it would do harm by arriving late. It is then sent only while its {@link
+ *     Errand} is wanted, and is refused if it arrives after its caller's time limit.
+ */
+public record Method<Q, R>(
+    String name, Lane lane, Codec<Q> request, Codec<R> reply, boolean changes) {
+  public Method(String name, Lane lane, Codec<Q> request, Codec<R> reply) {
+    this(name, lane, request, reply, false);
+  }
+
+  /** The same call, as one that {@link #changes} something. */
+  public Method<Q, R> asChange() {
+    return new Method<>(name, lane, request, reply, true);
+  }
+
   /** Each lane has its own connection, so that a large message never delays an urgent one. */
   public enum Lane {
     /** Small and urgent, such as leases. */

@@ -12,6 +12,10 @@ public interface Rpc {
   /** The largest encoded request or reply. */
   int MAX_MESSAGE_BYTES = 128 << 20;
 
+  /** Gives a node's {@link Clock#nanos}. Every node answers it from release 0.3.0 on. */
+  Method<Nothing, Long> STEADY_TIME =
+      Method.of("clock.steady", Method.Lane.CONTROL, Nothing.class, Long.class);
+
   /** Answers a method's requests. Throwing a {@link Refusal} is the same as failing with it. */
   @FunctionalInterface
   interface Handler<Q, R> {

@@ -2,6 +2,7 @@ package io.shredlog.env;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,8 @@ public final class RpcEndpoint implements Rpc {
   public static final String UNREACHABLE = " can't be reached.";
 
   private static final String NOT_LISTENING = " is not running, so it" + UNREACHABLE;
+  private static final String NOT_SERVED = "A node is starting. Try again.";
+
   private static final Logger LOG = LoggerFactory.getLogger(RpcEndpoint.class);
   private static final Codec<WireRefusal> REFUSALS = Codec.cbor(WireRefusal.class);
 
@@ -32,9 +35,14 @@ public final class RpcEndpoint implements Rpc {
 
   private record WireRefusal(Refusal.Kind kind, String message, @Nullable NodeId leader) {}
 
-  private record Call<R>(NodeId to, Method<?, R> method, CompletableFuture<R> result) {
+  private record Call<R>(
+      NodeId to, Method<?, R> method, CompletableFuture<R> result, @Nullable Errand errand) {
     void answer(byte[] body) {
-      result.complete(method.reply().decode(body));
+      Errand.runWithin(errand, () -> result.complete(method.reply().decode(body)));
+    }
+
+    void fail(Refusal refusal) {
+      Errand.runWithin(errand, () -> result.completeExceptionally(refusal));
     }
   }
 
@@ -50,6 +58,7 @@ public final class RpcEndpoint implements Rpc {
 
   private final Carrier carrier;
   private final Loop timers;
+  private final Clock clock;
   private final Consumer<Throwable> faults;
   private final Map<String, Served<?, ?>> served = new ConcurrentHashMap<>();
   private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
@@ -57,29 +66,77 @@ public final class RpcEndpoint implements Rpc {
   private final AtomicLong nextId;
 
   /** {@code faults} hears of each exception from a handler that isn't a refusal. */
-  public RpcEndpoint(Carrier carrier, Loop timers, Entropy entropy, Consumer<Throwable> faults) {
+  public RpcEndpoint(
+      Carrier carrier, Loop timers, Clock clock, Entropy entropy, Consumer<Throwable> faults) {
     this.carrier = carrier;
     this.timers = timers;
     this.faults = faults;
     this.nextId = new AtomicLong(entropy.nextLong());
+    this.clock = clock;
+    serve(STEADY_TIME, (_, _) -> CompletableFuture.completedFuture(clock.nanos()));
   }
 
   @Override
   public <Q, R> CompletableFuture<R> call(
       NodeId to, Method<Q, R> method, Q request, Duration timeout) {
-    long id = nextId.incrementAndGet();
-    var frame = new Frame(Frame.Type.REQUEST, id, method.name(), method.request().encode(request));
+    byte[] body = method.request().encode(request);
+    return method.changes()
+        ? change(to, method, body, timeout)
+        : request(to, method, body, timeout, null);
+  }
+
+  /**
+   * The time limit goes with the request, on the receiver's clock. That is read first, so it has
+   * only moved on by the time the limit is counted, and a tenth is left for its running slower.
+   */
+  private <R> CompletableFuture<R> change(
+      NodeId to, Method<?, R> method, byte[] body, Duration timeout) {
+    long endNanos = clock.nanos() + timeout.toNanos();
     var result = new CompletableFuture<R>();
-    calls.put(id, new Call<>(to, method, result));
-    Timer timer =
-        timers.after(
-            timeout, () -> fail(id, Refusal.timedOut("Node " + to + " did not answer in time.")));
+    CompletableFuture<R> answered =
+        call(to, STEADY_TIME, Nothing.NOTHING, timeout)
+            .thenApply(OptionalLong::of)
+            .exceptionally(RpcEndpoint::ofEarlierRelease)
+            .thenCompose(
+                theirs -> {
+                  long left = endNanos - clock.nanos();
+                  if (result.isDone() || left <= 0) {
+                    throw noAnswerFrom(to);
+                  }
+                  Errand.beforeChange();
+                  Long due = theirs.isEmpty() ? null : theirs.getAsLong() + left - left / 10;
+                  return request(to, method, body, Duration.ofNanos(left), due);
+                });
+    Futures.forward(answered, result);
+    return result;
+  }
+
+  /** A node that doesn't tell the time can't read a limit either. */
+  private static OptionalLong ofEarlierRelease(Throwable failure) {
+    Refusal refusal = Refusal.of(failure);
+    if (!refusal.getMessage().equals(NOT_SERVED)) {
+      throw refusal;
+    }
+    return OptionalLong.empty();
+  }
+
+  private static Refusal noAnswerFrom(NodeId node) {
+    return Refusal.timedOut("Node " + node + " did not answer in time.");
+  }
+
+  private <R> CompletableFuture<R> request(
+      NodeId to, Method<?, R> method, byte[] body, Duration timeout, @Nullable Long dueNanos) {
+    long id = nextId.incrementAndGet();
+    var frame = new Frame(Frame.Type.REQUEST, id, method.name(), body, dueNanos);
+    var result = new CompletableFuture<R>();
+    calls.put(id, new Call<>(to, method, result, Errand.current()));
+    Timer timer = timers.after(timeout, () -> fail(id, noAnswerFrom(to)));
     result.whenComplete(
         (_, _) -> {
           timer.cancel();
           calls.remove(id);
         });
-    carrier.carry(to, method.lane(), frame);
+    Errand.apart(() -> carrier.carry(to, method.lane(), frame));
     return result;
   }
 
@@ -112,10 +169,13 @@ public final class RpcEndpoint implements Rpc {
     switch (frame.type()) {
       case REQUEST, ONE_WAY -> {
         Served<?, ?> target = served.get(frame.method());
-        if (target != null) {
+        Long due = frame.dueNanos();
+        if (due != null && clock.nanos() - due > 0) {
+          refuse(frame, Refusal.unavailable("A change took too long to arrive. Try again."), back);
+        } else if (target != null) {
           dispatch(target, from, frame, back);
         } else {
-          refuse(frame, Refusal.unavailable("A node is starting. Try again."), back);
+          refuse(frame, Refusal.unavailable(NOT_SERVED), back);
         }
       }
       case REPLY -> {
@@ -198,7 +258,7 @@ public final class RpcEndpoint implements Rpc {
   private void fail(long id, Refusal refusal) {
     Call<?> call = calls.remove(id);
     if (call != null) {
-      call.result().completeExceptionally(refusal);
+      call.fail(refusal);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.kafka;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.Errands;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
@@ -23,8 +24,10 @@ import io.shredlog.partitions.Partitions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** A log node's Kafka listener, and its share of the consumer groups. */
@@ -45,6 +48,19 @@ public final class KafkaService implements AutoCloseable {
     @Override
     void close();
   }
+
+  /** The requests that would do harm if they were carried out late. */
+  private static final Set<ApiKeys> CHANGES =
+      Set.of(
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.DELETE_GROUPS,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.OFFSET_COMMIT);
 
   private final EmbeddedCoordinator coordinator;
   private final Imports imports;
@@ -79,6 +95,8 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new MembershipApi(node, gate).apis());
     shared.addAll(new OffsetsApi(node, gate, offsets).apis());
     shared.addAll(new GroupAdminApi(gate).apis());
+    var errands = new Errands(node);
+    shared.replaceAll(api -> CHANGES.contains(api.key()) ? api.asChange(errands) : api);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);

@@ -4,6 +4,7 @@ import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -46,7 +47,10 @@ public final class HoldHandler {
     return people
         .nameForHold(request.ids())
         .thenCompose(named -> commands.hold(named, request.ref(), principal))
-        .thenCompose(done -> Futures.afterCommit(bringIntoForce()).thenApply(_ -> placed(done)));
+        .thenCompose(
+            done ->
+                Futures.afterCommit(Errand.regardless(this::bringIntoForce))
+                    .thenApply(_ -> placed(done)));
   }
 
   /** A deletion may be under way, or a partition about to expire events, by older holds. */

@@ -4,17 +4,21 @@ import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.HELD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.admin.Errands;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.PersonIds;
 import io.shredlog.sealing.KeyId;
@@ -22,12 +26,15 @@ import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds, releases and erasures that meet, on people who have several ids. */
 class HeldPeopleTest {
+  private static final Duration DELAY = Duration.ofSeconds(15);
+
   private final SimRegistry registry = new SimRegistry(1);
   private final LedgerClient ledger = new LedgerClient(registry.cluster.context(1));
 
@@ -83,16 +90,66 @@ class HeldPeopleTest {
   }
 
   @Test
-  @KnownBug("erasure-5")
   void aHoldThatArrivesAgainAfterItsReleaseIsNotPlacedAgain() {
     var hold =
         new Command.HoldPeople(new PersonIds(idsOf("17"), new int[] {0, 1}), "case-1", "counsel");
+    delayTheNextSubmission();
     submit(hold);
     release("case-1", "17");
 
-    submit(hold);
+    registry.world.runFor(DELAY);
 
     assertThat(holds()).isEmpty();
+  }
+
+  @Test
+  void aNoteThatArrivesAgainReplacesNoNewerOne() {
+    delayTheNextSubmission();
+    registry.world.await(ledger.note("fact", new byte[] {1}));
+    registry.world.await(ledger.note("fact", new byte[] {2}));
+
+    registry.world.runFor(DELAY);
+
+    assertThat(registry.world.await(ledger.notes("fact")).get("fact")).containsExactly(2);
+  }
+
+  @Test
+  void aReleaseWhoseSenderLeftDuringACutLiftsNoLaterHold() {
+    hold("case-1", "17");
+    NodeContext node = registry.cluster.context(2);
+    registry
+        .keepers()
+        .forEach(id -> registry.world.network().cut(node.env().self(), new NodeId(id)));
+    var gone = new AtomicBoolean();
+    var request = new ErasureRoutes.ReleaseHold(List.of("17"), null);
+    var late =
+        new Errands(node)
+            .run(
+                new Errands.Sender(Duration.ZERO, gone::get),
+                () -> node.admin().call("officer", ErasureRoutes.HOLD_RELEASE, request));
+    registry.world.runFor(Duration.ofSeconds(2));
+    gone.set(true);
+    release(null, "17");
+    hold("case-2", "17");
+
+    registry.world.network().heal();
+
+    assertThatThrownBy(() -> registry.world.await(late)).hasMessageContaining("given up");
+    assertThat(holds()).extracting(HoldRow::ref).containsExactly("case-2");
+  }
+
+  /** Its sender times out, and sends it again. */
+  private void delayTheNextSubmission() {
+    registry.world.await(ledger.end());
+    var delayed = new AtomicBoolean();
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) ->
+                method.equals(LedgerCalls.SUBMIT.name()) && !delayed.getAndSet(true)
+                    ? DELAY
+                    : Duration.ZERO);
   }
 
   @Test

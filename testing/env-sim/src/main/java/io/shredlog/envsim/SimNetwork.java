@@ -182,7 +182,9 @@ public final class SimNetwork {
     var answered = new boolean[1];
     for (int copies = remote && chance(repeats) ? 2 : 1; copies > 0; copies--) {
       long detour = remote && chance(reordering) ? world.random().nextLong(longestDetourNanos) : 0;
-      var copy = new Frame(frame.type(), frame.id(), frame.method(), frame.body().clone());
+      var copy =
+          new Frame(
+              frame.type(), frame.id(), frame.method(), frame.body().clone(), frame.dueNanos());
       receiver.at(
           arrival + detour,
           () -> {

@@ -4,19 +4,26 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.admin.Errands;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
+import io.shredlog.envos.OwnSockets;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +44,14 @@ public final class ApiHandler implements HttpHandler {
   private final GrantLease grants;
   private final Tokens tokens;
 
+  private final Errands errands;
   private final Bodies bodies = new Bodies();
 
   public ApiHandler(NodeContext context, GrantLease grants) {
     this.grants = grants;
     this.tokens = new Tokens(context.metadata(), grants);
     this.context = context;
+    this.errands = new Errands(context);
   }
 
   @Override
@@ -87,17 +96,35 @@ public final class ApiHandler implements HttpHandler {
   /**
    * A right may end during any wait: for the body, for the audit trail, or for a query's answer.
    */
-  private <Q> Object call(HttpExchange exchange, String principal, Route<Q, ?> route)
+  private <Q, R> Object call(HttpExchange exchange, String principal, Route<Q, R> route)
       throws IOException {
     admit(exchange, route);
+    var answered = new AtomicBoolean();
+    Runnable requireWanted = route.changes() ? errands.watch(senderOf(exchange, answered)) : null;
     Q request = bodies.read(exchange, principal, route);
     boolean granted = admit(exchange, route);
-    var reply = AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
+    Supplier<CompletableFuture<R>> work =
+        () -> AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
+    var reply = requireWanted == null ? work.get() : Errand.run(requireWanted, work);
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
-    Object whole = context.env().threads().controlLoop().within(PATIENCE, reply, late).join();
+    Object whole =
+        context
+            .env()
+            .threads()
+            .controlLoop()
+            .within(PATIENCE, reply, late)
+            .whenComplete((_, _) -> answered.set(true))
+            .join();
     return granted && (route.changes() || admit(exchange, route))
         ? whole
         : OfficerView.narrow(whole, context.admin());
+  }
+
+  /** One who has been told that the request timed out has stopped waiting too. */
+  private static Errands.Sender senderOf(HttpExchange exchange, AtomicBoolean answered) {
+    BooleanSupplier closed =
+        OwnSockets.whetherClosed(exchange.getLocalAddress(), exchange.getRemoteAddress());
+    return new Errands.Sender(Duration.ZERO, () -> answered.get() || closed.getAsBoolean());
   }
 
   /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */

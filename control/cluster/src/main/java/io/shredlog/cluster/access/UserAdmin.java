@@ -13,6 +13,7 @@ import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Shown;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -104,8 +105,7 @@ public final class UserAdmin {
             })
         .thenCompose(
             issued ->
-                enforcer
-                    .endOlderRights(name)
+                endOlderRights(name)
                     .handle((_, failure) -> failure == null ? issued : issued.unenforced()));
   }
 
@@ -148,7 +148,11 @@ public final class UserAdmin {
   }
 
   private <T> CompletableFuture<T> enforced(String user, CompletableFuture<T> change) {
-    return change.thenCompose(result -> enforcer.endOlderRights(user).thenApply(_ -> result));
+    return change.thenCompose(result -> endOlderRights(user).thenApply(_ -> result));
+  }
+
+  private CompletableFuture<Void> endOlderRights(String user) {
+    return Errand.regardless(() -> enforcer.endOlderRights(user));
   }
 
   private CompletableFuture<Shown[]> list() {

@@ -9,6 +9,7 @@ import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.Words;
@@ -125,6 +126,7 @@ public final class AuditedCall {
             asked ->
                 CompletableFuture.completedFuture(asked)
                     .thenRun(stillAllowed)
+                    .thenRun(Errand::requireWanted)
                     .thenCompose(_ -> call.run(route, request, _ -> {}))
                     .whenComplete((_, error) -> call.record(outcome(error))));
   }

@@ -6,6 +6,7 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
@@ -113,7 +114,7 @@ public final class ImageCache {
   }
 
   private void changed() {
-    watchers.forEach(Runnable::run);
+    watchers.forEach(Errand::apart);
     saveSoon();
   }
 

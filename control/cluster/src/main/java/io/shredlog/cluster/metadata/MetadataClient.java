@@ -15,6 +15,7 @@ import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
@@ -158,7 +159,8 @@ public final class MetadataClient implements Metadata {
                 reached.complete(cache.stored());
               }
             });
-    return loop.within(PATIENCE, reached, "This node's metadata is behind. Try again.")
+    return loop.within(
+            PATIENCE, Errand.rejoin(reached), "This node's metadata is behind. Try again.")
         .whenComplete((_, _) -> watch.cancel());
   }
 
@@ -210,9 +212,10 @@ public final class MetadataClient implements Metadata {
       OpenTransaction draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
 
     boolean hurried = draft.isHurried() && Releases.allows(image(), Release.V0_2);
+    var method = hurried ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT;
+    // The node's own work rests only on what it has read, and that is checked however late it is.
     return ask(
-            hurried ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT,
-            new Proposal(asker(), draft.commit()))
+            Errand.isUnderWay() ? method.asChange() : method, new Proposal(asker(), draft.commit()))
         .whenComplete(
             (_, error) -> {
               if (error == null || Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT) {

@@ -12,6 +12,7 @@ import io.shredlog.cluster.health.LeaderTable;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -280,7 +281,8 @@ public final class LeaderFinder implements Leaders {
       CompletableFuture<R> tried =
           env.rpc().call(target, method, request, left.compareTo(perTry) < 0 ? left : perTry);
       open.add(group, target, method.lane() == Method.Lane.APPEND, tried);
-      tried.whenComplete(
+      CompletableFuture<R> own = Errand.rejoin(tried);
+      own.whenComplete(
           (reply, error) -> {
             if (error == null) {
               lastToAnswer.put(group, target);
@@ -331,7 +333,7 @@ public final class LeaderFinder implements Leaders {
           && (cause.isEmpty() || !refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE))) {
         cause = refusal.getMessage() + " ";
       }
-      if (!refusal.retriable()) {
+      if (!refusal.retriable() || Errand.isTooLate(refusal)) {
         result.completeExceptionally(refusal);
       } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
         String message =

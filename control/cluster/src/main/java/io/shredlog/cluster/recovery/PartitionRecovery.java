@@ -96,7 +96,7 @@ public final class PartitionRecovery {
   private static final Method<GroupId, ReplicaStatus> STATUS =
       Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
   private static final Method<GroupId, Nothing> GO_ALONE =
-      Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class);
+      Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class).asChange();
 
   private final NodeContext context;
 

@@ -39,7 +39,7 @@ public final class Vouching {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Method<Nothing, Vouched> TAKE_WORD =
-      Method.of("recovery.vouch", Method.Lane.CONTROL, Nothing.class, Vouched.class);
+      Method.of("recovery.vouch", Method.Lane.CONTROL, Nothing.class, Vouched.class).asChange();
 
   private Vouching() {}
 

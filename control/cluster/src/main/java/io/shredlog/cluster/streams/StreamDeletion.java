@@ -15,6 +15,7 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
@@ -78,8 +79,7 @@ record StreamDeletion(
         .thenCompose(end -> metadata.update(tx -> delete(tx, closing, end)))
         .exceptionallyCompose(
             error ->
-                metadata
-                    .update(closing::lift)
+                Errand.regardless(() -> metadata.update(closing::lift))
                     .handle((_, _) -> Futures.cause(error))
                     .thenCompose(CompletableFuture::failedFuture));
   }

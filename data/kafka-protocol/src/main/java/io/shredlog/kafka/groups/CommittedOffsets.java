@@ -73,7 +73,7 @@ public final class CommittedOffsets {
   private static final Method<Integer, Offsets> LIST =
       Method.of("offsets.list", Method.Lane.BULK, Integer.class, Offsets.class);
   private static final Method<Offsets, Nothing> SET =
-      Method.of("offsets.set", Method.Lane.BULK, Offsets.class, Nothing.class);
+      Method.of("offsets.set", Method.Lane.BULK, Offsets.class, Nothing.class).asChange();
 
   private static final Method<After, Offsets> LIST_PAGE =
       Method.of("offsets.list-page", Method.Lane.BULK, After.class, Offsets.class);

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import io.shredlog.cluster.admin.Errands;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,6 +46,16 @@ public record Api<Q extends AbstractRequest>(
         request -> CompletableFuture.completedFuture(handler.apply(request)));
   }
 
+  /** The same API, which changes nothing for a client that may have given up on its request. */
+  public Api<Q> asChange(Errands errands) {
+    return new Api<>(
+        key,
+        minVersion,
+        maxVersion,
+        type,
+        request -> errands.run(request.sender(), () -> handler.apply(request)));
+  }
+
   /** Whether we both advertise the version and have a decoder for it. */
   boolean serves(short version) {
     return version >= Math.max(minVersion, key.oldestVersion()) && version <= maxVersion;
@@ -52,6 +63,7 @@ public record Api<Q extends AbstractRequest>(
 
   CompletableFuture<Reply> handle(Request<?> request) {
     return handler.apply(
-        new Request<>(request.header(), type.cast(request.body()), request.peer()));
+        new Request<>(
+            request.header(), type.cast(request.body()), request.peer(), request.sender()));
   }
 }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
@@ -76,6 +77,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable BooleanSupplier leaving;
   private long leavingSinceNanos;
   private long quietSinceNanos = connectedAtNanos;
+  // No request that is here has waited, behind others or half read, since before this.
+  private long busySinceNanos = connectedAtNanos;
   private @Nullable Future<?> watch;
   private @Nullable Object seatedAs;
 
@@ -123,6 +126,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (!frames.awaitingClient()) {
       quietSinceNanos = System.nanoTime();
+    }
+    if (turns.isEmpty() && frames.hungry() && !frames.awaitingClient()) {
+      busySinceNanos = System.nanoTime();
     }
     frames.add((ByteBuf) bytes);
     advance();
@@ -276,7 +282,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     last.startedNanos = IntakeLoop.requestBegins();
-    last.reply = last.call.start().get();
+    var waited = Duration.ofNanos(System.nanoTime() - busySinceNanos);
+    last.reply = last.call.start().apply(new Errands.Sender(waited, () -> !channel.isActive()));
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
     }

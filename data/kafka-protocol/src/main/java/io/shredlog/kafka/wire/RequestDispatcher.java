@@ -2,6 +2,7 @@ package io.shredlog.kafka.wire;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.shredlog.cluster.admin.Errands;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestDispatcher {
   /** A decoded request that has not started. Its reply is encoded for this header. */
-  record Call(RequestHeader header, Supplier<CompletableFuture<Reply>> start) {}
+  record Call(RequestHeader header, Function<Errands.Sender, CompletableFuture<Reply>> start) {}
 
   private static final short API_VERSIONS_MAX = 3;
 
@@ -104,7 +105,7 @@ final class RequestDispatcher {
     if ((key == ApiKeys.SASL_HANDSHAKE && version <= HANDSHAKE_MAX)
         || (key == ApiKeys.SASL_AUTHENTICATE && version <= AUTHENTICATE_MAX)) {
       ApiMessage step = Messages.decode(header, frame).data();
-      return new Call(header, () -> completedFuture(logIn(step, version)));
+      return new Call(header, _ -> completedFuture(logIn(step, version)));
     }
     Api<?> api = apis.get(key);
     if (api == null || !api.serves(version)) {
@@ -114,8 +115,8 @@ final class RequestDispatcher {
       throw new BadRequestException(key + " came before login");
     }
     var peer = new Peer(address, login == null ? null : login.proven(), library);
-    var request = new Request<>(header, Messages.decode(header, frame), peer);
-    return new Call(header, () -> api.handle(request));
+    var body = Messages.decode(header, frame);
+    return new Call(header, sender -> api.handle(new Request<>(header, body, peer, sender)));
   }
 
   private Reply logIn(ApiMessage step, short version) {
@@ -134,7 +135,8 @@ final class RequestDispatcher {
   private Call versions(RequestHeader header) {
     var response = new ApiVersionsResponseData();
     response.apiKeys().add(range(ApiKeys.API_VERSIONS, 0, API_VERSIONS_MAX));
-    Supplier<CompletableFuture<Reply>> reply = () -> completedFuture(Reply.of(response));
+    Function<Errands.Sender, CompletableFuture<Reply>> reply =
+        _ -> completedFuture(Reply.of(response));
     if (header.apiVersion() < 0 || header.apiVersion() > API_VERSIONS_MAX) {
       response.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
       return new Call(

@@ -40,7 +40,7 @@ public final class EventDeletion {
   private static final Method<GroupId, Long> FIND_END =
       Method.of("log.end", Method.Lane.CONTROL, GroupId.class, Long.class);
   private static final Method<Stretch, Long> DROP =
-      Method.of("log.drop", Method.Lane.CONTROL, Stretch.class, Long.class);
+      Method.of("log.drop", Method.Lane.CONTROL, Stretch.class, Long.class).asChange();
   private static final Duration PER_TRY = Duration.ofSeconds(5);
   private static final Duration LIMIT = Duration.ofSeconds(12);
 

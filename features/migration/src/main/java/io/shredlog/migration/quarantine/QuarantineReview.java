@@ -43,7 +43,7 @@ public final class QuarantineReview {
   private static final Method<Request, Exported> SHOW =
       Method.of("quarantine.show", Method.Lane.BULK, Request.class, Exported.class);
   private static final Method<Request, Nothing> ASSIGN =
-      Method.of("quarantine.assign", Method.Lane.BULK, Request.class, Nothing.class);
+      Method.of("quarantine.assign", Method.Lane.BULK, Request.class, Nothing.class).asChange();
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 

@@ -29,7 +29,7 @@ public final class LedgerRecovery {
   private static final Comparator<Survey> BY_LOG =
       Comparator.comparingLong(Survey::lastTerm).thenComparingLong(Survey::lastIndex);
   private static final Method<Nothing, Nothing> RECOVER =
-      Method.of("keeper.recover", Method.Lane.CONTROL, Nothing.class, Nothing.class);
+      Method.of("keeper.recover", Method.Lane.CONTROL, Nothing.class, Nothing.class).asChange();
 
   /** The keeper whose log the ledger goes on from, and those that were taken as lost. */
   public record Recovered(String from, List<String> lost) {}

@@ -40,7 +40,7 @@ public final class LedgerCalls {
   public static final Method<Named, Notes> NOTES =
       Method.of("ledger.notes", LIVE, Named.class, Notes.class);
   public static final Method<Submission, Outcome> SUBMIT =
-      Method.of("ledger.submit", LIVE, Submission.class, Outcome.class);
+      Method.of("ledger.submit", LIVE, Submission.class, Outcome.class).asChange();
 
   private LedgerCalls() {}
 
