@@ -197,11 +197,9 @@ public final class Server {
     Keys keys = Objects.requireNonNull(node.keys());
     admin.serve("/", new ConsoleHandler());
     GrantLease grants = Objects.requireNonNull(node.grants());
-    admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context(), grants));
-    admin.serve(
-        MetricsHandler.PATH,
-        new MetricsHandler(
-            node.context(), grants, keys, Objects.requireNonNull(node.partitions())));
+    Partitions partitions = Objects.requireNonNull(node.partitions());
+    admin.serve(ApiHandler.PREFIX, new ApiHandler(node.context(), grants, partitions));
+    admin.serve(MetricsHandler.PATH, new MetricsHandler(node.context(), grants, keys, partitions));
     admin.serveCheck("/health", () -> true);
     admin.serveCheck("/ready", keys::leased);
     admin.start();

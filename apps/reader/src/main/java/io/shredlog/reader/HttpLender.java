@@ -55,7 +55,11 @@ final class HttpLender implements Lender {
 
   @Override
   public KeyReply keys(KeyRequest request) {
-    return post(Lending.KEYS_PATH, request, KeyReply.class, KEYS_TIMEOUT);
+    return post(
+        Lending.KEYS_PATH,
+        request,
+        KeyReply.class,
+        request.ids().length == 0 ? RENEWAL_TIMEOUT : KEYS_TIMEOUT);
   }
 
   private <R> R post(String path, Object body, Class<R> reply, Duration timeout) {

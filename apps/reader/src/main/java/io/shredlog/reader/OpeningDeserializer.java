@@ -28,6 +28,7 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
   public static final String PROFILE = "shredlog.profile";
   public static final String DELEGATE = "shredlog.value.deserializer";
   public static final String PATIENCE = "shredlog.patience.ms";
+  public static final String TRUST_CLOCK = "shredlog.trust.clock";
 
   private static final ConfigDef SETTINGS =
       new ConfigDef()
@@ -44,7 +45,13 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
               ConfigDef.Type.LONG,
               30_000L,
               Importance.LOW,
-              "How long to wait for an unreachable cluster.");
+              "How long to wait for an unreachable cluster.")
+          .define(
+              TRUST_CLOCK,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.MEDIUM,
+              "Saves a round trip for each record, where no pause can stop the machine's clock.");
 
   private @Nullable SealedReader reader;
   private @Nullable Deserializer<T> delegate;
@@ -69,9 +76,12 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
       var config = new AbstractConfig(SETTINGS, settings, false);
       delegate = config.getConfiguredInstance(DELEGATE, Deserializer.class);
       delegate.configure(settings, false);
-      ReaderSettings profile = ReaderSettings.fromProfile(Path.of(config.getString(PROFILE)));
+      ReaderSettings profile =
+          ReaderSettings.fromProfile(Path.of(config.getString(PROFILE)))
+              .withPatience(Duration.ofMillis(config.getLong(PATIENCE)));
       reader =
-          SealedReader.connect(profile.withPatience(Duration.ofMillis(config.getLong(PATIENCE))));
+          SealedReader.connect(
+              config.getBoolean(TRUST_CLOCK) ? profile.trustingTheClock() : profile);
     }
   }
 

@@ -23,13 +23,24 @@ import org.jspecify.annotations.Nullable;
  * @param authority on a secure cluster, the certificate that vouches for the nodes, as PEM text
  * @param patience how long a call waits for an unreachable cluster
  * @param cachedKeys the most keys held at once, at about 150 bytes each
+ * @param trustsClock see {@link #trustingTheClock}
  */
 public record ReaderSettings(
     List<String> admin,
     String token,
     @Nullable String authority,
     Duration patience,
-    int cachedKeys) {
+    int cachedKeys,
+    boolean trustsClock) {
+  /** Settings that don't trust the clock. */
+  public ReaderSettings(
+      List<String> admin,
+      String token,
+      @Nullable String authority,
+      Duration patience,
+      int cachedKeys) {
+    this(admin, token, authority, patience, cachedKeys, false);
+  }
 
   public ReaderSettings {
     admin = List.copyOf(admin);
@@ -61,11 +72,21 @@ public record ReaderSettings(
   }
 
   public ReaderSettings withPatience(Duration newPatience) {
-    return new ReaderSettings(admin, token, authority, newPatience, cachedKeys);
+    return new ReaderSettings(admin, token, authority, newPatience, cachedKeys, trustsClock);
   }
 
   public ReaderSettings withCachedKeys(int count) {
-    return new ReaderSettings(admin, token, authority, patience, count);
+    return new ReaderSettings(admin, token, authority, patience, count, trustsClock);
+  }
+
+  /**
+   * Lets a call that has all its keys go by the lease alone, which saves it a round trip. It is off
+   * by default, as a virtual machine that is paused may stop its clock, and would then open people
+   * who were erased meanwhile. Turn it on where that can't happen. See {@code
+   * journal/bug-known-12-paused-machines.md}.
+   */
+  public ReaderSettings trustingTheClock() {
+    return new ReaderSettings(admin, token, authority, patience, cachedKeys, true);
   }
 
   Optional<SSLContext> tls() {

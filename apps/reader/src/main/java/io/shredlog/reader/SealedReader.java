@@ -10,6 +10,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.lending.Lending;
+import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -24,8 +25,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * consumer would get today. A record that is not sealed is returned as it is.
  *
  * <p>It borrows keys under a lease. No call that starts after a person's erasure is key-destroyed
- * returns their values: cut off from the cluster, it stops opening within five seconds.
- * Thread-safe; calls run one at a time.
+ * returns their values: each call asks a node, unless it {@link ReaderSettings#trustingTheClock
+ * trusts the clock}, and then stops opening within five seconds of being cut off. Thread-safe;
+ * calls run one at a time.
  */
 public final class SealedReader implements AutoCloseable {
   private static final String SEALED_HEADER = "shredlog-sealed";
@@ -40,12 +42,14 @@ public final class SealedReader implements AutoCloseable {
   private final Lender lender;
   private final Clock clock;
   private final Duration patience;
+  private final boolean trustsClock;
   private final LeasedKeys keys;
   private final Renewer renewer;
   private final Opening opening = new Opening();
   private final KeyBatch people = new KeyBatch();
 
-  SealedReader(Lender lender, Clock clock, Duration patience, int cachedKeys) {
+  SealedReader(Lender lender, Clock clock, Duration patience, int cachedKeys, boolean trustsClock) {
+    this.trustsClock = trustsClock;
     this.lender = lender;
     this.clock = clock;
     this.patience = patience;
@@ -57,7 +61,11 @@ public final class SealedReader implements AutoCloseable {
   public static SealedReader connect(ReaderSettings settings) {
     var reader =
         new SealedReader(
-            new HttpLender(settings), new LeaseClock(), settings.patience(), settings.cachedKeys());
+            new HttpLender(settings),
+            new LeaseClock(),
+            settings.patience(),
+            settings.cachedKeys(),
+            settings.trustsClock());
     reader.renewer.start();
     return reader;
   }
@@ -157,14 +165,22 @@ public final class SealedReader implements AutoCloseable {
       throw renewer.failure();
     }
     keys.beginCall(people, borrowing != Borrowing.WHAT_IS_MISSING);
-    for (List<Integer> missing = missing(); !missing.isEmpty(); missing = missing()) {
+    List<Integer> missing = missing();
+    boolean unconfirmed = !trustsClock && missing.size() < people.size();
+    for (; unconfirmed || !missing.isEmpty(); missing = missing()) {
       var ids = ByteBuffer.allocate(missing.size() * KeyId.SIZE);
       missing.forEach(entry -> people.id(entry).write(ids));
       var request =
           new KeyRequest(ids.array(), borrowing == Borrowing.ALL_AND_WHICH_ARE_FIRST ? true : null);
-      if (!keys.accept(lender.keys(request), missing, people)) {
+      KeyReply reply = lender.keys(request);
+      if (!missing.isEmpty() && !keys.accept(reply, missing, people)) {
         throw overtaken();
       }
+      // The lease may only seem to hold. The node's does, so it knows of every destroyed key.
+      if (unconfirmed && reply.position() > keys.position()) {
+        return openWithKeys(Borrowing.ALL);
+      }
+      unconfirmed = false;
     }
     var opened = new EventBatch();
     opening.open(true, opened);

@@ -142,8 +142,8 @@ class SealedReaderTest {
   }
 
   private final Cluster cluster = new Cluster();
-  private final SealedReader reader =
-      new SealedReader(cluster, cluster, Duration.ofMillis(200), 10);
+  private SealedReader reader =
+      new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, false);
 
   @BeforeEach
   void getLease() {
@@ -263,6 +263,8 @@ class SealedReaderTest {
 
   @Test
   void cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys() {
+    reader = new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, true);
+    getLease();
     Event sealed = seal(note("a"));
     open(sealed);
     cluster.cutOff = true;
@@ -276,6 +278,21 @@ class SealedReaderTest {
     reader.renewer().renew();
     assertThat(open(sealed)).isEqualTo(note("a"));
     assertThat(cluster.keysLent).isEqualTo(2);
+  }
+
+  @Test
+  void aReaderWhoseClockStoodStillOpensNobodyErasedMeanwhile() {
+    List<Event> sealed = List.of(seal(note("a")), seal(note("b")));
+    reader.openEvents(sealed);
+    cluster.erase("a");
+
+    cluster.cutOff = true;
+    assertThatThrownBy(() -> reader.openEvents(sealed)).isInstanceOf(ReaderException.class);
+
+    cluster.cutOff = false;
+    List<Event> opened = reader.openEvents(sealed);
+    assertThat(opened.getFirst().valueText()).doesNotContain("secret");
+    assertThat(opened.getLast()).isEqualTo(note("b"));
   }
 
   @Test

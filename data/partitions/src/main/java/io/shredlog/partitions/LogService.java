@@ -1,6 +1,8 @@
 package io.shredlog.partitions;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Wakefulness;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.partitions.append.AppendPath;
@@ -26,8 +28,11 @@ public final class LogService implements Partitions {
   /** The size of a log file on a real node. */
   public static final long SEGMENT_BYTES = 32 << 20;
 
+  private static final FoundOffset NO_LEADER = new FoundOffset(Outcome.NOT_LEADER, -1, -1);
+
   private final Keys keys;
   private final LedgerEnd ledgerEnd;
+  private final Wakefulness wakefulness;
   private final Replicas replicas;
   private final AppendPath appends;
   private final FetchPath fetches;
@@ -37,7 +42,8 @@ public final class LogService implements Partitions {
     ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
     replicas = new Replicas(node, keys, segmentBytes, producers);
     appends = new AppendPath(node, keys, replicas);
-    fetches = new FetchPath(node, replicas, appends::recentAppendNanos);
+    wakefulness = new Wakefulness(node, LedgerCalls.LEASE);
+    fetches = new FetchPath(node, replicas, wakefulness, appends::recentAppendNanos);
   }
 
   /** Starts the service. The partitions placed on the node open soon afterwards. */
@@ -83,6 +89,11 @@ public final class LogService implements Partitions {
   }
 
   @Override
+  public CompletableFuture<Void> confirmAwake() {
+    return wakefulness.confirm();
+  }
+
+  @Override
   public StreamRules rules(String streamId, List<String> earlier, String policy) {
     return replicas.rules(streamId, earlier, policy);
   }
@@ -111,8 +122,15 @@ public final class LogService implements Partitions {
   public CompletableFuture<FoundOffset> offsetAt(PartitionId id, long timestamp) {
     LocalPartition partition = replicas.find(id);
     return partition == null
-        ? CompletableFuture.completedFuture(new FoundOffset(Outcome.NOT_LEADER, -1, -1))
-        : partition.reads().offsetAt(timestamp);
+        ? CompletableFuture.completedFuture(NO_LEADER)
+        : wakefulness
+            .confirm()
+            .handle((_, doubt) -> doubt == null)
+            .thenCompose(
+                awake ->
+                    awake
+                        ? partition.reads().offsetAt(timestamp)
+                        : CompletableFuture.completedFuture(NO_LEADER));
   }
 
   @Override

@@ -32,6 +32,12 @@ public interface Partitions {
   CompletableFuture<Void> learnOfErasures();
 
   /**
+   * Succeeds once another node has shown that this one's clock, and so its leases, can be believed.
+   * Whatever shows personal values waits for this after its request has come.
+   */
+  CompletableFuture<Void> confirmAwake();
+
+  /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all
    * are. Missing keys give no events and no error. The future never fails; cancel it to stop
    * waiting.

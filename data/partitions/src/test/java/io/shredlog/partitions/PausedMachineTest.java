@@ -2,8 +2,8 @@ package io.shredlog.partitions;
 
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -20,9 +20,29 @@ class PausedMachineTest {
   }
 
   @Test
-  @KnownBug("known-12")
   void aLeaderWhoseClockStoodStillServesNobodyErasedMeanwhile() {
     assertThat(servedOnWaking(1e-6)).doesNotContain(order("ada"));
+  }
+
+  @Test
+  void aNodeWhoseClockStoodStillIsDoubtedUntilItsLeasesHaveRunOut() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.await(log.partitions(node).confirmAwake());
+    SimMachine machine = log.cluster.machine(node);
+    machine.pause();
+    machine.driftClock(1e-6);
+    log.world.runFor(Duration.ofSeconds(20));
+    machine.driftClock(1);
+    machine.resume();
+
+    for (int second = 0; second < 3; second++) {
+      assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwake()))
+          .hasMessageContaining("paused");
+    }
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.await(log.partitions(node).confirmAwake());
   }
 
   private static List<String> servedOnWaking(double clockRateWhilePaused) {

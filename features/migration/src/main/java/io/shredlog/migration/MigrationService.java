@@ -89,8 +89,8 @@ public final class MigrationService {
     new EmptyCopies(node, loop, keys, histories).start();
     new Deletions(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
-    new PersonSearch(node, keys, histories).start();
-    new QuarantineReview(node, keys, histories).start();
+    new PersonSearch(node, keys, partitions, histories).start();
+    new QuarantineReview(node, keys, partitions, histories).start();
     DiskForecast.serve(node, histories);
     MisplacedSearch.serve(node, keys, histories);
     Readiness.serve(node.env(), histories);

@@ -57,7 +57,12 @@ final class SurveyHandler {
   void serve() {
     node.env()
         .rpc()
-        .serve(SURVEY, (_, request) -> workers.compose(() -> new Reading(request).step()));
+        .serve(
+            SURVEY,
+            (_, request) ->
+                partitions
+                    .confirmAwake()
+                    .thenComposeAsync(_ -> new Reading(request).step(), workers));
     node.admin()
         .serve(
             PolicyRoutes.SURVEY,

@@ -16,6 +16,7 @@ import io.shredlog.envos.OwnSockets;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
+import io.shredlog.partitions.Partitions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -42,12 +43,14 @@ public final class ApiHandler implements HttpHandler {
 
   private final NodeContext context;
   private final GrantLease grants;
+  private final Partitions partitions;
   private final Tokens tokens;
 
   private final Errands errands;
   private final Bodies bodies = new Bodies();
 
-  public ApiHandler(NodeContext context, GrantLease grants) {
+  public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
+    this.partitions = partitions;
     this.grants = grants;
     this.tokens = new Tokens(context.metadata(), grants);
     this.context = context;
@@ -102,6 +105,9 @@ public final class ApiHandler implements HttpHandler {
     var answered = new AtomicBoolean();
     Runnable requireWanted = route.changes() ? errands.watch(senderOf(exchange, answered)) : null;
     Q request = bodies.read(exchange, principal, route);
+    if (route.grant() == Grant.OPEN || route.grant() == Grant.EXPORT) {
+      partitions.confirmAwake().join();
+    }
     boolean granted = admit(exchange, route);
     Supplier<CompletableFuture<R>> work =
         () -> AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));

@@ -3,6 +3,7 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Wakefulness;
 import io.shredlog.env.Loop;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.PartitionId;
@@ -27,6 +28,7 @@ public final class FetchPath {
 
   final NodeContext node;
   final Replicas replicas;
+  final Wakefulness wakefulness;
   final Loop loop;
   final FetchPacing lanes;
   final Naps naps;
@@ -42,7 +44,9 @@ public final class FetchPath {
   private final LongSupplier appendNanos;
 
   /** {@code appendNanos} gives the longest that an append has lately taken. */
-  public FetchPath(NodeContext node, Replicas replicas, LongSupplier appendNanos) {
+  public FetchPath(
+      NodeContext node, Replicas replicas, Wakefulness wakefulness, LongSupplier appendNanos) {
+    this.wakefulness = wakefulness;
     this.appendNanos = appendNanos;
     this.node = node;
     this.replicas = replicas;
@@ -65,7 +69,8 @@ public final class FetchPath {
   public CompletableFuture<Fetch.Answer> fetch(Fetch fetch) {
     var answer = new CompletableFuture<Fetch.Answer>();
     long arrivedNanos = nanos();
-    naps.start(fetch, () -> new PendingFetch(this, fetch, answer).start(arrivedNanos));
+    long mark = wakefulness.mark();
+    naps.start(fetch, () -> new PendingFetch(this, fetch, mark, answer).start(arrivedNanos));
     return answer;
   }
 

@@ -46,6 +46,11 @@ record PartitionAnswer(
     return partition.serves() && partition.state().policies().size() == policies;
   }
 
+  /** Whether it would be wrong to send this on a lease that has in truth run out. */
+  boolean restsOnLeases() {
+    return !cuts.isEmpty() || outcome == Outcome.OFFSET_OUT_OF_RANGE;
+  }
+
   /** The part that may be sent now, under the route that the consumer has now. */
   Released release(Consumers.Route routeNow, Fetch.Reader reader, Meter meter, long nanos) {
     PartitionState state = partition.state();

@@ -5,6 +5,7 @@ import io.shredlog.env.Timer;
 import io.shredlog.partitions.Fetch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,7 @@ final class PendingFetch {
   private final FetchPath path;
   private final CompletableFuture<Fetch.Answer> answer;
   private final Fetch fetch;
+  private final long arrivalMark;
 
   /** One for each want; null where this node has no replica. */
   private final List<@Nullable PartitionGatherer> cursors = new ArrayList<>();
@@ -56,7 +58,9 @@ final class PendingFetch {
   private long lastBeat;
   private boolean retryDue;
 
-  PendingFetch(FetchPath path, Fetch fetch, CompletableFuture<Fetch.Answer> answer) {
+  PendingFetch(
+      FetchPath path, Fetch fetch, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
+    this.arrivalMark = arrivalMark;
     this.answer = answer;
     this.path = path;
     this.fetch = fetch;
@@ -267,15 +271,27 @@ final class PendingFetch {
     beats().forget(this);
     path.lanes.leave(fetch, quick, bytes > 0);
     path.room.leave(modest);
-    var gathered = new GatheredAnswer(path, fetch, portions);
     if (!ending) {
-      answer.complete(gathered);
+      answerWith(portions);
       return;
     }
     if (sparse) {
       path.naps.expect(fetch.reader().name());
     }
     // Behind the others whose wait has ended, so that the sockets' threads wake once for them all.
-    path.loop.execute(() -> answer.complete(gathered));
+    path.loop.execute(() -> answerWith(portions));
+  }
+
+  private void answerWith(List<@Nullable PartitionAnswer> portions) {
+    if (portions.stream().noneMatch(one -> one != null && one.restsOnLeases())) {
+      answer.complete(new GatheredAnswer(path, fetch, portions));
+      return;
+    }
+    List<@Nullable PartitionAnswer> none = Collections.nCopies(portions.size(), null);
+    path.wakefulness
+        .confirmSince(arrivalMark)
+        .whenComplete(
+            (_, doubt) ->
+                answer.complete(new GatheredAnswer(path, fetch, doubt == null ? portions : none)));
   }
 }

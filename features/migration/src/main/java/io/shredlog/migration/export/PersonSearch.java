@@ -13,6 +13,7 @@ import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.KeyId;
@@ -46,10 +47,12 @@ public final class PersonSearch {
   private final NodeContext node;
   private final ByteBudget memory;
   private final Keys keys;
+  private final Partitions partitions;
   private final HeldSchemas schemas;
   private final Histories histories;
 
-  public PersonSearch(NodeContext node, Keys keys, Histories histories) {
+  public PersonSearch(NodeContext node, Keys keys, Partitions partitions, Histories histories) {
+    this.partitions = partitions;
     this.node = node;
     this.memory = new ByteBudget(node.env().threads().bulk(), node.memoryBytes() / 8);
     this.keys = keys;
@@ -62,7 +65,14 @@ public final class PersonSearch {
         .serve(
             ExportRoutes.EXPORT,
             (_, search) -> node.metadata().latest().thenCompose(image -> answer(image, search)));
-    node.env().rpc().serve(SEARCH, (_, request) -> memory.run(SEARCH_BYTES, () -> search(request)));
+    node.env()
+        .rpc()
+        .serve(
+            SEARCH,
+            (_, request) ->
+                partitions
+                    .confirmAwake()
+                    .thenCompose(_ -> memory.run(SEARCH_BYTES, () -> search(request))));
   }
 
   private CompletableFuture<Found> answer(Rows rows, ExportRoutes.Search search) {

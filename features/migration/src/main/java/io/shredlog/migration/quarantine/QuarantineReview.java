@@ -22,6 +22,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
@@ -49,11 +50,13 @@ public final class QuarantineReview {
 
   private final NodeContext node;
   private final Keys keys;
+  private final Partitions partitions;
   private final HeldSchemas schemas;
   private final Histories histories;
   private CompletableFuture<?> noting = Futures.done();
 
-  public QuarantineReview(NodeContext node, Keys keys, Histories histories) {
+  public QuarantineReview(NodeContext node, Keys keys, Partitions partitions, Histories histories) {
+    this.partitions = partitions;
     this.node = node;
     this.keys = keys;
     this.schemas = new HeldSchemas(node.metadata());
@@ -194,7 +197,10 @@ public final class QuarantineReview {
         .serve(
             method,
             (_, request) ->
-                node.env().threads().bulk().compose(() -> action.apply(led(request), request)));
+                partitions
+                    .confirmAwake()
+                    .thenComposeAsync(
+                        _ -> action.apply(led(request), request), node.env().threads().bulk()));
   }
 
   private QuarantinedEvents led(Request request) {

@@ -1,0 +1,245 @@
+package io.shredlog.cluster;
+
+import io.shredlog.env.Env;
+import io.shredlog.env.Errand;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.env.Rpc;
+import io.shredlog.env.RpcEndpoint;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows that this node's clock has not stood still, as that of a paused virtual machine may. Its
+ * leases go by that clock, and only another machine can tell. Thread-safe.
+ *
+ * <p>Invariant: a round is confirmed only if a witness's clock, read in that round, has run no
+ * further than this one's since a reading that was itself confirmed. Once it has run further, none
+ * is confirmed until every lease from before has run out.
+ */
+public final class Wakefulness {
+  private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
+  private static final int WITNESSES = 6;
+  private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(1);
+  private static final Duration ASK_ALL_AFTER = Duration.ofMillis(20);
+  private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /**
+   * A witness's clock, and when it was asked for.
+   *
+   * @param firstRound the last round that had begun when the witness was first heard, or -1 if that
+   *     needs no confirming
+   * @param firstNanos when that was
+   */
+  private record Reading(long theirNanos, long askedNanos, long firstRound, long firstNanos) {}
+
+  private record Waiter(long mark, long sinceNanos, CompletableFuture<Void> awake) {}
+
+  private final Env env;
+  private final Metadata metadata;
+  private final Loop loop;
+  private final long leaseNanos;
+  private final Map<NodeId, Reading> readings = new HashMap<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private List<NodeId> witnesses = List.of();
+  private @Nullable NodeId quickest;
+  private int spare;
+  private volatile long rounds;
+  private long confirmed;
+  private long freshRound;
+  private long begunNanos;
+  private long heardNanos;
+  private long doubtedUntilNanos;
+  private boolean asking;
+
+  /** {@code lease} is the longest that this node holds. */
+  public Wakefulness(NodeContext node, Duration lease) {
+    env = node.env();
+    metadata = node.metadata();
+    loop = env.threads().controlLoop();
+    leaseNanos = lease.toNanos();
+    doubtedUntilNanos = env.clock().nanos();
+    begunNanos = doubtedUntilNanos;
+    heardNanos = doubtedUntilNanos - leaseNanos;
+    loop.execute(this::chooseAndAsk);
+    loop.every(ASK_ALL_EVERY, this::chooseAndAsk);
+  }
+
+  /** Names the present moment, for {@link #confirmSince}. */
+  public long mark() {
+    return rounds;
+  }
+
+  /** The same as {@link #confirmSince} now. */
+  public CompletableFuture<Void> confirm() {
+    return confirmSince(mark());
+  }
+
+  /**
+   * Succeeds once a lease that is valid by this node's clock surely was so at the mark. Fails
+   * retriably if that can't be shown within a second.
+   */
+  public synchronized CompletableFuture<Void> confirmSince(long mark) {
+    long now = env.clock().nanos();
+    // A node that has heard from nobody for a lease has none, and serves only what needs none.
+    if (confirmed > mark || now - heardNanos >= leaseNanos) {
+      return Futures.done();
+    }
+    var waiter = new Waiter(mark, now, new CompletableFuture<>());
+    waiters.add(waiter);
+    askSoon();
+    return Errand.rejoin(waiter.awake);
+  }
+
+  private void askSoon() {
+    if (!asking && !waiters.isEmpty()) {
+      asking = true;
+      long rest = begunNanos + ROUND_GAP_NANOS - env.clock().nanos();
+      loop.after(Duration.ofNanos(Math.max(0, rest)), this::askForWaiters);
+    }
+  }
+
+  /** One witness is enough, so the rest are asked only if the quickest is slow. */
+  private void askForWaiters() {
+    NodeId first;
+    synchronized (this) {
+      first = quickest;
+    }
+    long round = ask(first == null ? witnesses : List.of(first));
+    loop.after(ASK_ALL_AFTER, () -> giveUpOn(round));
+  }
+
+  private void giveUpOn(long round) {
+    var late = new ArrayList<Waiter>();
+    synchronized (this) {
+      if (confirmed >= round) {
+        return;
+      }
+      long now = env.clock().nanos();
+      while (!waiters.isEmpty() && now - waiters.peek().sinceNanos > PATIENCE_NANOS) {
+        late.add(waiters.remove());
+      }
+      quickest = null;
+      asking = false;
+      askSoon();
+    }
+    var refusal = Refusal.unavailable("This node can't tell whether it was paused. Try another.");
+    late.forEach(waiter -> waiter.awake.completeExceptionally(refusal));
+  }
+
+  /** The nearest by id in other zones, and one more that changes for as long as it is silent. */
+  private void chooseAndAsk() {
+    Image image = metadata.image();
+    NodeInfo self = NodeInfo.find(image, env.self());
+    if (self == null || !Releases.allows(image, Release.V0_3)) {
+      return;
+    }
+    List<NodeId> others =
+        image.all(NodeInfo.TABLE).stream()
+            .filter(node -> !node.id().equals(self.id()))
+            .sorted(
+                Comparator.comparing((NodeInfo node) -> node.zone().equals(self.zone()))
+                    .thenComparing(node -> node.id().compareTo(self.id()) < 0)
+                    .thenComparing(NodeInfo::id))
+            .map(NodeInfo::id)
+            .toList();
+    var chosen = new ArrayList<>(others.subList(0, Math.min(WITNESSES, others.size())));
+    if (others.size() > WITNESSES) {
+      List<NodeId> rest = others.subList(WITNESSES, others.size());
+      if (isSilent(rest.get(spare % rest.size()))) {
+        spare++;
+      }
+      chosen.add(rest.get(spare % rest.size()));
+    }
+    witnesses = chosen;
+    ask(chosen);
+  }
+
+  private synchronized boolean isSilent(NodeId witness) {
+    Reading last = readings.get(witness);
+    return last == null || env.clock().nanos() - last.askedNanos > 2 * ASK_ALL_EVERY.toNanos();
+  }
+
+  private long ask(List<NodeId> whom) {
+    long round;
+    long now = env.clock().nanos();
+    synchronized (this) {
+      round = rounds + 1;
+      rounds = round;
+      begunNanos = now;
+    }
+    for (NodeId witness : whom) {
+      env.rpc()
+          .call(witness, Rpc.STEADY_TIME, Nothing.NOTHING, ASK_ALL_EVERY)
+          .whenComplete(
+              (theirs, error) -> {
+                if (error == null) {
+                  heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null));
+                } else if (RpcEndpoint.showsStopped(error)) {
+                  forget(witness);
+                }
+              });
+    }
+    return round;
+  }
+
+  /** It may come back on another machine, with another clock. */
+  private synchronized void forget(NodeId witness) {
+    readings.remove(witness);
+  }
+
+  /** Gives those who need wait no longer. */
+  private synchronized List<Waiter> heard(NodeId witness, long theirs, long round, long asked) {
+    long now = env.clock().nanos();
+    Reading last = readings.get(witness);
+    if (last != null && asked - last.askedNanos < 0) {
+      return List.of();
+    }
+    // No lease outlasts a silence as long as itself, so nothing from before it needs vouching for.
+    boolean afresh = now - heardNanos >= leaseNanos;
+    heardNanos = now;
+    if (afresh) {
+      freshRound = round;
+      readings.clear();
+    }
+    if (afresh || last == null || theirs - last.theirNanos < 0) {
+      readings.put(witness, new Reading(theirs, asked, round == freshRound ? -1 : rounds, now));
+      return List.of();
+    }
+    readings.put(witness, new Reading(theirs, asked, last.firstRound, last.firstNanos));
+    long own = now - last.askedNanos;
+    // Clocks run within a tenth of each other's rate.
+    if (theirs - last.theirNanos > own + own / 8 + SLACK_NANOS) {
+      if (now - doubtedUntilNanos >= 0) {
+        LOG.warn("This node's clock has stood still, so it waits for its leases to run out.");
+      }
+      doubtedUntilNanos = now + leaseNanos;
+    }
+    boolean trusted = confirmed > last.firstRound || now - last.firstNanos >= leaseNanos;
+    if (!trusted || now - doubtedUntilNanos < 0 || round <= confirmed) {
+      return List.of();
+    }
+    confirmed = round;
+    quickest = witness;
+    List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
+    waiters.removeIf(waiter -> waiter.mark < round);
+    asking = false;
+    askSoon();
+    return ready;
+  }
+}
