@@ -1,14 +1,23 @@
 package io.shredlog.grantlease;
 
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.Revocations;
+import io.shredlog.cluster.access.User;
 import io.shredlog.env.Clock;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +27,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * it, so a cluster serves on while one of them is away. The controller renews it by giving the
  * latest metadata. The keepers give, for each user who has ever lost a right, the version of the
  * metadata that took it, and a node that is behind that refuses this user alone. Thread-safe.
+ *
+ * <p>A recovered controller passes every version, whatever it lacks. So only administrators are
+ * served until the keepers' notes have been applied to it.
  */
 public final class GrantLease {
   private static final Duration RENEW_EVERY = Duration.ofMillis(700);
@@ -39,6 +51,7 @@ public final class GrantLease {
 
   private final Metadata metadata;
   private final Ledger ledger;
+  private final Alarms alarms;
   private final Clock clock;
   private final Loop loop;
   private final boolean secure;
@@ -51,11 +64,14 @@ public final class GrantLease {
 
   private volatile long currentAtNanos;
   private volatile long caughtUpAtNanos;
+  private volatile List<Revocations.Note> lastNotes = List.of();
+  private CompletableFuture<?> checking = Futures.done();
   private int askingController;
 
   private GrantLease(NodeContext node) {
     this.metadata = node.metadata();
     this.ledger = Ledger.connect(node);
+    this.alarms = node.alarms();
     this.clock = node.env().clock();
     this.loop = node.env().threads().controlLoop();
     this.secure = node.settings().secure();
@@ -81,9 +97,19 @@ public final class GrantLease {
             && !lacksRevocationOf(user));
   }
 
-  /** Whether the keepers have told of a revocation that this node's metadata lacks. */
+  /** Whether the keepers have told, or may yet tell, of a revocation that this node lacks. */
   public boolean lacksRevocationOf(String user) {
-    return metadata.image().version() < revokedAt.getOrDefault(user, 0L);
+    Image image = metadata.image();
+    return image.version() < revokedAt.getOrDefault(user, 0L)
+        || (secure && !Revocations.areChecked(image) && !isSurelyAdministrator(image, user));
+  }
+
+  /** Someone must be able to bring the keepers back. */
+  private boolean isSurelyAdministrator(Image image, String name) {
+    User user = image.get(User.TABLE, name);
+    return user != null
+        && user.has(Grant.ADMIN, null)
+        && lastNotes.stream().noneMatch(note -> note.user().equals(name) && !note.isIn(image));
   }
 
   /** Refuses, retriably, unless the lease {@link #covers} the user. */
@@ -125,9 +151,10 @@ public final class GrantLease {
   /** Completes once no node can act on older rights of a user than this node's image gives. */
   public CompletableFuture<Void> endOlderRights(String user) {
     String ofUser = prefix + user + "/";
-    long version = metadata.image().version();
+    Image image = metadata.image();
+    long version = image.version();
     return ledger
-        .note(ofUser + version, new byte[1])
+        .note(ofUser + version, Revocations.noteOf(image, user))
         .exceptionally(
             _ -> {
               throw Refusal.timedOut(
@@ -137,7 +164,9 @@ public final class GrantLease {
         .thenCompose(
             _ -> {
               // A note that is left behind only takes room.
-              ledger.notes(ofUser).thenAccept(notes -> forgetOlder(notes.keySet(), version));
+              if (Revocations.areChecked(image)) {
+                ledger.notes(ofUser).thenAccept(notes -> forgetOlder(notes.keySet(), version));
+              }
               return loop.sleep(LedgerCalls.LONGEST_LEASE);
             });
   }
@@ -172,10 +201,37 @@ public final class GrantLease {
             notes.keySet().stream()
                 .map(Revocation::parse)
                 .forEach(found -> revokedAt.merge(found.user(), found.version(), Math::max));
+            lastNotes = oldestFirst(notes);
             renewedAt(askedAtNanos);
           },
           _ -> {});
     }
+    Image image = metadata.image();
+    if (!Revocations.areChecked(image) && checking.isDone()) {
+      checking = makeRevocationsAgain(image);
+    }
+  }
+
+  private CompletableFuture<?> makeRevocationsAgain(Image recovered) {
+    return ledger
+        .notes(prefix)
+        .thenApply(GrantLease::oldestFirst)
+        .thenCompose(notes -> metadata.transact(tx -> Revocations.makeAgain(tx, recovered, notes)))
+        .thenAccept(spared -> spared.forEach(this::warnOfSpared));
+  }
+
+  private void warnOfSpared(String user) {
+    String message =
+        "The controller's recovery has undone a revocation of '%s', who is now the only administrator. Grant admin to another user, and revoke it again."
+            .formatted(user);
+    alarms.raise(Alarm.of("revocation-undone", message).about(user), Duration.ofDays(1));
+  }
+
+  private static List<Revocations.Note> oldestFirst(Map<String, byte[]> notes) {
+    return notes.entrySet().stream()
+        .sorted(Comparator.comparingLong(note -> Revocation.parse(note.getKey()).version()))
+        .flatMap(note -> Revocations.Note.read(note.getValue()).stream())
+        .toList();
   }
 
   private void renewedAt(long askedAtNanos) {

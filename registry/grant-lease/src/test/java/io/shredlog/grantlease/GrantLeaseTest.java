@@ -3,6 +3,7 @@ package io.shredlog.grantlease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
@@ -12,15 +13,16 @@ import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Named;
+import io.shredlog.cluster.access.Users;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class GrantLeaseTest {
   private static final List<NodeId> CONTROLLERS = nodes(1, 3);
   private static final List<NodeId> OUTLYING = nodes(4, 5);
+  private static final List<Integer> SURVIVORS = List.of(3, 4, 5);
   private static final List<NodeId> KEEPERS =
       nodes(ClusterSettings.FIRST_KEEPER, ClusterSettings.FIRST_KEEPER + 3);
 
@@ -129,10 +132,77 @@ class GrantLeaseTest {
   }
 
   @Test
-  @KnownBug("leads-3")
   void aRecoveryOfTheControllerKeepsOutAUserWhoseRemovalOnlyTheLedgerKnows() {
-    List<Integer> survivors = List.of(3, 4, 5);
-    survivors.forEach(id -> cluster.machine(id).cutPower());
+    loseTheControllerAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+    assertThat(serves(3, "ben")).isTrue();
+    assertThat(serves(3, "ada")).as("served before the recovery").isFalse();
+
+    recover();
+    for (int step = 0; step < 1000; step++) {
+      world.runFor(Duration.ofMillis(10));
+      assertThat(SURVIVORS)
+          .as("the nodes that serve the removed user after the recovery")
+          .filteredOn(id -> serves(id, "ada"))
+          .isEmpty();
+    }
+
+    assertThat(serves(3, "ben")).isTrue();
+  }
+
+  @Test
+  void aRecoveryWithoutTheKeepersServesNoUserUntilItHasTheirNewSecretsAndRights() {
+    var issued = new AtomicReference<UserRoutes.Issued>();
+    loseTheControllerAfter(
+        () -> {
+          call(UserRoutes.REVOKE, open("ada"));
+          issued.set(call(UserRoutes.RESET, new Named("ben")));
+        });
+    KEEPERS.forEach(world.network()::isolate);
+
+    recover();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(serves(3, "ada") || serves(3, "ben")).isFalse();
+    assertThat(cluster.services(3).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
+
+    world.network().heal();
+    world.runUntil("ben is served", () -> serves(3, "ben"));
+    assertThat(serves(3, "ada")).isFalse();
+    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), issued.get().token()))
+        .contains("ben");
+  }
+
+  @Test
+  void aRecoveryTakesBackNoRightThatWasGivenAgain() {
+    call(UserRoutes.REVOKE, open("ada"));
+    call(UserRoutes.GRANT, open("ada"));
+    world.runFor(Duration.ofSeconds(1));
+    loseTheControllerAfter(() -> {});
+
+    recover();
+
+    world.runUntil("ada is served", () -> serves(3, "ada"));
+  }
+
+  @Test
+  void aRecoveryKeepsTheLastAdministratorAndSaysSo() {
+    loseTheControllerAfter(
+        () -> {
+          call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+          call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
+        });
+
+    recover();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.services(3).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(world.await(cluster.context(3).alarms().list()))
+        .extracting(Alarm::kind)
+        .contains("revocation-undone");
+  }
+
+  /** No node that survives has heard of the changes, but the keepers' ledger has. */
+  private void loseTheControllerAfter(Runnable changes) {
+    SURVIVORS.forEach(id -> cluster.machine(id).cutPower());
     world
         .network()
         .intercept(
@@ -141,27 +211,20 @@ class GrantLeaseTest {
                     ? null
                     : Duration.ZERO);
     world.runFor(Duration.ofSeconds(5));
-    call(UserRoutes.REMOVE, new Named("ada"));
+    changes.run();
     List.of(1, 2).forEach(id -> cluster.machine(id).cutPower());
     world.network().intercept((_, _, _, _) -> Duration.ZERO);
-    survivors.forEach(cluster::start);
+    SURVIVORS.forEach(cluster::start);
     cluster.awaitJoined();
     world.runFor(Duration.ofSeconds(10));
-    assertThat(serves(3, "ben")).isTrue();
-    assertThat(serves(3, "ada")).as("served before the recovery").isFalse();
+  }
 
+  private void recover() {
     world.await(
         cluster
             .context(3)
             .admin()
             .call("test", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
-    world.runFor(Duration.ofSeconds(10));
-
-    assertThat(serves(3, "ben")).isTrue();
-    assertThat(survivors)
-        .as("the nodes that serve the removed user after the recovery")
-        .filteredOn(id -> serves(id, "ada"))
-        .isEmpty();
   }
 
   private static @Nullable GrantLease start(NodeContext node) {

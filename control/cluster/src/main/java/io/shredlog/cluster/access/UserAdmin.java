@@ -97,10 +97,12 @@ public final class UserAdmin {
    * The new secrets are given even if the old may linger, or an administrator could be shut out.
    */
   private CompletableFuture<Issued> reset(String name) {
+    String id = env.entropy().hex(8);
     return issue(
             name,
-            (rows, verifiers) -> {
-              User user = require(rows, name);
+            (tx, verifiers) -> {
+              Revocations.record(tx, name, id);
+              User user = require(tx, name);
               return new User(name, verifiers, user.rights(), user.groups());
             })
         .thenCompose(
@@ -110,7 +112,7 @@ public final class UserAdmin {
   }
 
   private CompletableFuture<Issued> issue(
-      String name, BiFunction<Rows, Secrets.Verifiers, User> withVerifiers) {
+      String name, BiFunction<Transaction, Secrets.Verifiers, User> withVerifiers) {
     Secrets secrets = Secrets.random(env.entropy());
     return env.threads()
         .live()
@@ -125,13 +127,11 @@ public final class UserAdmin {
     return metadata
         .latest()
         .thenCompose(
-            before ->
-                enforced(name, commit(name, tx -> delete(tx, name)))
-                    .thenApply(_ -> require(before, name)))
+            before -> enforced(name, tx -> delete(tx, name)).thenApply(_ -> require(before, name)))
         .thenApply(_ -> NOTHING);
   }
 
-  private static Nothing delete(Transaction tx, String name) {
+  static Nothing delete(Transaction tx, String name) {
     User user = tx.get(User.TABLE, name);
     if (user != null) {
       tx.delete(User.TABLE, name);
@@ -147,8 +147,15 @@ public final class UserAdmin {
     return NOTHING;
   }
 
-  private <T> CompletableFuture<T> enforced(String user, CompletableFuture<T> change) {
-    return change.thenCompose(result -> endOlderRights(user).thenApply(_ -> result));
+  private <T> CompletableFuture<T> enforced(String user, Function<Transaction, T> change) {
+    String id = env.entropy().hex(8);
+    return commit(
+            user,
+            tx -> {
+              Revocations.record(tx, user, id);
+              return change.apply(tx);
+            })
+        .thenCompose(result -> endOlderRights(user).thenApply(_ -> result));
   }
 
   private CompletableFuture<Void> endOlderRights(String user) {
@@ -177,20 +184,18 @@ public final class UserAdmin {
     List<String> groups = groupsIn(change);
     return enforced(
         change.user(),
-        commit(
-            change.user(),
-            tx -> {
-              User before = require(tx, change.user());
-              User after =
-                  with(
-                      before,
-                      before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
-                      before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
-              refuseIfStillHeld(after, rights, groups);
-              Shown shown = store(tx, after);
-              keepAnAdministrator(tx, before);
-              return shown;
-            }));
+        tx -> {
+          User before = require(tx, change.user());
+          User after =
+              with(
+                  before,
+                  before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
+                  before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
+          refuseIfStillHeld(after, rights, groups);
+          Shown shown = store(tx, after);
+          keepAnAdministrator(tx, before);
+          return shown;
+        });
   }
 
   /** A revocation that a wider right would undo must not look as if it had worked. */
