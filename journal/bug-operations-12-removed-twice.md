@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** On real machines nothing marks a removed node, so `cluster renew` goes on issuing it certificates.
+**Elsewhere.** On real machines nothing marked a removed node, so `cluster renew` went on issuing it certificates. It now asks the cluster for its members, and marks the rest. `node remove` does the same when it is run with the folder's own profile, since a renewal may come when no node can be asked. The test is `ClusterFolderTest.aRenewalLeavesOutRemovedNodesEvenOnceNoNodeAnswers`. A renewal with no cluster in reach takes some seconds longer, and says so.

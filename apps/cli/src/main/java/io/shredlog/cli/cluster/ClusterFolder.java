@@ -1,11 +1,14 @@
 package io.shredlog.cli.cluster;
 
+import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.Profile;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.PrivateFiles;
 import io.shredlog.envos.SystemEntropy;
@@ -18,8 +21,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +80,7 @@ public record ClusterFolder(Path path) {
   }
 
   Founding founding() {
-    if (!Files.exists(path.resolve(SECRETS))) {
+    if (!isFounded()) {
       throw Refusal.notFound(
           "No cluster was set up in " + path + ". Name the folder that has its " + SECRETS + ".");
     }
@@ -99,6 +104,38 @@ public record ClusterFolder(Path path) {
     NodeId id = NodeConfig.read(configFile(node)).node().id();
     Path marked = configFile(node).resolveSibling(node + "-" + id + REMOVED);
     Files.move(configFile(node), marked, StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  /**
+   * The nodes here that are still members. The others are marked, unless {@code local start} runs
+   * them, which does that once they have stopped.
+   */
+  private List<NodeInfo> keepOnly(List<NodeInfo> members) throws IOException {
+    var kept = new ArrayList<NodeInfo>();
+    for (NodeInfo node : nodes()) {
+      if (members.stream().anyMatch(member -> member.id().equals(node.id()))) {
+        kept.add(node);
+      } else if (!isLocal()) {
+        markRemoved(node.name());
+      }
+    }
+    return kept;
+  }
+
+  /** Asks the cluster which of the nodes here are members; or nothing, if it doesn't say. */
+  Optional<List<NodeInfo>> members() throws IOException {
+    NodeInfo[] members;
+    try {
+      members = new AdminClient(Profile.read(profileFile())).call(NodeRoutes.LIST, Nothing.NOTHING);
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+    return Optional.of(keepOnly(List.of(members)));
+  }
+
+  /** Whether a cluster was set up here. A profile may have been copied anywhere. */
+  boolean isFounded() {
+    return Files.exists(path.resolve(SECRETS));
   }
 
   /** A removed node's data folder has its name, and a new node can't start on another's. */

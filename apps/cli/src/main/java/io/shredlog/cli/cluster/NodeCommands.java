@@ -161,13 +161,17 @@ final class NodeCommands {
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
-    protected void run() {
+    protected void run() throws IOException {
       confirmation.require(name + " will leave the cluster, and can't rejoin.");
       client().call(NodeRoutes.DRAIN, new NodeRoutes.Drain(name, false));
       awaitEmpty();
-      print(
-          client().callPatiently(NodeRoutes.REMOVE, new Named(name)),
-          () -> "Removed " + name + ". Stop its process, and see `shredlog copy list`.");
+      var removed = client().callPatiently(NodeRoutes.REMOVE, new Named(name));
+      // A renewal may come when no node can be asked, as after their certificates have expired.
+      Path profile = profileFile();
+      if (profile != null && ClusterFolder.of(profile).isFounded()) {
+        ClusterFolder.of(profile).members();
+      }
+      print(removed, () -> "Removed " + name + ". Stop its process, and see `shredlog copy list`.");
     }
   }
 }

@@ -11,12 +11,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that write a cluster's files. They talk to no node. */
+/** The commands that write a cluster's files. They need no node. */
 final class SetupCommands {
   private SetupCommands() {}
 
@@ -94,7 +95,12 @@ final class SetupCommands {
           folder.identifyAuthority()
               ? "\nconfig/authority.pem now has a key identifier. Give it to clients that check strictly, such as Python 3.13. Others may keep the old one."
               : "";
-      List<NodeInfo> nodes = folder.nodes();
+      Optional<List<NodeInfo>> members = folder.members();
+      List<NodeInfo> nodes = members.isPresent() ? members.get() : folder.nodes();
+      String unasked =
+          members.isPresent()
+              ? ""
+              : "\nThe cluster didn't list its nodes, so one that was removed from another folder may have been given a certificate too.";
       for (NodeInfo node : nodes) {
         folder.issue(founding, node, life);
       }
@@ -102,6 +108,7 @@ final class SetupCommands {
           Written.of(folder, nodes),
           () ->
               "Copy config/NAME.pem over each node's own. It is used at once, with no restart."
+                  + unasked
                   + forClients);
     }
   }

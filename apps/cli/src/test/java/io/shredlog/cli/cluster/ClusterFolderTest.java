@@ -1,16 +1,25 @@
 package io.shredlog.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.node.Documents;
 import io.shredlog.node.Server;
+import io.shredlog.node.admin.AdminServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class ClusterFolderTest {
   @TempDir Path path;
@@ -52,6 +61,41 @@ class ClusterFolderTest {
     folder.markRemoved("node-3");
 
     assertThat(folder.nodes()).extracting(NodeInfo::name).doesNotContain("node-3");
+  }
+
+  @Test
+  void aRenewalLeavesOutRemovedNodesEvenOnceNoNodeAnswers() throws IOException {
+    ClusterFolder folder = found(ClusterSettings.local("test", 3, 4, 9092, true));
+    var members = folder.nodes().stream().filter(node -> !node.name().equals("node-3")).toList();
+    var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var answers = new AtomicBoolean(true);
+    byte[] listed = Documents.JSON.writeValueAsBytes(members);
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            byte[] body = answers.get() ? listed : "?".getBytes(UTF_8);
+            AdminServer.respond(exchange, 200, "application/json", body);
+          }
+        });
+    node.start();
+    Files.writeString(
+        folder.profileFile(),
+        Files.readString(folder.profileFile())
+            .replaceAll(
+                "https://127.0.0.1:\\d+", "http://127.0.0.1:" + node.getAddress().getPort()));
+    Path removed = path.resolve("config/node-3.pem");
+    Path kept = path.resolve("config/node-2.pem");
+    String before = Files.readString(removed);
+
+    for (boolean reachable : List.of(true, false)) {
+      answers.set(reachable);
+      String last = Files.readString(kept);
+      assertThat(new CommandLine(new SetupCommands.Renew()).execute(path.toString())).isZero();
+      assertThat(Files.readString(kept)).isNotEqualTo(last);
+      assertThat(removed).hasContent(before);
+    }
+    node.stop(0);
   }
 
   @Test
