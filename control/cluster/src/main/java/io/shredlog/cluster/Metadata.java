@@ -18,8 +18,16 @@ public interface Metadata {
   CompletableFuture<Image> latest();
 
   /**
-   * The same, once half of the keepers have shown that they know of no later metadata. For whatever
-   * can't be undone: a controller that was restored from images may not yet know that it was.
+   * An image to answer from. It has every change that had {@link #awaitSpread spread} before this
+   * call or, while the controller is out of reach, all that half of the keepers have. It seldom
+   * costs a call, and fails retriably if neither answers within a second.
+   */
+  CompletableFuture<Image> recent();
+
+  /**
+   * Like {@link #latest}, once half of the keepers have shown that they know of no later metadata.
+   * For whatever can't be undone: a controller that was restored from images may not yet know that
+   * it was.
    */
   CompletableFuture<Image> witnessed();
 

@@ -93,15 +93,15 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.addAll(new MembershipApi(node, gate).apis());
-    shared.addAll(new OffsetsApi(node, gate, offsets).apis());
-    shared.addAll(new GroupAdminApi(gate).apis());
+    shared.addAll(new GroupAdminApi(node, gate).apis());
     var errands = new Errands(node);
-    shared.replaceAll(api -> CHANGES.contains(api.key()) ? api.asChange(errands) : api);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
+          apis.addAll(new OffsetsApi(node, gate, offsets).apis());
+          apis.replaceAll(api -> CHANGES.contains(api.key()) ? api.asChange(errands) : api);
           return apis;
         };
     KafkaServer.Security security =

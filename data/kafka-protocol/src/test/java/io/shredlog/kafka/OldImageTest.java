@@ -12,9 +12,9 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
+import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Peer;
@@ -30,10 +30,11 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,6 @@ class OldImageTest {
       new SimCluster<>(world, ClusterSettings.local("sim", 4, 4, 9092, true), OldImageTest::start);
 
   @Test
-  @KnownBug("access-6")
   void aNodeThatIsBehindDoesNotSayThatANewStreamIsUnknown() {
     world.runFor(ofSeconds(5));
     world.network().partition(Stream.of(1, 2, 3).map(NodeId::new).toList(), List.of(new NodeId(4)));
@@ -66,6 +66,30 @@ class OldImageTest {
     assertThat(cluster.services(4).isInTouch()).isTrue();
 
     assertThat(describeConfigs(4, "orders")).isNotEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void aNodeThatHearsOnlyTheKeepersListsANewStream() {
+    world.runFor(ofSeconds(5));
+    var controllers = Stream.of(1, 2, 3).map(NodeId::new).toList();
+    world.network().partition(controllers, List.of(new NodeId(4)));
+    world.runFor(ofSeconds(5));
+    var stream =
+        new Streams.NewStream("orders", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0);
+    var _ = cluster.context(1).streams().create(stream);
+    var keeper = cluster.context(ClusterSettings.FIRST_KEEPER).metadata();
+    world.runUntil("a keeper has it", () -> keeper.image().get(StreamInfo.TABLE, "orders") != null);
+    world.runFor(Duration.ofMillis(5));
+    NodeContext node = cluster.context(4);
+    assertThat(node.metadata().image().get(StreamInfo.TABLE, "orders")).isNull();
+
+    Api<?> api = new MetadataApi(node, cluster.services(4)).apis().getFirst();
+    var all = MetadataRequest.Builder.allTopics().build(VERSION);
+    Reply reply = world.await(send(api, all, new Peer(InetAddress.getLoopbackAddress(), null, "")));
+
+    assertThat(((MetadataResponseData) ((Reply.Plain) reply).message()).topics())
+        .extracting(MetadataResponseData.MetadataResponseTopic::name)
+        .contains("orders");
   }
 
   /** What an administrator's client gets. A node that can't tell ends the connection. */
@@ -96,7 +120,7 @@ class OldImageTest {
 
   private static <Q extends AbstractRequest> CompletableFuture<Reply> send(
       Api<Q> api, AbstractRequest body, Peer peer) {
-    var header = new RequestHeader(ApiKeys.DESCRIBE_CONFIGS, VERSION, "test", 1);
+    var header = new RequestHeader(body.apiKey(), VERSION, "test", 1);
     return api.handler().apply(new Request<>(header, api.type().cast(body), peer));
   }
 

@@ -70,7 +70,10 @@ public final class LendingHandler {
     node.admin()
         .serve(
             KEYS,
-            (principal, request) -> workersFor(request).compose(() -> lend(principal, request)));
+            (principal, request) ->
+                node.metadata()
+                    .recent()
+                    .thenComposeAsync(_ -> lend(principal, request), workersFor(request)));
   }
 
   private CompletableFuture<Renewed> renew(String principal, Renewal renewal) {

@@ -42,7 +42,8 @@ public final class AuditTrail {
    *
    * @param request the same for a request and its outcome
    * @param details what the request named, which is never a person
-   * @param outcome {@code asked}, then {@code done} or the kind of refusal
+   * @param outcome {@code asked}, then {@code done} or the kind of refusal; or {@code continued}
+   *     for the next part of a long value, whose request has a dot and a number added
    */
   public record Event(
       String request,

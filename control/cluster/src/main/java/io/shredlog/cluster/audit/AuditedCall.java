@@ -10,14 +10,21 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.env.Errand;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.Words;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -58,7 +65,8 @@ public final class AuditedCall {
           "with",
           "zone");
 
-  private static final int LONGEST_DETAIL = 1000;
+  /** The rest of a longer value follows in events of its own. */
+  private static final int LONGEST_DETAIL = 100_000;
 
   private final NodeContext node;
   private final String principal;
@@ -66,11 +74,17 @@ public final class AuditedCall {
   private final String id;
   private final SortedMap<String, String> details = new TreeMap<>();
 
-  private AuditedCall(NodeContext node, String principal, Route<?, ?> route, Object request) {
+  private final List<AuditTrail.Event> continuations = new ArrayList<>();
+
+  private AuditedCall(NodeContext node, String principal, String operation) {
     this.node = node;
     this.principal = principal;
-    this.operation = route.path().replace('/', ' ');
+    this.operation = operation;
     this.id = node.env().entropy().hex(8);
+  }
+
+  private AuditedCall(NodeContext node, String principal, Route<?, ?> route, Object request) {
+    this(node, principal, route.path().replace('/', ' '));
     JsonNode members = ApiMappers.JSON.valueToTree(request);
     // Only the routes of the erase and export grants take people's ids.
     boolean aboutPeople = route.grant() == Grant.ERASE || route.grant() == Grant.EXPORT;
@@ -79,14 +93,71 @@ public final class AuditedCall {
           if (SHOWN.contains(name)
               || value.isBoolean()
               || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
-            String text = value.isString() ? value.asString() : value.toString();
-            details.put(name, text.substring(0, Math.min(text.length(), LONGEST_DETAIL)));
+            show(name, value.isString() ? value.asString() : value.toString());
           } else if (name.equals("policy") && value.isString()) {
             details.put("policy_sha256", Sha256.hex(value.asString().getBytes(UTF_8)));
           } else if (value.isArray()) {
             details.put(name, value.size() + " given");
           }
         });
+  }
+
+  private void show(String name, String text) {
+    int end = endOfPart(text, 0);
+    details.put(name, text.substring(0, end));
+    while (end < text.length()) {
+      int start = end;
+      end = endOfPart(text, start);
+      var part = new TreeMap<>(Map.of(name, text.substring(start, end)));
+      continuations.add(event(id + "." + (continuations.size() + 1), part, "continued"));
+    }
+  }
+
+  private static int endOfPart(String text, int start) {
+    int end = Math.min(text.length(), start + LONGEST_DETAIL);
+    return end < text.length() && Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end;
+  }
+
+  /**
+   * Makes a change that must not wait for the trail. It is on this node's disk before it is made,
+   * and goes to the trail as soon as that answers.
+   *
+   * @param succeeded whether a reply says that the change was made
+   */
+  public static <R> CompletableFuture<R> owing(
+      NodeContext node,
+      String principal,
+      String operation,
+      Map<String, String> details,
+      Supplier<CompletableFuture<R>> change,
+      Predicate<R> succeeded) {
+    var call = new AuditedCall(node, principal, operation);
+    details.forEach(call::show);
+    return call.owing(change, succeeded);
+  }
+
+  private <R> CompletableFuture<R> owing(
+      Supplier<CompletableFuture<R>> change, Predicate<R> succeeded) {
+    AuditTrail.Event asked = event("asked");
+    return OwedEvents.keep(node, asked)
+        .thenRun(Errand::requireWanted)
+        .thenCompose(_ -> change.get())
+        .whenComplete(
+            (reply, error) -> {
+              String outcome = error == null && !succeeded.test(reply) ? "refused" : outcome(error);
+              OwedEvents.pay(node, asked)
+                  .thenCompose(_ -> recordContinuations())
+                  .thenRun(() -> record(outcome));
+            });
+  }
+
+  private CompletableFuture<?> recordContinuations() {
+    return continuations.isEmpty()
+        ? Futures.done()
+        : Repeat.forEach(
+            node.env().threads().live(),
+            continuations,
+            part -> AuditTrail.record(node, part).thenAccept(_ -> {}));
   }
 
   public static <Q, R> CompletableFuture<R> call(
@@ -107,16 +178,13 @@ public final class AuditedCall {
     var call = new AuditedCall(node, principal, route, request);
     if (route.equals(PartitionRecovery.RECOVER_CONTROLLER) || route.equals(Vouching.VOUCH)) {
       // It is what makes the trail writable again, so it can only be recorded afterwards.
-      AuditTrail.Event asked = call.event("asked");
-      return OwedEvents.keep(node, asked)
-          .thenCompose(_ -> node.admin().call(principal, route, request))
-          .whenComplete(
-              (_, error) -> OwedEvents.pay(node, asked).thenRun(() -> call.record(outcome(error))));
+      return call.owing(() -> node.admin().call(principal, route, request), _ -> true);
     }
     if (node.admin().recordsItself(route)) {
       return call.recordedWithChange(route, request);
     }
     return call.record("asked")
+        .thenCompose(_ -> call.recordContinuations())
         .exceptionally(
             _ -> {
               throw Refusal.unavailable(
@@ -180,7 +248,11 @@ public final class AuditedCall {
   }
 
   private AuditTrail.Event event(String outcome) {
+    return event(id, details, outcome);
+  }
+
+  private AuditTrail.Event event(String request, SortedMap<String, String> shown, String outcome) {
     String at = Words.time(node.env().clock().epochMillis());
-    return new AuditTrail.Event(id, at, principal, operation, details, outcome);
+    return new AuditTrail.Event(request, at, principal, operation, shown, outcome);
   }
 }

@@ -66,6 +66,7 @@ final class ImageFeed {
   // lacks.
   private volatile long informedAtNanos;
 
+  private volatile long toldAtNanos;
   private @Nullable NodeId lastRelay;
   private boolean lastWasController;
 
@@ -79,6 +80,7 @@ final class ImageFeed {
     this.startedAtNanos = env.clock().nanos();
     this.shunnedUntilNanos = startedAtNanos;
     this.informedAtNanos = startedAtNanos - INFORMED_FOR.toNanos();
+    this.toldAtNanos = informedAtNanos;
     this.below = new Watchers(env, cluster, loop, cache.chronicle(), () -> place.children());
   }
 
@@ -134,6 +136,11 @@ final class ImageFeed {
 
   boolean isInformed() {
     return env.clock().nanos() - informedAtNanos < INFORMED_FOR.toNanos();
+  }
+
+  /** Whether the controller or a relay still waits for this node before a change has spread. */
+  boolean wasJustTold() {
+    return env.clock().nanos() - toldAtNanos < Watchers.IN_TOUCH.minus(Watchers.HOLD).toNanos();
   }
 
   private void informedAt(long nanos) {
@@ -196,6 +203,7 @@ final class ImageFeed {
     if (cache.image().version() >= update.version()) {
       cache.heard();
       informedAt(asOfNanos);
+      toldAtNanos = asOfNanos;
       follow();
     } else {
       borrow(update.version());
@@ -274,25 +282,29 @@ final class ImageFeed {
 
   /**
    * A change is enforced only once more than half of the keepers have it, so any half will tell.
+   * Completes only if they do.
    */
-  private void askKeepers() {
+  CompletableFuture<Void> askKeepers() {
     long askedAtNanos = env.clock().nanos();
     List<NodeId> keepers = KeepersWord.keepersIn(cache.image());
     var agreeing = new HashSet<NodeId>();
     if (keepers.isEmpty() || !Releases.allows(cache.image(), Release.V0_3)) {
       informedAt(askedAtNanos);
-      return;
+      return Futures.done();
     }
+    var told = new CompletableFuture<Void>();
     for (NodeId keeper : keepers) {
       loop.when(
           new KeepersWord(env, cluster).stampOf(keeper).thenCompose(stamp -> reach(keeper, stamp)),
           reached -> {
             if (reached && agreeing.add(keeper) && 2 * agreeing.size() >= keepers.size()) {
               informedAt(askedAtNanos);
+              told.complete(null);
             }
           },
           _ -> {});
     }
+    return told;
   }
 
   private CompletableFuture<Boolean> reach(NodeId peer, Stamp stamp) {

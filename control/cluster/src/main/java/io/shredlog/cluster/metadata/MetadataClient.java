@@ -40,6 +40,8 @@ public final class MetadataClient implements Metadata {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration SPREAD_TRY = Duration.ofSeconds(5);
 
+  private static final Duration RECENT_WITHIN = Duration.ofSeconds(1);
+
   private final Env env;
   private final String cluster;
 
@@ -114,6 +116,28 @@ public final class MetadataClient implements Metadata {
   @Override
   public CompletableFuture<Image> latest() {
     return confirmed().thenApply(image -> image);
+  }
+
+  @Override
+  public CompletableFuture<Image> recent() {
+    if (feed.wasJustTold()) {
+      return CompletableFuture.completedFuture(image());
+    }
+    var compared = new CompletableFuture<Void>();
+    leaders
+        .call(GROUP, ControllerCalls.LATEST, asker(), RECENT_WITHIN, RECENT_WITHIN)
+        .thenComposeAsync(this::catchUp, loop)
+        .thenRun(() -> compared.complete(null));
+    loop.compose(feed::askKeepers).thenRun(() -> compared.complete(null));
+    return loop.within(RECENT_WITHIN, compared, "")
+        .handle(
+            (_, silence) -> {
+              if (silence != null) {
+                throw Refusal.unavailable(
+                    "This node is out of touch with the controller and the keepers, so it may not know. Try another.");
+              }
+              return image();
+            });
   }
 
   /** Asks only until it has succeeded once, since no disk goes back under a running node. */

@@ -145,7 +145,12 @@ public final class StreamCatalog implements Streams {
                       overview ->
                           metadata.transact(
                               tx -> alter(tx, before.id(), change, stamp, overview.nodes())))
-                  .thenCompose(this::awaitUsable);
+                  .thenCompose(
+                      altered ->
+                          (after.topicSettings().equals(before.topicSettings())
+                                  ? Futures.done()
+                                  : metadata.awaitEnforced())
+                              .thenCompose(_ -> awaitUsable(altered)));
             });
   }
 

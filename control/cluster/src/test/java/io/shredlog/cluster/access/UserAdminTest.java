@@ -26,13 +26,13 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -213,12 +213,11 @@ class UserAdminTest {
   }
 
   @Test
-  @KnownBug("access-9")
   void theAuditTrailNamesEveryConsumerOfALongDeclaration() {
     NodeContext node = cluster.context(1);
     var stream = new Streams.NewStream("s", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0);
     world.await(node.streams().create(stream));
-    List<String> names = IntStream.range(10, 50).mapToObj(n -> "consumer-" + n).toList();
+    List<String> names = IntStream.range(1000, 5000).mapToObj(n -> "consumer-" + n).toList();
     var declarations =
         new Declarations(
             names.stream()
@@ -229,7 +228,11 @@ class UserAdminTest {
     world.runFor(Duration.ofSeconds(3));
 
     var trail = world.await(node.admin().call("test", AuditTrail.LIST, new AuditTrail.Position(0)));
-    assertThat(trail.events().stream().map(AuditTrail.Event::details).toList().toString())
+    assertThat(
+            trail.events().stream()
+                .filter(event -> !event.outcome().equals("done"))
+                .map(event -> event.details().get("consumers"))
+                .collect(Collectors.joining()))
         .contains(names);
   }
 

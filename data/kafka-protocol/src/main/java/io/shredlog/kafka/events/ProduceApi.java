@@ -178,7 +178,11 @@ public final class ProduceApi {
       return UNKNOWN;
     }
     StreamInfo stream = StreamInfo.require(image, id.stream());
-    return TopicConfigs.isTooLarge(stream, bytes.remaining()) ? TOO_LARGE : null;
+    if (!TopicConfigs.isTooLarge(stream, bytes.remaining())) {
+      return null;
+    }
+    // The refusal is final, and a node that is out of touch may lack a higher limit.
+    return metadata.isInformed() ? TOO_LARGE : Result.NOT_LEADER;
   }
 
   private static Appender.Batch heldBack(Appender.Batch batch) {

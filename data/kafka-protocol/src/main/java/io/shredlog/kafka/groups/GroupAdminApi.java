@@ -2,6 +2,7 @@ package io.shredlog.kafka.groups;
 
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
@@ -27,24 +28,28 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** Lists, describes and deletes consumer groups for Kafka's admin clients. */
 public final class GroupAdminApi {
+  private final NodeContext node;
   private final GroupGate gate;
   private final GroupCoordinator kafka;
 
-  public GroupAdminApi(GroupGate gate) {
+  public GroupAdminApi(NodeContext node, GroupGate gate) {
+    this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
   }
 
   public List<Api<?>> apis() {
     return List.of(
-        Api.of(ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequest.class, this::list),
+        Api.of(ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequest.class, this::list)
+            .whenRecent(node.metadata()),
         Api.of(ApiKeys.DESCRIBE_GROUPS, 0, 5, DescribeGroupsRequest.class, this::describeClassic),
         Api.of(
-            ApiKeys.CONSUMER_GROUP_DESCRIBE,
-            0,
-            0,
-            ConsumerGroupDescribeRequest.class,
-            this::describe),
+                ApiKeys.CONSUMER_GROUP_DESCRIBE,
+                0,
+                0,
+                ConsumerGroupDescribeRequest.class,
+                this::describe)
+            .whenRecent(node.metadata()),
         Api.of(ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequest.class, this::delete));
   }
 
@@ -101,7 +106,10 @@ public final class GroupAdminApi {
     return eachGroup(
             request,
             request.body().data().groupsNames(),
-            group -> kafka.deleteGroups(request, group, NO_CACHING),
+            group ->
+                new GroupAudit(node)
+                    .deleteGroups(
+                        request, group, () -> kafka.deleteGroups(request, group, NO_CACHING)),
             (group, error) ->
                 new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()))
         .thenApply(

@@ -53,12 +53,15 @@ public final class OffsetsApi {
   private final Guard guard;
   private final GroupGate gate;
   private final CommittedOffsets book;
+  private final GroupAudit audit;
   private final GroupCoordinator kafka;
 
+  /** Each connection needs its own. */
   public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book) {
     this.node = node;
     this.guard = gate.guard();
     this.book = book;
+    this.audit = new GroupAudit(node);
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
   }
@@ -66,7 +69,8 @@ public final class OffsetsApi {
   public List<Api<?>> apis() {
     return List.of(
         Api.of(ApiKeys.OFFSET_COMMIT, 1, 9, OffsetCommitRequest.class, this::commit),
-        new Api<>(ApiKeys.OFFSET_FETCH, 1, 9, OffsetFetchRequest.class, this::fetch),
+        new Api<>(ApiKeys.OFFSET_FETCH, 1, 9, OffsetFetchRequest.class, this::fetch)
+            .whenRecent(node.metadata()),
         Api.of(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequest.class, this::delete));
   }
 
@@ -99,7 +103,10 @@ public final class OffsetsApi {
       return CompletableFuture.completedFuture(response.build().data());
     }
     return book.commitOwn(
-            allowed.groupId(), () -> kafka.commitOffsets(request, allowed, NO_CACHING))
+            allowed.groupId(),
+            () ->
+                audit.commit(
+                    request, allowed, () -> kafka.commitOffsets(request, allowed, NO_CACHING)))
         .thenApply(committed -> response.merge(committed).build().data());
   }
 
@@ -331,6 +338,11 @@ public final class OffsetsApi {
       return CompletableFuture.completedFuture(
           request.refuse(guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED)));
     }
-    return gate.pass(request, data.groupId(), () -> kafka.deleteOffsets(request, data, NO_CACHING));
+    return gate.pass(
+        request,
+        data.groupId(),
+        () ->
+            audit.deleteOffsets(
+                request, data, () -> kafka.deleteOffsets(request, data, NO_CACHING)));
   }
 }

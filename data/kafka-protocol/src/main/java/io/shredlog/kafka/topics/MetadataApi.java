@@ -58,18 +58,26 @@ public final class MetadataApi {
   }
 
   private CompletableFuture<Reply> metadata(Request<MetadataRequest> request) {
+    if (request.body().isAllTopics()) {
+      return node.metadata()
+          .recent()
+          .thenCompose(recent -> answer(request, recent, Errors.UNKNOWN_TOPIC_OR_PARTITION));
+    }
     Image image = node.metadata().image();
-    if (request.body().isAllTopics()
-        || request.body().topics().stream()
-            .allMatch(
-                name ->
-                    name == null || name.isEmpty() || image.get(StreamInfo.TABLE, name) != null)) {
+    if (request.body().data().topics().stream().allMatch(topic -> isKnown(image, topic))) {
       return answer(request, image, Errors.UNKNOWN_TOPIC_OR_PARTITION);
     }
     // Some clients give up on an unknown topic, and this node may only be late to hear of it.
     return Directions.reachesController(node)
         .thenApply(near -> near ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.LEADER_NOT_AVAILABLE)
         .thenCompose(ifMissing -> answer(request, node.metadata().image(), ifMissing));
+  }
+
+  private static boolean isKnown(Image image, MetadataRequestTopic topic) {
+    String name = Objects.requireNonNullElse(topic.name(), "");
+    return name.isEmpty()
+        ? Topics.withId(image, topic.topicId()) != null
+        : image.get(StreamInfo.TABLE, name) != null;
   }
 
   private CompletableFuture<Reply> answer(
@@ -165,7 +173,8 @@ public final class MetadataApi {
             guard.isCurrent() ? Errors.TOPIC_AUTHORIZATION_FAILED : Errors.LEADER_NOT_AVAILABLE;
         response.topics().add(line.setErrorCode(denied.code()));
       } else if (stream == null) {
-        Errors unknown = byId ? Errors.UNKNOWN_TOPIC_ID : ifMissing;
+        boolean sure = ifMissing == Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        Errors unknown = byId && sure ? Errors.UNKNOWN_TOPIC_ID : ifMissing;
         response.topics().add(line.setErrorCode(unknown.code()));
       } else {
         streams.add(stream);

@@ -52,8 +52,7 @@ public final class TopicAdminApi {
     return List.of(
         Api.of(ApiKeys.CREATE_TOPICS, 2, 7, CreateTopicsRequest.class, this::createAll),
         Api.of(ApiKeys.DELETE_TOPICS, 1, 6, DeleteTopicsRequest.class, this::deleteAll),
-        Api.immediate(
-            ApiKeys.DESCRIBE_CONFIGS, 1, 4, DescribeConfigsRequest.class, this::describeAll));
+        Api.of(ApiKeys.DESCRIBE_CONFIGS, 1, 4, DescribeConfigsRequest.class, this::describeAll));
   }
 
   private CompletableFuture<ApiMessage> createAll(Request<CreateTopicsRequest> request) {
@@ -116,24 +115,33 @@ public final class TopicAdminApi {
   }
 
   private CompletableFuture<?> delete(TopicChanges changes, DeleteTopicState topic) {
-    String name = topic.name();
-    if (name == null) {
-      StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
-      if (stream == null) {
-        throw Errors.UNKNOWN_TOPIC_ID.exception();
-      }
-      name = stream.name();
+    if (topic.name() != null) {
+      return changes.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(topic.name(), null));
     }
-    return changes.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(name, null));
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            image -> {
+              StreamInfo stream = Topics.withId(image, topic.topicId());
+              if (stream == null) {
+                throw Errors.UNKNOWN_TOPIC_ID.exception();
+              }
+              return changes.call(
+                  StreamRoutes.DELETE, new StreamRoutes.Deletion(stream.name(), null));
+            });
   }
 
-  private ApiMessage describeAll(Request<DescribeConfigsRequest> request) {
-    return new DescribeConfigsResponseData()
-        .setResults(
-            request.body().data().resources().stream()
-                .distinct()
-                .map(resource -> describe(request, resource))
-                .toList());
+  private CompletableFuture<ApiMessage> describeAll(Request<DescribeConfigsRequest> request) {
+    return node.metadata()
+        .recent()
+        .thenApply(
+            _ ->
+                new DescribeConfigsResponseData()
+                    .setResults(
+                        request.body().data().resources().stream()
+                            .distinct()
+                            .map(resource -> describe(request, resource))
+                            .toList()));
   }
 
   private DescribeConfigsResult describe(Request<?> request, DescribeConfigsResource resource) {

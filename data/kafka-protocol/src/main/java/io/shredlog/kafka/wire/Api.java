@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.admin.Errands;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,6 +55,16 @@ public record Api<Q extends AbstractRequest>(
         maxVersion,
         type,
         request -> errands.run(request.sender(), () -> handler.apply(request)));
+  }
+
+  /** The same API, which answers only from {@link Metadata#recent} metadata. */
+  public Api<Q> whenRecent(Metadata metadata) {
+    return new Api<>(
+        key,
+        minVersion,
+        maxVersion,
+        type,
+        request -> metadata.recent().thenCompose(_ -> handler.apply(request)));
   }
 
   /** Whether we both advertise the version and have a decoder for it. */

@@ -71,8 +71,15 @@ public final class StreamStatsHandler {
     node.env()
         .rpc()
         .serve(ASK, (_, asked) -> node.env().threads().live().compose(() -> answer(asked)));
-    node.admin().serve(LogRoutes.STATS, (_, asked) -> stats(asked.stream()));
-    node.admin().serve(LogRoutes.LAG, (_, asked) -> lags(asked.stream(), asked.consumer()));
+    node.admin()
+        .serve(
+            LogRoutes.STATS,
+            (_, asked) -> node.metadata().recent().thenCompose(_ -> stats(asked.stream())));
+    node.admin()
+        .serve(
+            LogRoutes.LAG,
+            (_, asked) ->
+                node.metadata().recent().thenCompose(_ -> lags(asked.stream(), asked.consumer())));
   }
 
   private CompletableFuture<StreamStats> stats(String name) {

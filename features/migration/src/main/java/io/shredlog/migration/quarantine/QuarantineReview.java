@@ -70,7 +70,10 @@ public final class QuarantineReview {
         .serve(
             QuarantineRoutes.LIST,
             (_, search) -> latest(search.stream(), (rows, stream) -> list(rows, stream, search)));
-    node.admin().serve(QuarantineRoutes.SHOW, this::show);
+    node.admin()
+        .serve(
+            QuarantineRoutes.SHOW,
+            (by, at) -> node.metadata().recent().thenCompose(_ -> show(by, at)));
     node.admin().serve(QuarantineRoutes.ASSIGN, (_, assignment) -> assign(assignment));
     onLeader(LIST, (events, request) -> events.list(request.place()));
     onLeader(SHOW, (events, request) -> events.show(request.place().offset()));

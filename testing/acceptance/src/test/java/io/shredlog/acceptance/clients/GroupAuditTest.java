@@ -1,0 +1,50 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.junit.jupiter.api.Test;
+
+/** What Kafka's clients do to a group's offsets from outside it is on the audit trail. */
+class GroupAuditTest extends SharedCluster {
+  @Test
+  void aToolsChangesAreAllRecordedAndAConsumersCommitsOnce() throws Exception {
+    cluster.shredlog().run("stream", "create", "s", "--partitions", 2, "--no-personal-data");
+    var first = new TopicPartition("s", 0);
+    var second = new TopicPartition("s", 1);
+    Map<String, Object> own = Map.of("bootstrap.servers", cluster.bootstrap(), "group.id", "own");
+    try (var consumer =
+        new KafkaConsumer<>(own, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(List.of(second));
+      for (int offset = 1; offset <= 5; offset++) {
+        consumer.commitSync(Map.of(second, new OffsetAndMetadata(offset)));
+      }
+    }
+    try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap()))) {
+      for (int offset : List.of(7, 9)) {
+        var moved = Map.of(first, new OffsetAndMetadata(offset));
+        admin.alterConsumerGroupOffsets("billing", moved).all().get();
+      }
+      admin.deleteConsumerGroupOffsets("billing", Set.of(first)).all().get();
+      admin.deleteConsumerGroups(List.of("own")).all().get();
+    }
+
+    Program.await(
+        () -> trail().lines().filter(line -> line.matches(".*done.*group=.*")).count() >= 5,
+        GroupAuditTest::trail);
+    assertThat(trail())
+        .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1")
+        .doesNotContain("s/1@2");
+  }
+
+  private static String trail() {
+    return cluster.shredlog().run("audit", "list").out();
+  }
+}
