@@ -12,4 +12,15 @@
 
 **Cost.** One optional field.
 
-**Still open.** A resumed node is believed until a witness answers, which takes a second if one is in reach. A machine whose clock stops during a pause still serves out the rest of its leases on waking. The cure for that is a round of heartbeats before each fetch is released, and a round trip in each call of the reader library. That has not been tried.
+**Leases after a stopped clock.** No clock in the guest can tell, but another machine's can.
+
+- A log node reads the steady clocks of up to seven other nodes each second. Before it sends events, an offset, keys or an export, one of them must answer a round that began after the request came (`Wakefulness`). If that clock has run further than its own, it confirms nothing for 5 s, by when every lease from before has run out. No lease had to change.
+- The reader library asks a node for its position in the ledger in each call, and borrows the call's keys afresh if it is behind.
+
+Confirming each partition's leadership was weighed instead. It costs a round for each partition, and misses a leader whose group could elect no other meanwhile. Asking the keepers would put every fetch of a large cluster on them.
+
+**Tests.** `PausedMachineTest`, and `SealedReaderTest.aReaderWhoseClockStoodStillOpensNobodyErasedMeanwhile`. `cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys` now has a reader that trusts its clock, since any other stops at once. It has still not been shown on virtual machines.
+
+**Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that hears none of its witnesses sends no events until it has been so for 5 s. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
+
+**What is left.** A node is misled if the witness that answers first was paused with it, and its clock stopped too. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.
