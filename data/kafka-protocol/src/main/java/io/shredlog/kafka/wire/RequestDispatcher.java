@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -151,7 +152,7 @@ final class RequestDispatcher {
     return header.apiVersion() == API_VERSIONS_OF_KAFKAJS
         ? new Call(
             header,
-            () -> cutOff.get().thenApply(lost -> lost ? new Reply.Reset() : Reply.of(response)))
+            _ -> cutOff.get().thenApply(lost -> lost ? new Reply.Reset() : Reply.of(response)))
         : new Call(header, reply);
   }
 
