@@ -1,5 +1,7 @@
 package io.shredlog.migration.model;
 
+import java.util.Map;
+import java.util.TreeMap;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param retiredWith the policy that the latest migration ended with, if it has been amended since
  * @param quarantined whether an earlier version of this generation's policy kept what it could not
  *     attribute
+ * @param scrubReaches for each version that an amendment replaced, the ledger position up to which
+ *     some disk may have been scrubbed by it
  */
 public record OrderedPolicy(
     String streamId,
@@ -25,12 +29,14 @@ public record OrderedPolicy(
     @Nullable String beganWith,
     List<AttachedPolicy> earlier,
     @Nullable AttachedPolicy retiredWith,
-    boolean quarantined) {
+    boolean quarantined,
+    Map<Integer, Long> scrubReaches) {
   /** By stream id. */
   public static final Table<OrderedPolicy> TABLE = new Table<>("policies", OrderedPolicy.class);
 
   public OrderedPolicy {
     earlier = Objects.requireNonNullElse(earlier, List.of());
+    scrubReaches = Objects.requireNonNullElse(scrubReaches, Map.of());
   }
 
   public static @Nullable OrderedPolicy find(Rows rows, String streamId) {
@@ -47,7 +53,7 @@ public record OrderedPolicy(
   /** A stream's first policy. */
   public static OrderedPolicy first(String streamId, String text) {
     return new OrderedPolicy(
-        streamId, new AttachedPolicy(1, 1, text), text, List.of(), null, false);
+        streamId, new AttachedPolicy(1, 1, text), text, List.of(), null, false, Map.of());
   }
 
   /** The version of the stream's newest policy, or 0 if it has none. */
@@ -74,7 +80,8 @@ public record OrderedPolicy(
         text,
         lineage(),
         null,
-        false);
+        false,
+        scrubReaches);
   }
 
   /** With the next version of its policy. */
@@ -83,14 +90,21 @@ public record OrderedPolicy(
     var next =
         new AttachedPolicy(policy.generation(), policy.version() + 1, text)
             .afterScrubs(scrubbedThrough);
+    var reaches = new TreeMap<>(scrubReaches);
+    reaches.put(policy.version(), scrubbedThrough);
     return new OrderedPolicy(
-        streamId, next, beganWith, earlier, migrating ? null : migratedWith(), hasQuarantined);
+        streamId, next, beganWith, earlier, migrating ? null : migratedWith(), hasQuarantined, reaches);
   }
 
   /** With another policy in place of one that has sealed nothing. */
   public OrderedPolicy replacedBy(String text) {
     var next = new AttachedPolicy(policy.generation(), policy.version() + 1, text);
-    return new OrderedPolicy(streamId, next, text, earlier, null, false);
+    return new OrderedPolicy(streamId, next, text, earlier, null, false, scrubReaches);
+  }
+
+  /** A policy as it is to follow a partition's own, which may be several versions before it. */
+  public AttachedPolicy following(int version, AttachedPolicy next) {
+    return next.afterScrubs(scrubReaches.getOrDefault(version, 0L));
   }
 
   /** The policy of the latest migration, whatever has been amended since its end. */

@@ -44,9 +44,15 @@ final class CatchUp {
   static @Nullable AttachedPolicy policyOf(History history, Rows rows) {
     OrderedPolicy ordered = OrderedPolicy.find(rows, history.streamId());
     PartitionState state = history.partition().state();
+    return ordered == null
+        ? null
+        : ordered.following(TaskDispatcher.policyVersion(state), wanted(ordered, state));
+  }
+
+  private static AttachedPolicy wanted(OrderedPolicy ordered, PartitionState state) {
     int generation = state.oldestGeneration() + 1;
-    if (ordered == null || generation >= ordered.policy().generation()) {
-      return ordered == null ? null : ordered.policy();
+    if (generation >= ordered.policy().generation()) {
+      return ordered.policy();
     }
     AttachedPolicy own = state.policyOf(generation);
     // Releases before 0.3.0 kept no earlier generation's policy. The newest seals no less.
