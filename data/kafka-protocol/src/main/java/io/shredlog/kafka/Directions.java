@@ -3,8 +3,8 @@ package io.shredlog.kafka;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Reply;
+import io.shredlog.kafka.wire.Request;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
@@ -58,15 +59,20 @@ public final class Directions {
   }
 
   /**
-   * The reply to a client that asked for leaders. One that gives no name may be kafkajs, which
-   * would take a closed connection as final.
+   * The reply to a client that asked for leaders. kafkajs would take a closed connection as final.
    *
    * @param leadNowhere whether none of those that it asked for was found
    */
   public static CompletableFuture<Reply> give(
-      NodeContext node, Peer client, ApiMessage answer, boolean leadNowhere) {
-    return leadNowhere && !client.library().isEmpty()
+      NodeContext node, Request<?> request, ApiMessage answer, boolean leadNowhere) {
+    return leadNowhere && !mayBeKafkajs(request)
         ? reachesController(node).thenApply(near -> near ? Reply.of(answer) : new Reply.HangUp())
         : CompletableFuture.completedFuture(Reply.of(answer));
+  }
+
+  /** It gives no name, so only the versions that it asks in tell it from kafka-python. */
+  private static boolean mayBeKafkajs(Request<?> request) {
+    int itsVersion = request.header().apiKey() == ApiKeys.METADATA ? 6 : 2;
+    return request.peer().library().isEmpty() && request.requestVersion() == itsVersion;
   }
 }

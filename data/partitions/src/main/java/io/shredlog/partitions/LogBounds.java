@@ -7,30 +7,40 @@ import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Tells any node where a partition starts. */
-public final class StartOffsets {
-  private static final Method<GroupId, Long> ASK =
+/** Tells any node where a partition starts and ends, by asking its leader. */
+public final class LogBounds {
+  private static final Method<GroupId, Long> START =
       Method.of("log.start", Method.Lane.CONTROL, GroupId.class, Long.class);
+  private static final Method<GroupId, Long> END =
+      Method.of("log.end", Method.Lane.CONTROL, GroupId.class, Long.class);
   private static final Duration PER_TRY = Duration.ofSeconds(1);
   private static final Duration LIMIT = Duration.ofSeconds(3);
 
-  private StartOffsets() {}
+  private LogBounds() {}
 
   static void serve(NodeContext node, Partitions partitions) {
-    node.env()
-        .rpc()
-        .serve(
-            ASK,
-            (_, group) ->
-                CompletableFuture.completedFuture(
-                    partitions.requireLed(group).state().startOffset()));
+    serve(node, START, group -> partitions.requireLed(group).state().startOffset());
+    serve(node, END, group -> partitions.requireLed(group).state().endOffset());
   }
 
-  /** Asks its leader. Until every node has release 0.3.0, the answer is 0. */
-  public static CompletableFuture<Long> of(NodeContext node, GroupId group) {
+  private static void serve(
+      NodeContext node, Method<GroupId, Long> method, Function<GroupId, Long> answer) {
+    node.env()
+        .rpc()
+        .serve(method, (_, group) -> CompletableFuture.completedFuture(answer.apply(group)));
+  }
+
+  /** Until every node has release 0.3.0, the answer is 0. */
+  public static CompletableFuture<Long> start(NodeContext node, GroupId group) {
     return Releases.allows(node.metadata().image(), Release.V0_3)
-        ? node.leaders().call(group, ASK, group, PER_TRY, LIMIT)
+        ? node.leaders().call(group, START, group, PER_TRY, LIMIT)
         : CompletableFuture.completedFuture(0L);
+  }
+
+  /** Every node must have release 0.2.0. */
+  public static CompletableFuture<Long> end(NodeContext node, GroupId group) {
+    return node.leaders().call(group, END, group);
   }
 }

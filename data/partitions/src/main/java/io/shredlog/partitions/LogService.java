@@ -60,7 +60,7 @@ public final class LogService implements Partitions {
       ProducerBudget producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
     new HoldSearch(node, service, service.replicas.holds).serve();
-    StartOffsets.serve(node, service);
+    LogBounds.serve(node, service);
     FinalOffsets.serve(node, service);
     node.streams().findFinalOffsetsBy(stream -> FinalOffsets.of(node, stream));
     var deletionCheck = new DeletionCheck(node, service.replicas.holds);
@@ -131,6 +131,17 @@ public final class LogService implements Partitions {
                     awake
                         ? partition.reads().offsetAt(timestamp)
                         : CompletableFuture.completedFuture(NO_LEADER));
+  }
+
+  @Override
+  public CompletableFuture<FoundOffset> earliestFor(String consumer, PartitionId id) {
+    LocalPartition partition = replicas.find(id);
+    return offsetAt(id, EARLIEST)
+        .thenApply(
+            start ->
+                partition == null || start.outcome() != Outcome.OK
+                    ? start
+                    : new FoundOffset(Outcome.OK, partition.earliestFor(consumer), -1));
   }
 
   @Override

@@ -49,6 +49,12 @@ public interface Partitions {
    */
   CompletableFuture<FoundOffset> offsetAt(PartitionId partition, long timestamp);
 
+  /**
+   * The lowest offset from which a consumer may fetch. With a filter, that can be below the log's
+   * start. Sarama resets a position below this without trying it.
+   */
+  CompletableFuture<FoundOffset> earliestFor(String consumer, PartitionId partition);
+
   /** The longest that an append took on this node in the last 100 to 200 ms, or 0. */
   long recentAppendNanos();
 

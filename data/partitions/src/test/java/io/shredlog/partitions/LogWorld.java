@@ -269,6 +269,12 @@ final class LogWorld {
     world.await(cluster.context(leader()).admin().call("admin", ErasureRoutes.HOLD_ADD, request));
   }
 
+  void release(String person) {
+    var request = new ErasureRoutes.ReleaseHold(List.of(person), null);
+    world.await(
+        cluster.context(leader()).admin().call("admin", ErasureRoutes.HOLD_RELEASE, request));
+  }
+
   void declare(String consumer, ConsumerInfo.Reads reads, int generation, String... types) {
     NodeContext node = cluster.context(leader());
     String streamId = StreamInfo.require(node.metadata().image(), "orders").id();

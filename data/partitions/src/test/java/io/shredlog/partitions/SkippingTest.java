@@ -62,6 +62,33 @@ class SkippingTest {
   }
 
   @Test
+  void theEarliestOffsetThatItIsToldIsOneFromWhichItMissesNothing() {
+    var log = trimmedBehindAConsumer();
+    Partitions leader = log.partitions(log.leader());
+
+    assertThat(log.world.await(leader.earliestFor("refunds", ORDERS)).offset()).isEqualTo(1);
+    assertThat(log.world.await(leader.earliestFor("unfiltered", ORDERS)).offset()).isEqualTo(5);
+  }
+
+  @Test
+  void aWantedEventThatAHoldKeepsCountsAsDeletedOnlyOnceItIs() {
+    var log = LogWorld.sealed(7);
+    log.declare("refunds", OPEN, 1, "refund");
+    log.append(event("refund", "ada"), order("ada"), event("refund", "ben"), order("ada"));
+    log.hold("ben");
+    PartitionCommands commands = log.replica(log.leader()).commands();
+    log.world.await(commands.dropBefore(4));
+    log.append(event("refund", "ada"));
+
+    assertThat(log.read("refunds", 1)).map(e -> e.offset()).containsExactly(2L, 4L);
+
+    log.release("ben");
+    log.world.await(commands.dropBefore(4));
+    assertThat(log.fetch("refunds", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+    assertThat(log.read("refunds", 3)).map(e -> e.offset()).containsExactly(4L);
+  }
+
+  @Test
   void itDoesSoUnderAnotherLeaderToo() {
     var log = trimmedBehindAConsumer();
     log.world.runFor(Duration.ofSeconds(1));

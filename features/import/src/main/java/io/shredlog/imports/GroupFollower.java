@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class GroupFollower implements ImportTask {
   /** How long a group that got no answer is asked for again, once its consumers have given up. */
   private static final long ASKING_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Longer than the usual session of a member. */
+  private static final long WRITE_ALL_NANOS = Duration.ofMinutes(2).toNanos();
 
   /**
    * What one pass found.
@@ -69,6 +73,7 @@ final class GroupFollower implements ImportTask {
   private final CommittedOffsets book;
   private final MovedGroups moved;
   private final Semaphore demand = new Semaphore(0);
+  private long allWrittenAtNanos = System.nanoTime();
 
   // Guarded by this. The source doesn't list every group, so the wanted ones are asked for by name.
   private final Map<String, Long> wantedAtNanos = new HashMap<>();
@@ -136,7 +141,13 @@ final class GroupFollower implements ImportTask {
 
   private Pass follow(Set<String> wanted) {
     moved.note(source.await(book.movedHere(row.stream())));
+    // After promotion the topic may go, and its positions with it, so none is withdrawn.
+    Set<String> withdrawable =
+        row.finalOffsets() == null
+            ? Set.copyOf(source.await(book.copiedHere(row.stream())))
+            : Set.of();
     Set<String> groups = new HashSet<>(wanted);
+    groups.addAll(withdrawable);
     Set<String> withMembers = new HashSet<>();
     for (GroupListing listed : source.groups()) {
       if (book.holds(listed.groupId())) {
@@ -148,9 +159,12 @@ final class GroupFollower implements ImportTask {
     }
     groups.removeIf(moved::has);
     Map<String, String> doubts = new TreeMap<>();
-    List<Committed> offsets = groups.isEmpty() ? List.of() : read(groups, doubts);
+    List<Committed> found = groups.isEmpty() ? List.of() : read(groups, withdrawable, doubts);
     source.requireUnchanged(row);
-    for (String group : source.await(book.follow(offsets, wanted))) {
+    List<Committed> offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
+    Set<String> due = new HashSet<>(wanted);
+    due.addAll(dueUnasked(offsets, withMembers));
+    for (String group : source.await(book.follow(found, due))) {
       doubts.put(group, "Its position could not be stored here yet.");
     }
     doubts.keySet().removeAll(source.await(book.movedAmong(doubts.keySet(), row.stream())));
@@ -161,8 +175,29 @@ final class GroupFollower implements ImportTask {
         offsets);
   }
 
+  /**
+   * The groups to write even if they have members here, for other streams. Such a write keeps a
+   * dead member alive, so one that is still reading at the source is written only now and then.
+   */
+  private Set<String> dueUnasked(List<Committed> offsets, Set<String> withMembers) {
+    List<Long> ends = row.finalOffsets();
+    if (ends == null) {
+      return Set.of();
+    }
+    Set<String> due = offsets.stream().map(Committed::group).collect(Collectors.toSet());
+    if (System.nanoTime() - allWrittenAtNanos > WRITE_ALL_NANOS) {
+      allWrittenAtNanos = System.nanoTime();
+      return due;
+    }
+    offsets.stream()
+        .filter(at -> withMembers.contains(at.group()) && at.offset() < ends.get(at.partition()))
+        .forEach(at -> due.remove(at.group()));
+    return due;
+  }
+
   /** The groups' offsets under the stream's name. One group's refusal doesn't hold up the rest. */
-  private List<Committed> read(Set<String> groups, Map<String, String> doubts) {
+  private List<Committed> read(
+      Set<String> groups, Set<String> withdrawable, Map<String, String> doubts) {
     int partitions = row.startOffsets().size();
     var answers = source.groupOffsets(partitions, groups);
     List<Committed> offsets = new ArrayList<>();
@@ -184,6 +219,9 @@ final class GroupFollower implements ImportTask {
                 offsets.add(
                     new Committed(
                         group, row.stream(), partition.partition(), offset, at.metadata()));
+              } else if (withdrawable.contains(group)) {
+                offsets.add(
+                    new Committed(group, row.stream(), partition.partition(), Committed.NONE, ""));
               }
             });
       } catch (Refusal unanswered) {

@@ -100,7 +100,8 @@ class CatchUpTest {
         "type: $.type\nentities:\n  order:\n    clear: [key, $.type, $.buyer]\n    people:\n      - {id: $.buyer, owns: [$.name]}\n";
     String sellers = buyers + "      - {id: $.seller, owns: [$.phone]}\n";
     var behind = new Quayside(122, 1).declare("app", Reads.OPEN);
-    String order = "{\"type\":\"order\",\"buyer\":1,\"name\":\"Ada\",\"seller\":2,\"phone\":\"555\"}";
+    String order =
+        "{\"type\":\"order\",\"buyer\":1,\"name\":\"Ada\",\"seller\":2,\"phone\":\"555\"}";
     behind.append(0, List.of(Orders.event(0, order)));
     behind.readers(buyers).erase(ErasureState.KEY_DESTROYED, "1");
 
@@ -115,11 +116,15 @@ class CatchUpTest {
                   tx.put(
                       OrderedPolicy.TABLE,
                       ordered.streamId(),
-                      ordered.amendedTo(sellers, true, false, 0).amendedTo(sellers, true, false, 1));
+                      ordered
+                          .amendedTo(sellers, true, false, 0)
+                          .amendedTo(sellers, true, false, 1));
                 }));
     behind.world.runFor(Duration.ofSeconds(5));
 
-    assertThat(behind.read("app", 0, 0).getFirst().valueText()).contains("555").doesNotContain("Ada");
+    assertThat(behind.read("app", 0, 0).getFirst().valueText())
+        .contains("555")
+        .doesNotContain("Ada");
   }
 
   @Test

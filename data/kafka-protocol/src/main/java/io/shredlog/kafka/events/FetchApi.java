@@ -259,8 +259,10 @@ public final class FetchApi {
     if (refusal != Errors.NONE) {
       return completedFuture(line.setErrorCode(refusal.code()));
     }
-    return partitions
-        .offsetAt(new PartitionId(topic, asked.partitionIndex()), asked.timestamp())
+    var id = new PartitionId(topic, asked.partitionIndex());
+    return (asked.timestamp() == Partitions.EARLIEST
+            ? partitions.earliestFor(request.consumer(), id)
+            : partitions.offsetAt(id, asked.timestamp()))
         .thenApply(
             found ->
                 line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))

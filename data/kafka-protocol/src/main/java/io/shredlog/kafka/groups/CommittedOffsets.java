@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -123,7 +124,7 @@ public final class CommittedOffsets {
 
   /**
    * Copies a source's offsets on one stream into groups that this node {@link #holds}. A group that
-   * has ever committed on the stream here is left alone.
+   * has ever committed on the stream here is left alone. {@link Committed#NONE} withdraws a copy.
    *
    * @param evenWithMembers the groups to write though they have members here. That counts as a
    *     member's heartbeat, so it isn't done unasked.
@@ -161,13 +162,31 @@ public final class CommittedOffsets {
 
   /** All the groups that this node holds, and that have committed on the stream here. */
   public CompletableFuture<List<String>> movedHere(String stream) {
+    return groupsHere(offsets -> moved(offsets, stream));
+  }
+
+  /**
+   * All the groups that this node holds, and that have a copy of a source's offset on the stream.
+   */
+  public CompletableFuture<List<String>> copiedHere(String stream) {
+    return groupsHere(
+        offsets ->
+            offsets.stream()
+                .filter(stored -> !stored.own())
+                .map(Stored::committed)
+                .filter(copy -> copy.stream().equals(stream) && copy.offset() != Committed.NONE)
+                .map(Committed::group)
+                .collect(Collectors.toSet()));
+  }
+
+  private CompletableFuture<List<String>> groupsHere(Function<List<Stored>, Set<String>> choose) {
     return flattened(
         IntStream.range(0, node.settings().groupShards())
             .filter(coordinator::answersFor)
             .mapToObj(
                 shard ->
                     coordinator
-                        .readShard(shard, rows -> List.copyOf(moved(decode(rows), stream)))
+                        .readShard(shard, rows -> List.copyOf(choose.apply(decode(rows))))
                         .exceptionally(_ -> List.of()))
             .toList());
   }
@@ -201,10 +220,13 @@ public final class CommittedOffsets {
       Collection<Row> rows, List<Committed> source, Set<String> evenWithMembers) {
     List<Stored> stored = decode(rows);
     Set<Committed> present = stored.stream().map(Stored::committed).collect(Collectors.toSet());
+    Set<Committed> withdrawable =
+        present.stream().map(Committed::withdrawn).collect(Collectors.toSet());
     Set<String> moved = moved(stored, source.getFirst().stream());
     List<CompletableFuture<List<String>>> missed = new ArrayList<>();
     source.stream()
         .filter(offset -> !moved.contains(offset.group()) && !present.contains(offset))
+        .filter(offset -> offset.offset() != Committed.NONE || withdrawable.contains(offset))
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, offsets) -> {
@@ -265,7 +287,12 @@ public final class CommittedOffsets {
     return coordinator
         .readShard(shard, List::copyOf)
         .thenApplyAsync(
-            rows -> new Offsets(decode(rows).stream().map(Stored::listed).toList()),
+            rows ->
+                new Offsets(
+                    decode(rows).stream()
+                        .map(Stored::listed)
+                        .filter(one -> one.offset() != Committed.NONE)
+                        .toList()),
             node.env().threads().bulk());
   }
 

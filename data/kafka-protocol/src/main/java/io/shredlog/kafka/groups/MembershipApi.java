@@ -90,8 +90,7 @@ public final class MembershipApi {
                     .setHost(only.host())
                     .setPort(only.port());
               }
-              return Directions.give(
-                  node, request.peer(), response, !keys.isEmpty() && leaders.isEmpty());
+              return Directions.give(node, request, response, !keys.isEmpty() && leaders.isEmpty());
             });
   }
 

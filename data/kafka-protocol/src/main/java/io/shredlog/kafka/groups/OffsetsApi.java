@@ -5,15 +5,18 @@ import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
+import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.StartOffsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -208,7 +211,9 @@ public final class OffsetsApi {
                     _ ->
                         group.topics() == null
                             ? all(request, group)
-                            : some(request, group).thenCompose(this::fromFirstNotice))
+                            : some(request, group)
+                                .thenCompose(this::fromFirstNotice)
+                                .thenCompose(found -> awaitImport(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -251,11 +256,51 @@ public final class OffsetsApi {
             && one.partitionIndex() == 0
             && one.errorCode() == Errors.NONE.code()
             && one.committedOffset() == OffsetFetchResponse.INVALID_OFFSET) {
-          placed.add(StartOffsets.of(node, stream.group(0)).thenAccept(one::setCommittedOffset));
+          placed.add(LogBounds.start(node, stream.group(0)).thenAccept(one::setCommittedOffset));
         }
       }
     }
-    return CompletableFuture.allOf(placed.toArray(CompletableFuture[]::new))
+    return after(placed, found);
+  }
+
+  /**
+   * Withholds a position that an import has yet to reach. Sarama takes one past the log's end for
+   * lost, and resets. Clients that are known to wait at the fetch can read other streams meanwhile.
+   */
+  private CompletableFuture<OffsetFetchResponseGroup> awaitImport(
+      Request<?> request, OffsetFetchResponseGroup found) {
+    Image image = node.metadata().image();
+    if (request.peer().isJava()
+        || request.peer().isLibrdkafka()
+        || !Releases.allows(image, Release.V0_2)) {
+      return CompletableFuture.completedFuture(found);
+    }
+    var reached = new ArrayList<CompletableFuture<?>>();
+    for (var topic : found.topics()) {
+      StreamInfo stream = image.get(StreamInfo.TABLE, topic.name());
+      if (stream != null && node.streams().isMirror(image, stream.name())) {
+        topic.partitions().stream()
+            .filter(one -> one.committedOffset() > 0)
+            .map(
+                one ->
+                    LogBounds.end(node, stream.group(one.partitionIndex()))
+                        .thenAccept(end -> requireReached(one.committedOffset(), end)))
+            .forEach(reached::add);
+      }
+    }
+    return after(reached, found);
+  }
+
+  private static void requireReached(long position, long end) {
+    if (position > end) {
+      throw Refusal.unavailable("The import has not reached that position.");
+    }
+  }
+
+  /** Gives the answer after some steps. If one fails, the client is told to ask again. */
+  private static CompletableFuture<OffsetFetchResponseGroup> after(
+      List<CompletableFuture<?>> steps, OffsetFetchResponseGroup found) {
+    return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new))
         .handle(
             (_, error) -> {
               if (error != null) {

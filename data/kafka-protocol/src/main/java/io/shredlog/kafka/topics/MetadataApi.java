@@ -104,7 +104,7 @@ public final class MetadataApi {
                           .topics()
                           .add(describe(image, stream, leaders, dead, lags.resultNow())));
               return Directions.give(
-                  node, request.peer(), response, !groups.isEmpty() && leaders.isEmpty());
+                  node, request, response, !groups.isEmpty() && leaders.isEmpty());
             })
         .thenCompose(reply -> reply);
   }

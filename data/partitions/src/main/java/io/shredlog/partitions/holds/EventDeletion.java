@@ -10,6 +10,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
 import io.shredlog.raft.GroupId;
@@ -37,8 +38,6 @@ public final class EventDeletion {
           Trim.class,
           Trimmed.class);
 
-  private static final Method<GroupId, Long> FIND_END =
-      Method.of("log.end", Method.Lane.CONTROL, GroupId.class, Long.class);
   private static final Method<Stretch, Long> DROP =
       Method.of("log.drop", Method.Lane.CONTROL, Stretch.class, Long.class).asChange();
   private static final Duration PER_TRY = Duration.ofSeconds(5);
@@ -60,13 +59,6 @@ public final class EventDeletion {
     node.env()
         .rpc()
         .serve(
-            FIND_END,
-            (_, group) ->
-                CompletableFuture.completedFuture(
-                    partitions.requireLed(group).state().endOffset()));
-    node.env()
-        .rpc()
-        .serve(
             DROP,
             (_, stretch) ->
                 partitions.requireLed(stretch.group()).commands().dropBefore(stretch.before()));
@@ -85,8 +77,7 @@ public final class EventDeletion {
     }
     node.streams().requireSettled(rows, stream, "Delete events");
     GroupId group = stream.group(asked.partition());
-    return node.leaders()
-        .call(group, FIND_END, group)
+    return LogBounds.end(node, group)
         .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
         .thenCompose(
             doomed ->

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
@@ -45,6 +46,7 @@ public final class HeldEvents {
   private final List<AttachedPolicy> policies;
   private final BatchWriter picked = new BatchWriter(Compression.ZSTD);
   private final SortedSet<String> refs = new TreeSet<>();
+  private final NavigableSet<Long> offsets = new TreeSet<>();
   private final EventBatch events = new EventBatch();
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
@@ -52,7 +54,6 @@ public final class HeldEvents {
 
   private Set<KeyId> under = Set.of();
   private long namelessFrom = Long.MAX_VALUE;
-  private @Nullable Long firstPicked;
   private boolean pickedNameless;
   private long next;
   private long readBytes;
@@ -171,9 +172,7 @@ public final class HeldEvents {
   }
 
   private void pick(int event) {
-    if (firstPicked == null) {
-      firstPicked = events.offset(event);
-    }
+    offsets.add(events.offset(event));
     picked.add(events, event);
     pickedBytes += events.bodyLength(event);
     if (picked.openBytes() >= BATCH_BYTES) {
@@ -202,7 +201,12 @@ public final class HeldEvents {
   }
 
   @Nullable Long firstPicked() {
-    return firstPicked;
+    return offsets.ceiling(0L);
+  }
+
+  /** The offsets of the picked events. */
+  public Set<Long> offsets() {
+    return offsets;
   }
 
   /** The references of the holds that the picked events are under. */

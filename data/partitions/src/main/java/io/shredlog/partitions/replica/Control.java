@@ -150,8 +150,8 @@ sealed interface Control {
   }
 
   /**
-   * Says, before a trim, from which offset on there is no event of each of some entity types, up to
-   * another. See {@link DeletedTypes}.
+   * Says, before events are dropped, from which offset on none of each of some entity types is, up
+   * to another. See {@link DeletedTypes}.
    */
   record Absent(Map<String, Long> fromByType, long to) implements Control {
     static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0);
@@ -161,10 +161,13 @@ sealed interface Control {
       return state;
     }
 
-    /** Whether no event of these types lies from one offset up to another. */
-    boolean covers(List<String> types, long from, long end) {
-      return end <= to
-          && types.stream().allMatch(type -> fromByType.getOrDefault(type, Long.MAX_VALUE) <= from);
+    /**
+     * The lowest offset from which no event of these types is known to be deleted before an end.
+     */
+    long since(List<String> types, long end) {
+      long from =
+          types.stream().mapToLong(type -> fromByType.getOrDefault(type, end)).max().orElse(end);
+      return end <= to ? Math.min(from, end) : end;
     }
   }
 

@@ -11,12 +11,13 @@ import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Notes in the log where the last event of each wanted type lies, among those that a trim is about
- * to delete. Some clients commit only the events that they are given. With a filter they then stand
+ * Notes in the log where the last event of each wanted type lies, among those that are about to be
+ * deleted. Some clients commit only the events that they are given. With a filter they then stand
  * below the log's start though they have missed nothing, and a reset would make them skip events.
  */
 final class DeletedTypes {
@@ -38,28 +39,36 @@ final class DeletedTypes {
     this.sequencer = sequencer;
   }
 
-  /** It never fails: without the note, such consumers are only told that they are out of range. */
-  CompletableFuture<Void> noteBefore(long offset) {
+  /**
+   * Notes that the events from one offset up to another will be dropped, but for some. If they
+   * can't be read, all is forgotten, and such consumers are told that they are out of range.
+   */
+  CompletableFuture<Void> note(long from, long to, Set<Long> kept) {
     Image image = node.metadata().image();
     PartitionState state = partition.state();
     Control.Absent known = machine.absent();
-    long from = Math.max(Math.max(known.to(), state.expiredOffset()), offset - MOST_OFFSETS);
-    Map<String, Long> before = from == known.to() ? known.fromByType() : Map.of();
+    long unread = Math.max(Math.max(known.to(), state.expiredOffset()), to - MOST_OFFSETS);
+    Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
     Map<String, Long> fromByType = new TreeMap<>();
     image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
         .flatMap(consumer -> consumer.types().stream())
-        .forEach(type -> fromByType.put(type, before.getOrDefault(type, from)));
-    if (from >= offset || fromByType.isEmpty() || !Releases.allows(image, Release.V0_3)) {
+        .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
+    long first = Math.max(from, to - MOST_OFFSETS);
+    if (first >= to
+        || (fromByType.isEmpty() && known.fromByType().isEmpty())
+        || !Releases.allows(image, Release.V0_3)) {
       return Futures.done();
     }
-    return search(new View(state.oldestGeneration(), false, false), from, offset, fromByType)
+    return search(new View(state.oldestGeneration(), false, false), first, to, kept, fromByType)
+        .handle((_, error) -> error == null ? fromByType : Map.<String, Long>of())
         .thenComposeAsync(
-            _ -> sequencer.propose(new Control.Absent(fromByType, offset)),
+            found -> sequencer.propose(new Control.Absent(found, Math.max(unread, to))),
             partition.replica().loop())
-        .handle((_, _) -> null);
+        .thenAccept(_ -> {});
   }
 
-  private CompletableFuture<Void> search(View view, long from, long to, Map<String, Long> found) {
+  private CompletableFuture<Void> search(
+      View view, long from, long to, Set<Long> kept, Map<String, Long> found) {
     var page = new EventPage();
     long[] next = {from};
     return Repeat.on(
@@ -71,10 +80,14 @@ final class DeletedTypes {
                     _ -> {
                       next[0] = page.endOffset();
                       for (int event = 0; event < page.events().count(); event++) {
-                        found.replace(page.type(event), page.events().offset(event) + 1);
+                        long offset = page.events().offset(event);
+                        if (!kept.contains(offset)) {
+                          found.computeIfPresent(
+                              page.type(event), (_, last) -> Math.max(last, offset + 1));
+                        }
                       }
                       if (page.ticket() instanceof UnknownSchemaTicket) {
-                        found.replaceAll((_, _) -> page.endOffset());
+                        found.replaceAll((_, last) -> Math.max(last, page.endOffset()));
                       }
                       return next[0] < to;
                     }));

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
@@ -157,9 +158,22 @@ public final class LocalPartition implements Partition {
   public long skipDeleted(long offset, List<String> types) {
     long start = state().startOffset();
     long from = offset < 0 ? offset : Math.max(offset, machine.firstOffset());
-    return from < start && !types.isEmpty() && machine.absent().covers(types, from, start)
+    return from < start && !types.isEmpty() && from >= machine.absent().since(types, start)
         ? start
         : from;
+  }
+
+  /** The lowest offset that {@link #skipDeleted} takes to the log's start for a consumer. */
+  public long earliestFor(String consumer) {
+    ConsumerInfo declared =
+        host.node
+            .metadata()
+            .image()
+            .get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
+    long start = state().startOffset();
+    return declared == null || declared.types().isEmpty()
+        ? start
+        : machine.absent().since(declared.types(), start);
   }
 
   private boolean awaitsLoad() {

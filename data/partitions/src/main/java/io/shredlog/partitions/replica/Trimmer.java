@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -270,16 +271,15 @@ final class Trimmer {
     }
 
     CompletableFuture<?> run(Optional<Control.Trim> due) {
-      if (due.isEmpty()) {
-        return review(0);
-      }
-      Control.Trim trim = due.get();
-      return deletedTypes.noteBefore(trim.offset()).thenComposeAsync(_ -> trimTo(trim), loop);
+      return due.isEmpty() ? review(0) : trimTo(due.get());
     }
 
     private CompletableFuture<Void> trimTo(Control.Trim trim) {
       if (held.isEmpty()) {
-        return review(0).thenCompose(_ -> propose(trim));
+        return review(0)
+            .thenCompose(
+                _ -> deletedTypes.note(partition.state().expiredOffset(), trim.offset(), Set.of()))
+            .thenCompose(_ -> propose(trim));
       }
       CompletableFuture<?> apart = trim.all() ? propose(Control.Trim.NEW_FILE) : Futures.done();
       return apart
@@ -304,11 +304,13 @@ final class Trimmer {
 
     private CompletableFuture<?> sift(long from, long to, boolean moves) {
       return read(from, to)
-          .thenCompose(
-              read ->
-                  moves || read.leftAny()
-                      ? propose(new Control.Keep(generation, from, to, read.batches()))
-                      : Futures.done());
+          .thenCompose(read -> moves || read.leftAny() ? keep(from, to, read) : Futures.done());
+    }
+
+    private CompletableFuture<Void> keep(long from, long to, HeldEvents read) {
+      return deletedTypes
+          .note(from, to, read.offsets())
+          .thenCompose(_ -> propose(new Control.Keep(generation, from, to, read.batches())));
     }
 
     private CompletableFuture<HeldEvents> read(long from, long to) {
@@ -337,10 +339,7 @@ final class Trimmer {
             boolean joins = !kept.isEmpty() && kept.getLast().bytes() < smallCopyBytes;
             long from = joins ? kept.getLast().from() : expired;
             return read(from, offset)
-                .thenCompose(
-                    read ->
-                        propose(
-                            new Control.Keep(generation, from, read.endOffset(), read.batches())))
+                .thenCompose(read -> keep(from, read.endOffset(), read))
                 .thenApply(_ -> true);
           });
     }

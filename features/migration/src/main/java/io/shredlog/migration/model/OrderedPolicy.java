@@ -1,13 +1,13 @@
 package io.shredlog.migration.model;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,13 @@ public record OrderedPolicy(
     var reaches = new TreeMap<>(scrubReaches);
     reaches.put(policy.version(), scrubbedThrough);
     return new OrderedPolicy(
-        streamId, next, beganWith, earlier, migrating ? null : migratedWith(), hasQuarantined, reaches);
+        streamId,
+        next,
+        beganWith,
+        earlier,
+        migrating ? null : migratedWith(),
+        hasQuarantined,
+        reaches);
   }
 
   /** With another policy in place of one that has sealed nothing. */

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -25,6 +29,9 @@ import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.Resource;
@@ -244,6 +251,74 @@ class ImportFaultsTest extends Importing {
         assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(60);
       }
     }
+  }
+
+  @Test
+  void aGroupThatHasMembersHereIsStillFollowedAfterPromotion() throws Exception {
+    shredlog.run("stream", "create", "moved", "--partitions", 1, "--plaintext");
+    write(Account.on(cluster, "w"), "moved", 0, 1);
+    TopicPartition partition = create("lingering", 1);
+    write(kafka.account("w"), "lingering", 0, 100);
+    commitAtSource("billing", partition, 40);
+    try (var consumer = Account.on(cluster, "billing").consumer()) {
+      consumer.subscribe(List.of("moved"));
+      Polls.records(consumer, 1);
+      importTopic("lingering");
+      awaitCaughtUp("lingering");
+      shredlog.run("stream", "promote", "lingering", "--yes");
+
+      commitAtSource("billing", partition, 100);
+
+      Program.await(() -> committedHere("billing", partition) == 100, () -> "the last position");
+    }
+  }
+
+  @Test
+  void aPositionThatIsDeletedAtTheSourceGoesHereToo() throws Exception {
+    TopicPartition partition = create("forgotten", 1);
+    write(kafka.account("w"), "forgotten", 0, 100);
+    commitAtSource("reindexer", partition, 90);
+    importTopic("forgotten");
+    awaitCaughtUp("forgotten");
+    assertThat(committedHere("reindexer", partition)).isEqualTo(90);
+
+    source.deleteConsumerGroups(List.of("reindexer")).all().get();
+    shredlog.run("stream", "promote", "forgotten", "--yes");
+
+    try (var consumer = Account.on(cluster, "reindexer").consumer()) {
+      consumer.subscribe(List.of("forgotten"));
+      assertThat(Polls.records(consumer, 1).getFirst().offset()).isZero();
+    }
+  }
+
+  @Test
+  void aClientThatMightResetIsNotGivenAPositionThatTheImportHasNotReached() throws Exception {
+    TopicPartition partition = create("ahead", 1);
+    write(kafka.account("w"), "ahead", 0, 10);
+    commitAtSource("eager", partition, 20);
+    importTopic("ahead");
+    awaitCaughtUp("ahead");
+    assertThat(committedHere("eager", partition)).isEqualTo(20);
+
+    assertThat(offsetsForAnUnnamedClient("eager", "ahead")).doesNotContain(20L);
+    write(kafka.account("w"), "ahead", 0, 10);
+    Program.await(() -> offsetsForAnUnnamedClient("eager", "ahead").contains(20L), () -> "it");
+  }
+
+  /** What each node answers for the topic's first partition. */
+  private static List<Long> offsetsForAnUnnamedClient(String group, String topic) {
+    var asked = new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0));
+    var request = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(asked));
+    var offsets = new ArrayList<Long>();
+    for (int node = 0; node < cluster.nodes().size(); node++) {
+      try (var wire = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, group)) {
+        var reply = (OffsetFetchResponseData) wire.call(request, 5).orElseThrow().data();
+        reply.topics().forEach(t -> offsets.add(t.partitions().getFirst().committedOffset()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return offsets;
   }
 
   @Test

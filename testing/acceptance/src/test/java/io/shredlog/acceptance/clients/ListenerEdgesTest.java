@@ -218,6 +218,9 @@ class ListenerEdgesTest extends SharedCluster {
       for (ApiKeys key : List.of(ApiKeys.METADATA, ApiKeys.FIND_COORDINATOR)) {
         Program.await(() -> ask(0, "bare", requests.sample(key, 3), 3).isEmpty(), key::toString);
       }
+      try (var python = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "python")) {
+        assertThat(python.call(requests.sample(ApiKeys.METADATA, 1), 1)).isEmpty();
+      }
       try (var unnamed = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "kafkajs")) {
         assertThat(unnamed.call(requests.sample(ApiKeys.FIND_COORDINATOR, 2), 2)).isPresent();
         assertThatThrownBy(
