@@ -6,8 +6,8 @@
 
 **Cause and fix.** The Raft loop hung in a write while the listener ran on, and gave out the replica's last status as fresh. `LeaderFinder` now ignores its own replicas once that loop has not turned for 3 s, and asks the others.
 
-**Still open.** The stuck node keeps its clients' connections, so requests that are already there wait for the clients' own time limits.
+That left requests that were already there to wait for the clients' own time limits. So the stuck node now closes its clients' connections every 3 s, and raises `node-unfit`. It still accepts new ones, so a client that knows only its address learns who leads. All three ask `GroupHost.isStuck`.
 
-**Test.** `MembersTest.aNodeWhoseRaftLoopIsBlockedStopsNamingItsReplicasLeaders`.
+**Tests.** `MembersTest.aNodeWhoseRaftLoopIsBlockedStopsNamingItsReplicasLeaders`, and `StuckNodeTest`.
 
-**Cost.** One timer a second on the Raft loop.
+**Cost.** A clock reading for each tick of the Raft loop.

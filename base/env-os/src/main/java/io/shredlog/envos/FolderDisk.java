@@ -48,6 +48,7 @@ public final class FolderDisk implements Disk {
   private final Path root;
   private final Object rootKey;
   private final Env.Halt halt;
+  private final OpenReads reads = new OpenReads(System::nanoTime);
   private volatile @Nullable Path unsyncedFolder;
 
   /** Over a folder that exists. */
@@ -142,6 +143,11 @@ public final class FolderDisk implements Disk {
   public long freeBytes() {
     requireSameRoot();
     return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public boolean blocksReads() {
+    return reads.areBlocked();
   }
 
   @Override
@@ -272,13 +278,19 @@ public final class FolderDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer into) {
       for (long at = position; into.hasRemaining(); ) {
-        long from = at;
-        int count = reading(() -> channel.read(chunk(into), from));
+        int count = readOnce(at, chunk(into));
         if (count < 0) {
           throw new UncheckedIOException(new EOFException(path));
         }
         into.position(into.position() + count);
         at += count;
+      }
+    }
+
+    private int readOnce(long position, ByteBuffer into) {
+      int length = into.remaining();
+      try (var _ = reads.begin(() -> channel.read(ByteBuffer.allocate(length), position))) {
+        return reading(() -> channel.read(into, position));
       }
     }
 

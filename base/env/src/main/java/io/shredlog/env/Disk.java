@@ -48,6 +48,12 @@ public interface Disk {
   /** The size of the whole disk. */
   long totalBytes();
 
+  /**
+   * Whether some read has lately waited for seconds. This call does not block, and must be made
+   * several times a second to find out.
+   */
+  boolean blocksReads();
+
   /** How many files and sockets the process may have open. */
   default long mostOpenFiles() {
     return Long.MAX_VALUE;

@@ -103,6 +103,12 @@ public interface GroupHost {
   /** How long the disk lately took to sync, even with idle logs. Ask on the control loop. */
   long idleSyncNanos();
 
+  /**
+   * Whether the replicas' loop has not turned for seconds, as when the disk blocks writes. Their
+   * statuses are then out of date.
+   */
+  boolean isStuck();
+
   /** Says how well placed this node is to lead, from now on. It starts out fit. */
   void declare(Fitness fitness);
 

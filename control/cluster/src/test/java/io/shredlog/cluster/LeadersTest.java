@@ -54,6 +54,23 @@ class LeadersTest {
   }
 
   @Test
+  void nodeWhoseDiskBlocksReadsLeadsNothingMeanwhile() {
+    create("orders", 6);
+    world.runFor(ofSeconds(10));
+    cluster.machine(1).disk().seemToBlockReads(true);
+    world.runFor(ofSeconds(8));
+    assertThat(led(1)).isZero();
+    assertThat(alarms(2))
+        .extracting(Alarm::message)
+        .containsExactly("node-1 leads only what no fit node can. Its disk blocks reads.");
+
+    cluster.machine(1).disk().seemToBlockReads(false);
+    world.runFor(ofSeconds(10));
+    assertThat(led(1)).isPositive();
+    assertThat(alarms(2)).isEmpty();
+  }
+
+  @Test
   void troubleThatEveryNodeHasMovesNoLeader() {
     create("orders", 6);
     world.runFor(ofSeconds(10));

@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.segmentlog.SegmentLog;
+import io.shredlog.raft.GroupHost;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,10 +134,19 @@ class MembersTest {
             live.halt());
     NodeContext node = cluster.context(1);
     var cache = new ImageCache(env, "sim", false);
+    GroupHost stuck = GroupHost.start(env, SegmentLog::open, List.of());
+    var withLastWord =
+        (GroupHost)
+            Proxy.newProxyInstance(
+                GroupHost.class.getClassLoader(),
+                new Class<?>[] {GroupHost.class},
+                (_, method, arguments) ->
+                    method.invoke(
+                        method.getName().equals("find") ? node.groups() : stuck, arguments));
     var finder =
         new LeaderFinder(
             env,
-            node.groups(),
+            withLastWord,
             node.settings(),
             cache,
             new KeeperDirectory(env, node.settings(), cache::image));

@@ -1,5 +1,7 @@
 package io.shredlog.kafka;
 
+import io.shredlog.env.Timer;
+import java.time.Duration;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node's Kafka listener, and its share of the consumer groups. */
 public final class KafkaService implements AutoCloseable {
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /** More than one, since the replicas of a process that was paused seem stuck for a moment. */
+  private static final int LOOKS_BEFORE_HANGING_UP = 3;
+
   /**
    * Where and how to listen.
    *
@@ -65,11 +72,27 @@ public final class KafkaService implements AutoCloseable {
   private final EmbeddedCoordinator coordinator;
   private final Imports imports;
   private final KafkaServer server;
+  private final Timer looks;
+  private int looksWhileStuck;
 
-  private KafkaService(EmbeddedCoordinator coordinator, Imports imports, KafkaServer server) {
+  private KafkaService(
+      NodeContext node, EmbeddedCoordinator coordinator, Imports imports, KafkaServer server) {
     this.imports = imports;
     this.coordinator = coordinator;
     this.server = server;
+    looks = node.env().threads().controlLoop().every(LOOK_EVERY, () -> hangUpIfStuck(node));
+  }
+
+  /**
+   * Requests that wait for stuck replicas would never be answered, and their clients look for
+   * another leader only once the connection ends. New ones are still told who leads.
+   */
+  private void hangUpIfStuck(NodeContext node) {
+    looksWhileStuck = node.groups().isStuck() ? looksWhileStuck + 1 : 0;
+    if (looksWhileStuck == LOOKS_BEFORE_HANGING_UP) {
+      looksWhileStuck = 0;
+      server.hangUp();
+    }
   }
 
   /** Returns once listening. A port that is in use is a refusal. */
@@ -108,6 +131,7 @@ public final class KafkaService implements AutoCloseable {
         listener.tls() == null ? null : new KafkaServer.Security(listener.tls(), guard);
     try {
       return new KafkaService(
+          node,
           coordinator,
           imports,
           new KafkaServer(
@@ -138,6 +162,7 @@ public final class KafkaService implements AutoCloseable {
 
   @Override
   public void close() {
+    looks.cancel();
     server.close();
     imports.close();
     coordinator.close();

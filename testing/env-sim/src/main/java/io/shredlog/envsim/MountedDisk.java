@@ -78,6 +78,11 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
   }
 
   @Override
+  public boolean blocksReads() {
+    return disk().seemsToBlockReads();
+  }
+
+  @Override
   public long totalBytes() {
     return disk().capacityBytes();
   }

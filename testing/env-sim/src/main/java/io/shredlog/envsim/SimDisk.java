@@ -30,6 +30,7 @@ public final class SimDisk {
   private long capacityBytes = 1L << 40;
   private int changesUntilPowerCut;
   private boolean nextSyncFails;
+  private boolean seemsToBlockReads;
   private @Nullable String folderOfFailingWrite;
   private final Map<SimFile, Long> unreadable = new HashMap<>();
 
@@ -106,6 +107,15 @@ public final class SimDisk {
   /** Makes every read of one byte of a file fail with an I/O error, until the file is replaced. */
   public void makeUnreadable(String path, long position) {
     unreadable.put(file(path), position);
+  }
+
+  /** Sets whether the disk says that it blocks reads. No simulated call can really block. */
+  public void seemToBlockReads(boolean blocks) {
+    seemsToBlockReads = blocks;
+  }
+
+  boolean seemsToBlockReads() {
+    return seemsToBlockReads;
   }
 
   void checkWrite(String path) {

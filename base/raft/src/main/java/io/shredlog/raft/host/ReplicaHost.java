@@ -32,6 +32,9 @@ import java.util.function.Supplier;
 public final class ReplicaHost implements GroupHost {
   private static final long LATELY_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Longer than a leader keeps its place without a turn of its loop. */
+  private static final long STUCK_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Env env;
   private final LogStore.Factory logs;
   private final HostResources resources;
@@ -41,6 +44,7 @@ public final class ReplicaHost implements GroupHost {
   private final CommitMarks marks;
   private final Timer ticks;
   private volatile Predicate<GroupId> reopener = _ -> false;
+  private volatile long tickedAtNanos;
 
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
@@ -75,6 +79,7 @@ public final class ReplicaHost implements GroupHost {
     transport.listen(this::deliver);
     counter.start();
     new Patrol(env, replicas).start();
+    tickedAtNanos = env.clock().nanos();
     ticks = env.threads().raftLoop().every(Timing.TICK, this::tick);
   }
 
@@ -190,7 +195,13 @@ public final class ReplicaHost implements GroupHost {
             });
   }
 
+  @Override
+  public boolean isStuck() {
+    return env.clock().nanos() - tickedAtNanos > STUCK_NANOS;
+  }
+
   private void tick() {
+    tickedAtNanos = env.clock().nanos();
     resources.transport().tick();
     int elections = (int) replicas.values().stream().filter(HostedReplica::isElecting).count();
     String first = resources.elections().beginRound(elections);

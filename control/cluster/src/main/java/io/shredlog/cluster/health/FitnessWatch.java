@@ -59,6 +59,11 @@ public final class FitnessWatch {
     disabling = new Troubles(Fitness.UNFIT);
     slowing = new Troubles(Fitness.SLOW);
     slowing.watched.add(new Slowness(env, groups, metadata));
+    watchFor(() -> Optional.of("Its disk blocks reads.").filter(_ -> env.disk().blocksReads()));
+    watchFor(
+        () ->
+            Optional.of("Its replicas are stuck, as when a disk blocks writes.")
+                .filter(_ -> groups.isStuck()));
     env.threads().controlLoop().every(LOOK_EVERY, this::look);
   }
 

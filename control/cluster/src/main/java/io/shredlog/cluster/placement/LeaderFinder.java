@@ -50,9 +50,6 @@ public final class LeaderFinder implements Leaders {
   /** When a leader dies every node is retrying, and must not drown the replicas that are voting. */
   private static final long PAUSE_NANOS_PER_NODE = 400_000;
 
-  /** Longer than a leader keeps its place without a turn of its loop. */
-  private static final long STUCK_NANOS = Duration.ofSeconds(3).toNanos();
-
   private record Question(List<GroupId> groups) {}
 
   private record Answer(List<Sighting> sightings) {}
@@ -72,7 +69,6 @@ public final class LeaderFinder implements Leaders {
   private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
   private final Set<GroupId> missed = ConcurrentHashMap.newKeySet();
 
-  private volatile long raftTurnedAtNanos;
 
   public LeaderFinder(
       Env env,
@@ -87,10 +83,6 @@ public final class LeaderFinder implements Leaders {
     this.settings = settings;
     this.cache = cache;
     open = new OpenTries(env.clock());
-    raftTurnedAtNanos = env.clock().nanos();
-    env.threads()
-        .raftLoop()
-        .every(Duration.ofSeconds(1), () -> raftTurnedAtNanos = env.clock().nanos());
     env.rpc()
         .serve(
             WHO_LEADS,
@@ -225,7 +217,7 @@ public final class LeaderFinder implements Leaders {
 
   /** A loop that is blocked, as by a frozen disk, leaves its replicas' last word standing. */
   private @Nullable Sighting ownSighting(GroupId group) {
-    if (env.clock().nanos() - raftTurnedAtNanos > STUCK_NANOS) {
+    if (host.isStuck()) {
       return null;
     }
     ReplicaStatus status = host.find(group).map(Replica::status).orElse(null);

@@ -1,5 +1,8 @@
 package io.shredlog.kafka.wire;
 
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.group.ChannelGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -39,6 +42,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Supplier<CompletableFuture<Boolean>> cutOff;
   private final ListenerResources resources;
   private final AtomicInteger connections = new AtomicInteger();
+  private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup threads;
 
   /** Producers' connections move here, so that no append queues behind answers to consumers. */
@@ -109,6 +113,7 @@ public final class KafkaServer implements AutoCloseable {
       channel.close();
       return;
     }
+    clients.add(channel);
     if (security != null) {
       SslHandler tls = security.tls().get().newHandler(channel.alloc());
       tls.setHandshakeTimeoutMillis(limits.login().toMillis());
@@ -123,6 +128,11 @@ public final class KafkaServer implements AutoCloseable {
             security == null ? null : security.passwords(),
             cutOff);
     channel.pipeline().addLast(new Connection(channel, conversation, resources, producerThreads));
+  }
+
+  /** Closes every connection, and goes on listening. It does not wait. */
+  public void hangUp() {
+    clients.close();
   }
 
   /** Closes the listener and every connection. */

@@ -12,7 +12,6 @@ import io.shredlog.cluster.access.Secrets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Threads;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.KafkaService;
@@ -38,7 +37,6 @@ class StuckNodeTest {
       new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), _ -> true);
 
   @Test
-  @KnownBug("disks-12")
   void aNodeWhoseRaftLoopIsBlockedClosesItsClientsConnections() throws IOException {
     NodeContext node = restartWith(world.machine(RAFT_MACHINE).boot().threads().raftLoop());
     InetSocketAddress address = freeAddress();
