@@ -56,6 +56,14 @@ public interface LogStore extends AutoCloseable {
    */
   void append(List<Entry> entries);
 
+  /**
+   * The same, for entries that the group can't commit without this replica. They hold up whatever
+   * would make room, so they may use space that is kept from others.
+   */
+  default void appendAwaited(List<Entry> entries) {
+    append(entries);
+  }
+
   /** Drops this entry and all after it. None of them is committed. */
   void truncateFrom(long index);
 

@@ -41,8 +41,12 @@ public interface Layout {
     return true;
   }
 
-  /** Whether the disk may take the command now. If not, appending it fails as on a full disk. */
-  default boolean hasRoomFor(Entry command) {
+  /**
+   * Whether the disk may take the command now. If not, appending it fails as on a full disk.
+   *
+   * @param awaited see {@link io.shredlog.raft.LogStore#appendAwaited}
+   */
+  default boolean hasRoomFor(Entry command, boolean awaited) {
     return true;
   }
 

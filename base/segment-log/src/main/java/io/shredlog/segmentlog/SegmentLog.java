@@ -191,12 +191,21 @@ public final class SegmentLog implements LogStore {
 
   @Override
   public void append(List<Entry> entries) {
+    append(entries, false);
+  }
+
+  @Override
+  public void appendAwaited(List<Entry> entries) {
+    append(entries, true);
+  }
+
+  private void append(List<Entry> entries, boolean awaited) {
     long next = lastIndex() + 1;
     if (endsInDamage || endsInDoubt || (!entries.isEmpty() && entries.getFirst().index() != next)) {
       throw new IllegalStateException("entries must follow on from an undamaged end");
     }
     for (Entry entry : entries) {
-      if (entry.kind() == Entry.Kind.COMMAND && !layout.hasRoomFor(entry)) {
+      if (entry.kind() == Entry.Kind.COMMAND && !layout.hasRoomFor(entry, awaited)) {
         throw new DiskFullException(folder.segmentPath(next));
       }
     }

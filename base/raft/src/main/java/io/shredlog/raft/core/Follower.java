@@ -23,6 +23,7 @@ final class Follower implements ReplicaRole {
   private long agreedIndex;
   private long acknowledgedIndex;
   private long leaderCommitIndex;
+  private final RefusedEntries refused = new RefusedEntries();
   private Readmission readmission = Readmission.NONE;
 
   Follower(Context context, NodeId leader) {
@@ -46,14 +47,16 @@ final class Follower implements ReplicaRole {
       reject(append);
       return;
     }
+    long lastSent = append.previousIndex() + append.entries().size();
+    boolean awaited = refused.areAwaited(lastSent, append.commitIndex(), context.now());
     try {
-      if (!write(append.entries(), retry)) {
+      if (!write(append.entries(), awaited, retry)) {
         return;
       }
     } catch (DiskFullException _) {
+      refused.note(lastSent, append.commitIndex(), context.now());
       return; // The leader asks again.
     }
-    long lastSent = append.previousIndex() + append.entries().size();
     agreedIndex = Math.max(agreedIndex, lastSent);
     commit(append.commitIndex());
     if (append.entries().isEmpty() || lastSent <= log.syncedIndex()) {
@@ -93,7 +96,7 @@ final class Follower implements ReplicaRole {
     return overrules;
   }
 
-  private boolean write(List<Entry> entries, Runnable retry) {
+  private boolean write(List<Entry> entries, boolean awaited, Runnable retry) {
     int known = 0;
     while (known < entries.size()
         && log.holds(entries.get(known).index(), entries.get(known).term())) {
@@ -104,7 +107,7 @@ final class Follower implements ReplicaRole {
       if (!log.makeRoomFor(fresh, retry)) {
         return false;
       }
-      log.append(fresh);
+      log.append(fresh, awaited);
     }
     return true;
   }

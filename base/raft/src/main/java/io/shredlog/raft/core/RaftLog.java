@@ -240,6 +240,11 @@ public final class RaftLog {
 
   /** Appends entries for which there is room. */
   void append(List<Entry> entries) {
+    append(entries, false);
+  }
+
+  /** See {@link LogStore#appendAwaited}. */
+  void append(List<Entry> entries, boolean awaited) {
     requireIdle();
     boolean changed = false;
     for (Entry entry : entries) {
@@ -248,7 +253,11 @@ public final class RaftLog {
     if (changed && !unsavedChanges(entries).isEmpty()) {
       throw new IllegalStateException("members must be saved before their entry is appended");
     }
-    store.append(entries);
+    if (awaited) {
+      store.appendAwaited(entries);
+    } else {
+      store.append(entries);
+    }
     tail.add(entries);
     if (changed) {
       membership = membershipAt(lastIndex());

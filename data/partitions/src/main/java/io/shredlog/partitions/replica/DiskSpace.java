@@ -1,38 +1,71 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Disk;
+import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.raft.ReplicaStatus;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps events from taking the last of a disk, which erasures, scrubs and elections need. Below the
- * reserve a node refuses appends; below half of it, it stops copying other leaders' events too.
+ * reserve a node refuses appends. Below half of it, it stops copying other leaders' events too, and
+ * tells its peers. Only events that their group can't commit without it may then take more.
  */
 public final class DiskSpace {
-  private static final long MAX_RESERVE_BYTES = 1L << 30;
-  private static final int RESERVE_ONE_PART_IN = 25;
+  private static final Method<Nothing, Nothing> NO_ROOM =
+      Method.of("partitions.no-room", Method.Lane.CONTROL, Nothing.class, Nothing.class);
+  private static final long TELL_EVERY_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long BELIEVED_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final NodeContext node;
+
+  /** When each peer last said that it has no room. */
+  private final Map<NodeId, Long> fullPeers = new ConcurrentHashMap<>();
+
+  private long tellAtNanos = Long.MIN_VALUE;
   private volatile boolean takesAppends = true;
   private volatile boolean storesEvents = true;
+  private volatile boolean storesAwaitedEvents = true;
 
   DiskSpace(NodeContext node) {
     this.node = node;
+    node.env()
+        .rpc()
+        .serve(
+            NO_ROOM,
+            (from, _) -> {
+              fullPeers.put(from, node.env().clock().nanos());
+              return CompletableFuture.completedFuture(Nothing.NOTHING);
+            });
     measure();
     node.env().threads().sharedLoop().every(Duration.ofMillis(100), this::measure);
   }
 
   private void measure() {
     Disk disk = node.env().disk();
-    long reserve = Math.min(MAX_RESERVE_BYTES, disk.totalBytes() / RESERVE_ONE_PART_IN);
+    long reserve = DiskReserve.of(disk.totalBytes());
     long free = disk.freeBytes();
     takesAppends = free >= reserve;
     storesEvents = free >= reserve / 2;
+    storesAwaitedEvents = free >= reserve / 16;
     if (!takesAppends) {
       String name = node.self().name();
       String message = "The disk of " + name + " is nearly full, so it refuses appends. Add space.";
       node.alarms().raise(Alarm.of("disk-full", message).about(name), Duration.ofSeconds(2));
+    }
+    long now = node.env().clock().nanos();
+    fullPeers.values().removeIf(heard -> now - heard > BELIEVED_NANOS);
+    if (!storesEvents && now >= tellAtNanos) {
+      tellAtNanos = now + TELL_EVERY_NANOS;
+      node.groups().peers().forEach(peer -> node.env().rpc().send(peer, NO_ROOM, Nothing.NOTHING));
     }
   }
 
@@ -40,7 +73,26 @@ public final class DiskSpace {
     return takesAppends;
   }
 
-  boolean storesEvents() {
-    return storesEvents;
+  /**
+   * Whether a leader needs a follower that has no room. An event would then stay uncommitted, and
+   * so would the trim behind it that could make room.
+   */
+  boolean needsFullFollower(ReplicaStatus leader) {
+    if (fullPeers.isEmpty()) {
+      return false;
+    }
+    List<NodeId> voters = leader.membership().voters();
+    long able =
+        leader.peers().stream()
+            .filter(peer -> peer.inSync() && voters.contains(peer.node()))
+            .filter(peer -> !fullPeers.containsKey(peer.node()))
+            .count();
+    return 1 + able < leader.membership().quorum()
+        && voters.stream().anyMatch(fullPeers::containsKey);
+  }
+
+  /** See {@link io.shredlog.raft.LogStore#appendAwaited}. */
+  boolean storesEvents(boolean awaited) {
+    return awaited ? storesAwaitedEvents : storesEvents;
   }
 }

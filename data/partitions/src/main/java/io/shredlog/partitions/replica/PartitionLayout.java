@@ -34,7 +34,7 @@ record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
   }
 
   @Override
-  public boolean hasRoomFor(Entry command) {
-    return !EventsEntry.is(command) || space.storesEvents();
+  public boolean hasRoomFor(Entry command, boolean awaited) {
+    return !EventsEntry.is(command) || space.storesEvents(awaited);
   }
 }

@@ -47,6 +47,9 @@ final class Sequencer {
           Outcome.OUT_OF_ORDER, "The log does not end there, or producers have appended to it.");
   private static final Result DISK_FULL =
       Result.failed(Outcome.DISK_FULL, "The leader's disk is nearly full. Add space.");
+  private static final Result FOLLOWERS_FULL =
+      Result.failed(
+          Outcome.DISK_FULL, "Too few of the partition's replicas have room on disk. Add space.");
 
   private final Replica<PartitionState> replica;
   private final long term;
@@ -159,7 +162,7 @@ final class Sequencer {
     return switch (content) {
       case Offer.Declined(Result result) -> Optional.of(CompletableFuture.completedFuture(result));
       case Offer.Ready ready -> {
-        Result refusal = space.takesAppends() ? outOfOrder : DISK_FULL;
+        Result refusal = lackOfRoom().orElse(outOfOrder);
         if (refusal != null) {
           yield Optional.of(CompletableFuture.completedFuture(refusal));
         }
@@ -169,6 +172,15 @@ final class Sequencer {
             : Optional.empty();
       }
     };
+  }
+
+  private Optional<Result> lackOfRoom() {
+    if (!space.takesAppends()) {
+      return Optional.of(DISK_FULL);
+    }
+    return space.needsFullFollower(replica.status())
+        ? Optional.of(FOLLOWERS_FULL)
+        : Optional.empty();
   }
 
   /**
