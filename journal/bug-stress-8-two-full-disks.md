@@ -1,6 +1,6 @@
 # stress-8: with two disks full, retention could not make room
 
-**Found by** the tester of limits and load (a model).
+**Found by** the reviewer of limits and load (a model).
 
 **How it showed.** Both followers of a partition filled their disks, and its leader had room. Retention was cut to 5 s. Nothing was deleted, and appends got no answer.
 

@@ -183,6 +183,48 @@ class PlacementTest {
         .containsExactly(5);
   }
 
+  private void fill(int node) {
+    SimDisk disk = cluster.machine(node).disk();
+    disk.overwrite("ballast", new byte[20 << 20]);
+    disk.setCapacity(disk.usedBytes() + (600 << 10));
+  }
+
+  private List<Placement> partitionsOn(int node) {
+    return placements().stream()
+        .filter(p -> p.kind() == GroupKind.PARTITION && p.hosts().contains(new NodeId(node)))
+        .toList();
+  }
+
+  @Test
+  void aFullNodeIsGivenNoPartitionUntilItHasRoom() {
+    fill(2);
+    world.runFor(ofSeconds(3));
+    List<GroupId> held = partitionsOn(2).stream().map(Placement::group).toList();
+    var more = new NewStream("t", 6, Contents.NO_PERSONAL_DATA, null, 0, 0);
+    world.await(cluster.context(1).streams().create(more));
+    cluster.machine(5).cutPower();
+    world.runFor(ofMinutes(3));
+
+    assertThat(partitionsOn(5)).isEmpty();
+    assertThat(partitionsOn(2)).extracting(Placement::group).isSubsetOf(held);
+
+    cluster.machine(2).disk().remove("ballast");
+    world.runFor(ofMinutes(1));
+    assertOneReplicaAZone();
+  }
+
+  @Test
+  void movesToANodeThatHasFilledGoElsewhere() {
+    cluster.add(call(NodeRoutes.ADD, node(8, Role.LOG)));
+    world.runUntil("a move begins", () -> !partitionsOn(8).isEmpty());
+    // It copies nothing, but goes on reporting.
+    cluster.machine(8).disk().setCapacity(cluster.machine(8).disk().usedBytes());
+    world.runFor(ofSeconds(30));
+
+    assertThat(partitionsOn(8)).isEmpty();
+    assertThat(placements()).allMatch(p -> p.leaving().isEmpty());
+  }
+
   @Test
   void groupsThatHaveLostTheirMajorityDelayNoOtherGroupsRepair() {
     var more = new NewStream("t", 60, Contents.NO_PERSONAL_DATA, null, 0, 0);

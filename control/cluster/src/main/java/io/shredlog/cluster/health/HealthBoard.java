@@ -70,13 +70,10 @@ public final class HealthBoard {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** The size of each group, as a leader last measured it. */
-  public Map<GroupId, Long> sizes() {
-    var sizes = new HashMap<GroupId, Long>();
-    heard
-        .values()
-        .forEach(h -> h.report().led().forEach(s -> sizes.merge(s.group(), s.bytes(), Math::max)));
-    return sizes;
+  /** The last report of each node that has made one. */
+  public Map<NodeId, Report> reports() {
+    return heard.keySet().stream()
+        .collect(Collectors.toMap(node -> node, node -> lastHeard(node).report()));
   }
 
   /**

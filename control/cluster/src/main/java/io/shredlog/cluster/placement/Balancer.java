@@ -73,12 +73,12 @@ public final class Balancer {
   private CompletableFuture<Void> move(Set<GroupId> leaderless) {
     Set<NodeId> silent = health.silentFor(HealthBoard.DOWN_AFTER);
     Set<NodeId> lost = health.silentFor(LOST_AFTER);
-    Map<GroupId, Long> sizes = health.sizes();
-    return moves(metadata.image(), silent, lost, leaderless, sizes).isEmpty()
+    Room room = Room.of(health.reports());
+    return moves(metadata.image(), silent, lost, leaderless, room).isEmpty()
         ? Futures.done()
         : metadata.update(
             tx ->
-                moves(tx, silent, lost, leaderless, sizes)
+                moves(tx, silent, lost, leaderless, room)
                     .forEach(move -> Placements.put(tx, move)));
   }
 
@@ -88,10 +88,10 @@ public final class Balancer {
       Set<NodeId> silent,
       Set<NodeId> lost,
       Set<GroupId> leaderless,
-      Map<GroupId, Long> sizes) {
+      Room room) {
     var moves = new ArrayList<Placement>();
     for (GroupKind kind : KINDS) {
-      var planner = new Planner(rows, kind, silent, leaderless);
+      var planner = new Planner(rows, kind, silent, room, leaderless);
       var streams = new TreeMap<String, List<Placement>>();
       for (Placement placement : rows.all(Placement.TABLE)) {
         if (placement.kind() == kind) {
@@ -105,6 +105,6 @@ public final class Balancer {
         streams.values().forEach(stream -> moves.addAll(planner.evenLeaders(stream)));
       }
     }
-    return moves.isEmpty() ? ByteEvener.exchange(rows, silent, sizes) : moves;
+    return moves.isEmpty() ? ByteEvener.exchange(rows, silent, room) : moves;
   }
 }

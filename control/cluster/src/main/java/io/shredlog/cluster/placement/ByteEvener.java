@@ -29,17 +29,17 @@ final class ByteEvener {
   private static final long LEAST_GAP_BYTES = 1L << 30;
 
   private final List<Placement> movable;
-  private final Map<GroupId, Long> sizes;
+  private final Room room;
   private final Map<NodeId, Long> held = new HashMap<>();
 
-  private ByteEvener(List<Placement> partitions, Map<GroupId, Long> sizes, Set<String> migrating) {
+  private ByteEvener(List<Placement> partitions, Room room, Set<String> migrating) {
     this.movable = partitions.stream().filter(p -> !migrating.contains(p.streamId())).toList();
-    this.sizes = sizes;
+    this.room = room;
     partitions.forEach(p -> p.replicas().forEach(node -> held.merge(node, size(p), Long::sum)));
   }
 
   /** The two moves of one exchange, or none. It waits until no partition is moving. */
-  static List<Placement> exchange(Rows rows, Set<NodeId> silent, Map<GroupId, Long> sizes) {
+  static List<Placement> exchange(Rows rows, Set<NodeId> silent, Room room) {
     List<Placement> partitions =
         rows.all(Placement.TABLE).stream().filter(p -> p.kind() == GroupKind.PARTITION).toList();
     if (!silent.isEmpty() || partitions.stream().anyMatch(p -> !p.leaving().isEmpty())) {
@@ -56,7 +56,7 @@ final class ByteEvener {
             .filter(StreamInfo::migrating)
             .map(StreamInfo::id)
             .collect(Collectors.toSet());
-    var evener = new ByteEvener(partitions, sizes, migrating);
+    var evener = new ByteEvener(partitions, room, migrating);
     return zones.values().stream()
         .map(evener::within)
         .filter(moves -> !moves.isEmpty())
@@ -77,7 +77,7 @@ final class ByteEvener {
       for (Placement large : onlyOn(fullest, emptiest)) {
         for (Placement small : smallOnes) {
           long after = Math.abs(gap - 2 * (size(large) - size(small)));
-          if (after < bestGap) {
+          if (after < bestGap && room.fits(emptiest, size(large)) && room.fits(fullest, size(small))) {
             bestGap = after;
             best = List.of(moved(large, fullest, emptiest), moved(small, emptiest, fullest));
           }
@@ -103,6 +103,6 @@ final class ByteEvener {
   }
 
   private long size(Placement placement) {
-    return sizes.getOrDefault(placement.group(), 0L);
+    return room.sizeOf(placement.group());
   }
 }

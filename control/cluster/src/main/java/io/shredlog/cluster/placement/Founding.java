@@ -77,7 +77,7 @@ public final class Founding {
     for (GroupKind kind : List.of(GroupKind.CONTROLLER, GroupKind.LEDGER)) {
       List<NodeId> founders = settings.foundersWith(kind.role());
       if (!founders.isEmpty()) {
-        Placements.put(tx, new Planner(tx, kind, Set.of()).founded(null, 0, founders));
+        Placements.put(tx, new Planner(tx, kind, Set.of(), Room.ANY).founded(null, 0, founders));
       }
     }
     placeShards(tx, GroupKind.AUDIT, 1);
@@ -86,6 +86,6 @@ public final class Founding {
   }
 
   private static void placeShards(Transaction tx, GroupKind kind, int count) {
-    new Planner(tx, kind, Set.of()).place(null, count).forEach(shard -> Placements.put(tx, shard));
+    new Planner(tx, kind, Set.of(), Room.ANY).place(null, count).forEach(shard -> Placements.put(tx, shard));
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import java.util.function.Predicate;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.NodeInfo;
@@ -26,8 +27,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses nodes for the groups of one kind: different zones first, then the fewest replicas. It
- * counts its own choices, so one planner spreads many groups.
+ * Chooses nodes for the groups of one kind: of those with room, different zones first, then the
+ * fewest replicas. It counts its own choices, so one planner spreads many groups.
  */
 public final class Planner {
   /** How many replicas a group has, where there are that many nodes. */
@@ -36,10 +37,14 @@ public final class Planner {
   /** How many groups may be moving to one node, which paces the copying. */
   private static final int MOVES_PER_NODE = 2;
 
+  /** A move that only evens must not fill its node, so it needs room for two such replicas. */
+  private static final int ROOM_TO_EVEN = 2;
+
   /** The groups of one stream that a node leads. */
   private record Share(@Nullable String streamId, NodeId leader) {}
 
   private final GroupKind kind;
+  private final Room room;
   private final Set<GroupId> leaderless;
   private final Set<String> keptInPlace = new HashSet<>();
   private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
@@ -52,13 +57,19 @@ public final class Planner {
   private final Map<Share, Integer> shares = new HashMap<>();
   private final Map<NodeId, Integer> moves = new HashMap<>();
 
-  /** {@code silent} nodes get nothing new, unless a new group can't do without them. */
-  public Planner(Rows rows, GroupKind kind, Set<NodeId> silent) {
-    this(rows, kind, silent, Set.of());
+  /** The most that each node may yet be sent by those moves. */
+  private final Map<NodeId, Long> movingBytes = new HashMap<>();
+
+  /**
+   * {@code silent} and full nodes get nothing new, unless a new group can't do without them.
+   */
+  public Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room) {
+    this(rows, kind, silent, room, Set.of());
   }
 
   /** {@code leaderless} groups can't move, so they start no move and hold no other up. */
-  Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Set<GroupId> leaderless) {
+  Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room, Set<GroupId> leaderless) {
+    this.room = room;
     this.leaderless = leaderless;
     this.kind = kind;
     rows.all(KeptInPlace.TABLE).forEach(kept -> keptInPlace.add(kept.streamId()));
@@ -105,7 +116,7 @@ public final class Planner {
       var chosen = new ArrayList<NodeId>();
       while (chosen.size() < Math.min(REPLICAS, eligible.size())) {
         chosen.add(
-            best(chosen, emptiestBut(chosen)).or(() -> best(chosen, eligible)).orElseThrow());
+            best(chosen, emptiestBut(chosen, 0)).or(() -> best(chosen, eligible)).orElseThrow());
       }
       placed.add(founded(streamId, first + placed.size(), ledByIdlest(streamId, chosen)));
       count(placed.getLast(), 1);
@@ -117,7 +128,7 @@ public final class Planner {
 
   /** Of one stream's groups, those that should have another leader. None while any can't move. */
   List<Placement> evenLeaders(List<Placement> stream) {
-    if (!stream.stream().allMatch(p -> p.leaving().isEmpty() && usable.containsAll(p.replicas()))) {
+    if (!stream.stream().allMatch(p -> p.leaving().isEmpty() && mayAllLead(p))) {
       return List.of();
     }
     List<List<NodeId>> even = LeaderEvener.even(stream.stream().map(Placement::replicas).toList());
@@ -125,6 +136,14 @@ public final class Planner {
         .filter(i -> !even.get(i).getFirst().equals(stream.get(i).replicas().getFirst()))
         .mapToObj(i -> stream.get(i).movedTo(even.get(i)))
         .toList();
+  }
+
+  private boolean mayAllLead(Placement placement) {
+    return placement.replicas().stream().allMatch(this::mayLead);
+  }
+
+  private boolean mayLead(NodeId id) {
+    return usable.contains(id) && !room.isFull(id);
   }
 
   /** A new group on exactly these nodes. */
@@ -172,7 +191,7 @@ public final class Planner {
     }
     var grown = new ArrayList<>(placement.replicas());
     while (grown.size() < REPLICAS) {
-      Optional<NodeId> next = best(grown, emptiestBut(grown));
+      Optional<NodeId> next = best(grown, emptiestBut(grown, room.sizeOf(placement.group())));
       if (next.isEmpty()) {
         return Optional.empty();
       }
@@ -182,10 +201,27 @@ public final class Planner {
   }
 
   private Optional<Placement> evacuate(Placement placement, Set<NodeId> lost) {
-    return placement.replicas().stream()
-        .filter(id -> lost.contains(id) || !nodes.containsKey(id) || node(id).draining())
-        .findFirst()
-        .flatMap(from -> replacement(placement, from).map(to -> swap(placement, from, to)));
+    Optional<NodeId> going =
+        placement.replicas().stream()
+            .filter(id -> lost.contains(id) || !nodes.containsKey(id) || node(id).draining())
+            .findFirst();
+    long size = room.sizeOf(placement.group());
+    // Other groups than partitions may use the reserve, which is better than lacking a replica.
+    boolean anywhere =
+        going.isPresent()
+            && kind != GroupKind.PARTITION
+            && emptiestBut(placement.replicas(), size).isEmpty();
+    long bytes = anywhere ? Long.MIN_VALUE : size;
+    return going
+        .or(() -> fullOnTheWay(placement))
+        .flatMap(from -> replacement(placement, from, bytes).map(to -> swap(placement, from, to)));
+  }
+
+  /** A full node among those that a group is moving to. It may never finish its copy. */
+  private Optional<NodeId> fullOnTheWay(Placement placement) {
+    return placement.leaving().isEmpty()
+        ? Optional.empty()
+        : placement.replicas().stream().filter(room::isFull).reduce((_, later) -> later);
   }
 
   private Optional<Placement> even(Placement placement) {
@@ -199,20 +235,24 @@ public final class Planner {
     for (NodeId from : busiestFirst) {
       Comparator<NodeId> suitability = suitability(without(placement.replicas(), from));
       Optional<NodeId> to =
-          replacement(placement, from).filter(other -> suitability.compare(other, from) < 0);
+          replacement(placement, from, ROOM_TO_EVEN * room.sizeOf(placement.group())).filter(other -> suitability.compare(other, from) < 0);
       if (to.isPresent()) {
         return Optional.of(swap(placement, from, to.get()));
       }
     }
     List<NodeId> reordered = ledByIdlest(placement.streamId(), placement.replicas());
-    return reordered.equals(placement.replicas())
+    // A full leader stays, since its trims make room on it.
+    return reordered.equals(placement.replicas()) || !mayAllLead(placement)
         ? Optional.empty()
         : Optional.of(placement.movedTo(reordered));
   }
 
-  /** The best node to take over a replica. If that one is busy, the move waits for it. */
-  private Optional<NodeId> replacement(Placement placement, NodeId from) {
-    return best(without(placement.replicas(), from), emptiestBut(placement.replicas()))
+  /**
+   * The best node to take over a replica, of those with room for so many bytes. If that one is
+   * busy, the move waits for it.
+   */
+  private Optional<NodeId> replacement(Placement placement, NodeId from, long bytes) {
+    return best(without(placement.replicas(), from), emptiestBut(placement.replicas(), bytes))
         .filter(to -> moves.getOrDefault(to, 0) < MOVES_PER_NODE);
   }
 
@@ -222,10 +262,15 @@ public final class Planner {
     return placement.movedTo(ledByIdlest(placement.streamId(), next));
   }
 
-  /** The only usable nodes that can be best: the emptiest of each zone, leaving some aside. */
-  private List<NodeId> emptiestBut(List<NodeId> aside) {
+  /**
+   * The only usable nodes that can be best: the emptiest of each zone that has room for so many
+   * bytes, leaving some aside.
+   */
+  private List<NodeId> emptiestBut(List<NodeId> aside, long bytes) {
+    Predicate<NodeId> suits =
+        id -> !aside.contains(id) && room.fits(id, bytes + movingBytes.getOrDefault(id, 0L));
     return zones.values().stream()
-        .flatMap(zone -> zone.stream().filter(id -> !aside.contains(id)).findFirst().stream())
+        .flatMap(zone -> zone.stream().filter(suits).findFirst().stream())
         .sorted()
         .toList();
   }
@@ -248,7 +293,7 @@ public final class Planner {
     NodeId leader =
         Collections.min(
             members,
-            Comparator.<NodeId, Boolean>comparing(id -> !usable.contains(id))
+            Comparator.<NodeId, Boolean>comparing(id -> !mayLead(id))
                 .thenComparingInt(id -> shares.getOrDefault(new Share(streamId, id), 0))
                 .thenComparingInt(id -> leaderships.getOrDefault(id, 0)));
     var ordered = new ArrayList<>(without(members, leader));
@@ -260,6 +305,10 @@ public final class Planner {
     NodeId leader = placement.replicas().getFirst();
     leaderships.merge(leader, change, Integer::sum);
     shares.merge(new Share(placement.streamId(), leader), change, Integer::sum);
+    boolean moving =
+        !placement.leaving().isEmpty()
+            && !leaderless.contains(placement.group())
+            && fullOnTheWay(placement).isEmpty();
     for (NodeId id : placement.replicas()) {
       Set<NodeId> ranked = zones.get(zone(id));
       boolean wasRanked = ranked != null && ranked.remove(id);
@@ -267,8 +316,9 @@ public final class Planner {
       if (ranked != null && wasRanked) {
         ranked.add(id);
       }
-      if (!placement.leaving().isEmpty() && !leaderless.contains(placement.group())) {
+      if (moving) {
         moves.merge(id, change, Integer::sum);
+        movingBytes.merge(id, change * room.sizeOf(placement.group()), Long::sum);
       }
     }
   }

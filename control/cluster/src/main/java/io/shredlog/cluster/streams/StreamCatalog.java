@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.placement.Room;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Leaders;
@@ -247,8 +248,10 @@ public final class StreamCatalog implements Streams {
   private static void place(Transaction tx, StreamInfo stream, int first, List<NodeHealth> nodes) {
     Set<NodeId> silent =
         nodes.stream().filter(node -> !node.up()).map(NodeHealth::node).collect(Collectors.toSet());
+    Room room =
+        Room.of(nodes.stream().collect(Collectors.toMap(NodeHealth::node, NodeHealth::report)));
     List<Placement> placed =
-        new Planner(tx, GroupKind.PARTITION, silent).place(stream.id(), first, stream.partitions());
+        new Planner(tx, GroupKind.PARTITION, silent, room).place(stream.id(), first, stream.partitions());
     Capacity.require(
         tx,
         placed,

@@ -24,6 +24,8 @@ class ByteEvenerTest {
   private final List<Placement> placements = new ArrayList<>();
   private final List<StreamInfo> streams = new ArrayList<>();
   private final Map<GroupId, Long> sizes = new HashMap<>();
+  private final Map<NodeId, Long> spare = new HashMap<>();
+  private final Room room = new Room(spare, sizes);
   private final List<NodeInfo> nodes =
       Stream.of(1, 2)
           .map(
@@ -85,12 +87,12 @@ class ByteEvenerTest {
     place(2, 1, 1, 1, 1);
 
     for (int round = 0; round < 10; round++) {
-      ByteEvener.exchange(rows, Set.of(), sizes)
+      ByteEvener.exchange(rows, Set.of(), room)
           .forEach(p -> placements.set(p.number(), p.settled()));
     }
 
     assertThat(sizesOn(1)).containsExactlyInAnyOrder(40L, 40L, 1L, 1L);
-    assertThat(ByteEvener.exchange(rows, Set.of(), sizes)).isEmpty();
+    assertThat(ByteEvener.exchange(rows, Set.of(), room)).isEmpty();
   }
 
   @Test
@@ -113,7 +115,7 @@ class ByteEvenerTest {
             Map.of(),
             List.of()));
 
-    assertThat(ByteEvener.exchange(rows, Set.of(), sizes)).isEmpty();
+    assertThat(ByteEvener.exchange(rows, Set.of(), room)).isEmpty();
   }
 
   @Test
@@ -121,6 +123,15 @@ class ByteEvenerTest {
     place(1, 100, 1);
     place(2, 1, 1);
 
-    assertThat(ByteEvener.exchange(rows, Set.of(), sizes)).isEmpty();
+    assertThat(ByteEvener.exchange(rows, Set.of(), room)).isEmpty();
+  }
+
+  @Test
+  void noPartitionIsSentWhereItDoesNotFit() {
+    place(1, 40, 40, 40, 40);
+    place(2, 1, 1, 1, 1);
+    spare.put(new NodeId(2), 30L << 30);
+
+    assertThat(ByteEvener.exchange(rows, Set.of(), room)).isEmpty();
   }
 }
