@@ -52,6 +52,12 @@ public interface GroupHost {
   CompletableFuture<Void> whenDiskFoundOld();
 
   /**
+   * The era of this disk's partitions, once it is known. It is 0 until the disk is first found to
+   * be old, and is drawn afresh each time that it is.
+   */
+  CompletableFuture<Long> partitionEra();
+
+  /**
    * Whether the disk is neither trusted nor known to be old. Meanwhile a replica is {@link
    * Standing#UNPROVEN} until it has caught up from a leader, or a unanimous election.
    */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     proposal or a sync for company would only delay the next
  * @param leastVoters no voter is removed from a group that has only so many. It must be the same
  *     everywhere and for ever, since a starting disk relies on it.
+ * @param foundingEra for a founder, its disk's {@linkplain GroupHost#partitionEra era} when the
+ *     group was founded. In any other era the disk may have forgotten the whole group.
  */
 public record GroupSpec<R>(
     GroupId id,
@@ -26,7 +28,8 @@ public record GroupSpec<R>(
     @Nullable LogStore log,
     boolean oneOfMany,
     boolean prompt,
-    int leastVoters) {
+    int leastVoters,
+    long foundingEra) {
 
   /** What it means if this disk holds nothing of the group. Otherwise it is ignored. */
   public enum Origin {
@@ -48,7 +51,7 @@ public record GroupSpec<R>(
       Origin origin,
       StateMachine<R> machine,
       @Nullable LogStore log) {
-    this(id, founders, origin, machine, log, false, false, 1);
+    this(id, founders, origin, machine, log, false, false, 1, 0);
   }
 
   /** A replica of a group whose founding disks are on record. */
@@ -65,19 +68,23 @@ public record GroupSpec<R>(
   }
 
   public GroupSpec<R> withLog(LogStore own) {
-    return new GroupSpec<>(id, founders, origin, machine, own, oneOfMany, prompt, leastVoters);
+    return new GroupSpec<>(id, founders, origin, machine, own, oneOfMany, prompt, leastVoters, foundingEra);
   }
 
   public GroupSpec<R> asOneOfMany() {
-    return new GroupSpec<>(id, founders, origin, machine, log, true, prompt, leastVoters);
+    return new GroupSpec<>(id, founders, origin, machine, log, true, prompt, leastVoters, foundingEra);
+  }
+
+  public GroupSpec<R> foundedInEra(long era) {
+    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, prompt, leastVoters, era);
   }
 
   public GroupSpec<R> asPrompt() {
-    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, true, leastVoters);
+    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, true, leastVoters, foundingEra);
   }
 
   /** For a group whose voters are only ever replaced, by adding one before removing another. */
   public GroupSpec<R> neverShrinking() {
-    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, prompt, founders.size());
+    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, prompt, founders.size(), foundingEra);
   }
 }

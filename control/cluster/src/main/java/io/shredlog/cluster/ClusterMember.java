@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.placement.DiskEra;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -198,7 +199,7 @@ public final class ClusterMember {
           known.completeExceptionally(error);
           return null;
         });
-    distrustIfOld();
+    reportIfOld();
     listed.thenRun(this::enrolAfterRestarts);
     return current
         .thenCompose(_ -> known)
@@ -210,10 +211,18 @@ public final class ClusterMember {
             loop);
   }
 
-  private void distrustIfOld() {
+  private void reportIfOld() {
     groups
         .whenDiskFoundOld()
         .thenRun(() -> persist(tx -> Enrolment.distrust(tx, env.self(), groups.diskId())));
+    groups
+        .partitionEra()
+        .thenAccept(
+            era -> {
+              if (era != 0) {
+                persist(tx -> new DiskEra(groups.diskId(), era).record(tx, env.self()));
+              }
+            });
   }
 
   /**
@@ -227,7 +236,7 @@ public final class ClusterMember {
           long now = Terms.recoveries(image.version());
           if (restarts.getAndSet(now) != now) {
             persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId()))
-                .thenRun(this::distrustIfOld);
+                .thenRun(this::reportIfOld);
           }
         });
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param number the partition's or shard's number
  * @param founders the group's first members, for ever
  * @param foundingDisks the founders' disks at that time
+ * @param foundingEras those disks' eras at that time; null if all were 0, or none was recorded
  * @param replicas where it should be; the first is the preferred leader
  * @param leaving nodes that keep their replica until the group has removed them
  */
@@ -24,6 +25,7 @@ public record Placement(
     int number,
     List<NodeId> founders,
     List<DiskId> foundingDisks,
+    @Nullable List<Long> foundingEras,
     List<NodeId> replicas,
     List<NodeId> leaving) {
 
@@ -54,7 +56,7 @@ public record Placement(
   /** Moves the group. Present hosts that aren't among the new replicas start leaving. */
   public Placement movedTo(List<NodeId> newReplicas) {
     List<NodeId> left = hosts().stream().filter(node -> !newReplicas.contains(node)).toList();
-    return new Placement(kind, streamId, number, founders, foundingDisks, newReplicas, left);
+    return new Placement(kind, streamId, number, founders, foundingDisks, foundingEras, newReplicas, left);
   }
 
   /** The same, once the group has removed the nodes that were leaving. */
@@ -64,11 +66,18 @@ public record Placement(
         IntStream.range(0, founders.size())
             .mapToObj(i -> leaving.contains(founders.get(i)) ? DiskId.NONE : foundingDisks.get(i))
             .toList();
-    return new Placement(kind, streamId, number, founders, disks, replicas, List.of());
+    return new Placement(kind, streamId, number, founders, disks, foundingEras, replicas, List.of());
   }
 
   /** Whether the group was founded on this disk of this node, and has never left it. */
   public boolean foundedOn(NodeId node, DiskId disk) {
     return founders.contains(node) && foundingDisks.get(founders.indexOf(node)).equals(disk);
+  }
+
+  /** The era of a founder's disk when the group was founded, or 0. */
+  public long foundingEraOf(NodeId node) {
+    return foundingEras == null || !founders.contains(node)
+        ? 0
+        : foundingEras.get(founders.indexOf(node));
   }
 }

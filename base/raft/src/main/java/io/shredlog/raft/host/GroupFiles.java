@@ -173,8 +173,8 @@ final class GroupFiles {
     boolean wasHere = log.lastIndex() > 0 || disk.exists(held());
     Standing standing =
         switch (spec.origin()) {
-          // A disk that was once rolled back may have forgotten a whole group.
-          case FOUNDER -> diskEra == 0 ? Standing.SOUND : Standing.UNPROVEN;
+          // A disk that has been rolled back since the founding may have forgotten the group.
+          case FOUNDER -> diskEra == spec.foundingEra() ? Standing.SOUND : Standing.UNPROVEN;
           case BOOTSTRAP -> Standing.UNPROVEN;
           case JOINER -> Standing.BEHIND;
         };

@@ -99,6 +99,11 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
+  public CompletableFuture<Long> partitionEra() {
+    return counter.era(true).copy();
+  }
+
+  @Override
   public boolean diskIsInDoubt() {
     return !counter.era().isDone();
   }

@@ -126,6 +126,7 @@ public final class NodeRoutes {
       }
       tx.delete(NodeInfo.TABLE, node.id().toString());
       Releases.forget(tx, node.id());
+      DiskEra.forget(tx, node.id());
       Placements.loseCopies(tx, node.id(), DiskId.NONE);
     }
     return new Remaining(name, 0, 0, true);

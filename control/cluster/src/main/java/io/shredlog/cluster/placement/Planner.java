@@ -43,6 +43,7 @@ public final class Planner {
   /** The groups of one stream that a node leads. */
   private record Share(@Nullable String streamId, NodeId leader) {}
 
+  private final Rows rows;
   private final GroupKind kind;
   private final Room room;
   private final Set<GroupId> leaderless;
@@ -69,6 +70,7 @@ public final class Planner {
 
   /** {@code leaderless} groups can't move, so they start no move and hold no other up. */
   Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room, Set<GroupId> leaderless) {
+    this.rows = rows;
     this.room = room;
     this.leaderless = leaderless;
     this.kind = kind;
@@ -150,7 +152,10 @@ public final class Planner {
   public Placement founded(@Nullable String streamId, int number, List<NodeId> founders) {
     List<DiskId> disks =
         founders.stream().map(id -> Objects.requireNonNull(node(id).disk())).toList();
-    return new Placement(kind, streamId, number, founders, disks, founders, List.of());
+    List<Long> eras = founders.stream().map(id -> DiskEra.of(rows, node(id))).toList();
+    boolean anyRestored = eras.stream().anyMatch(era -> era != 0);
+    return new Placement(
+        kind, streamId, number, founders, disks, anyRestored ? eras : null, founders, List.of());
   }
 
   /** A better placement for a group, if there is one and the move can start now. */

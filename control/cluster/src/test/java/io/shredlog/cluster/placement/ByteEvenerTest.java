@@ -68,6 +68,7 @@ class ByteEvenerTest {
               placements.size(),
               on,
               List.of(DiskId.NONE),
+              null,
               on,
               List.of()));
       sizes.put(placements.getLast().group(), size << 30);

@@ -111,6 +111,7 @@ public final class LocalPartition implements Partition {
     log.loadThrough((read, use, workers) -> host.loads.load(this, read, use, workers));
     var spec =
         GroupSpec.of(placement.group(), placement.founders(), foundedOnThisDisk, machine)
+            .foundedInEra(placement.foundingEraOf(host.node.self().id()))
             .asOneOfMany();
     replica = host.node.groups().open(spec.withLog(log));
   }
