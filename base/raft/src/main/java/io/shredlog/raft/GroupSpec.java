@@ -68,11 +68,13 @@ public record GroupSpec<R>(
   }
 
   public GroupSpec<R> withLog(LogStore own) {
-    return new GroupSpec<>(id, founders, origin, machine, own, oneOfMany, prompt, leastVoters, foundingEra);
+    return new GroupSpec<>(
+        id, founders, origin, machine, own, oneOfMany, prompt, leastVoters, foundingEra);
   }
 
   public GroupSpec<R> asOneOfMany() {
-    return new GroupSpec<>(id, founders, origin, machine, log, true, prompt, leastVoters, foundingEra);
+    return new GroupSpec<>(
+        id, founders, origin, machine, log, true, prompt, leastVoters, foundingEra);
   }
 
   public GroupSpec<R> foundedInEra(long era) {
@@ -80,11 +82,13 @@ public record GroupSpec<R>(
   }
 
   public GroupSpec<R> asPrompt() {
-    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, true, leastVoters, foundingEra);
+    return new GroupSpec<>(
+        id, founders, origin, machine, log, oneOfMany, true, leastVoters, foundingEra);
   }
 
   /** For a group whose voters are only ever replaced, by adding one before removing another. */
   public GroupSpec<R> neverShrinking() {
-    return new GroupSpec<>(id, founders, origin, machine, log, oneOfMany, prompt, founders.size(), foundingEra);
+    return new GroupSpec<>(
+        id, founders, origin, machine, log, oneOfMany, prompt, founders.size(), foundingEra);
   }
 }

@@ -21,6 +21,14 @@ public interface Alarms {
   /** Ends the same alarm, if this node raised it. */
   void clear(Alarm alarm);
 
+  /**
+   * Watches one try of some background work that is repeated until it succeeds, and gives the try
+   * back. Work whose tries have all failed for a minute raises {@code work-failing}.
+   *
+   * @param work the same for each try, and fit to follow "can't", such as "move audit records"
+   */
+  <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt);
+
   /** Every node's alarms, as of about a second ago. */
   CompletableFuture<List<Alarm>> list();
 }

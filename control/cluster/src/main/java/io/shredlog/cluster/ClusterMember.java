@@ -1,6 +1,5 @@
 package io.shredlog.cluster;
 
-import io.shredlog.cluster.placement.DiskEra;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -21,6 +20,7 @@ import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
 import io.shredlog.cluster.placement.Capacity;
+import io.shredlog.cluster.placement.DiskEra;
 import io.shredlog.cluster.placement.Enrolment;
 import io.shredlog.cluster.placement.Founding;
 import io.shredlog.cluster.placement.LeaderFinder;
@@ -119,9 +119,9 @@ public final class ClusterMember {
       User first = User.administrator(ClusterSettings.ADMINISTRATOR, setup.administrator());
       Founding.start(loop, metadata, settings, first);
       var board = new HealthBoard(env, loop, metadata);
-      Balancer.start(loop, metadata, board, leaders);
+      Balancer.start(loop, metadata, board, leaders, health);
       LeaderTable.start(loop, metadata, board);
-      ReleaseSwitch.start(loop, metadata, board);
+      ReleaseSwitch.start(loop, metadata, board, health);
       metadata.whileLeading(
           loop,
           () ->
@@ -253,7 +253,7 @@ public final class ClusterMember {
 
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
-    var hosting = new ReplicaKeeper(env, groups, metadata, leaders);
+    var hosting = new ReplicaKeeper(env, groups, metadata, leaders, health);
     health.countLackingBy(hosting::lacking);
     if (setup.self().has(Role.KEEPER)) {
       leaders.keepers().answer(health::own);

@@ -56,7 +56,8 @@ public record Placement(
   /** Moves the group. Present hosts that aren't among the new replicas start leaving. */
   public Placement movedTo(List<NodeId> newReplicas) {
     List<NodeId> left = hosts().stream().filter(node -> !newReplicas.contains(node)).toList();
-    return new Placement(kind, streamId, number, founders, foundingDisks, foundingEras, newReplicas, left);
+    return new Placement(
+        kind, streamId, number, founders, foundingDisks, foundingEras, newReplicas, left);
   }
 
   /** The same, once the group has removed the nodes that were leaving. */
@@ -66,7 +67,8 @@ public record Placement(
         IntStream.range(0, founders.size())
             .mapToObj(i -> leaving.contains(founders.get(i)) ? DiskId.NONE : foundingDisks.get(i))
             .toList();
-    return new Placement(kind, streamId, number, founders, disks, foundingEras, replicas, List.of());
+    return new Placement(
+        kind, streamId, number, founders, disks, foundingEras, replicas, List.of());
   }
 
   /** Whether the group was founded on this disk of this node, and has never left it. */

@@ -90,6 +90,12 @@ public record StreamInfo(
     return rows.all(TABLE).stream().filter(s -> s.id().equals(id)).findAny().orElse(null);
   }
 
+  /** Names a stream in a message. */
+  public static String describe(Rows rows, String id) {
+    StreamInfo stream = withId(rows, id);
+    return stream == null ? "a deleted stream" : "stream " + stream.name();
+  }
+
   public GroupId group(int partition) {
     return GroupKind.partition(id, partition);
   }

@@ -14,6 +14,7 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;
 import io.shredlog.envsim.SimWorld;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,10 @@ class ConsumersTest {
     assertThat(world.await(node.alarms().list()))
         .extracting(Alarm::consumer)
         .containsExactly("open", "stranger");
+    assertThat(alarms()).containsOnly("consumer-refused");
+
+    world.runFor(Duration.ofSeconds(31));
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
@@ -95,5 +100,34 @@ class ConsumersTest {
                     new Declaration("bad", "s", Reads.OPEN, List.of("ordre"), null)))
         .hasMessageContainingAll("bad", "ordre", "order, refund");
     assertThat(ConsumerInfo.of(world.await(node.metadata().latest()), plain)).isEmpty();
+  }
+
+  private List<String> alarms() {
+    return world.await(node.alarms().list()).stream().map(Alarm::kind).toList();
+  }
+
+  private boolean isRecordedWhenSeen(String consumer) {
+    node.consumers().seen(consumer, plain);
+    world.runFor(Duration.ofMillis(1500));
+    String key = ConsumerInfo.keyOf(plain.id(), consumer);
+    return node.metadata().image().get(ConsumerInfo.TABLE, key) != null;
+  }
+
+  @Test
+  void aConsumerThatCannotBeRecordedRaisesAnAlarmUntilAnotherIsRemoved() {
+    for (int thousand = 0; thousand < 20; thousand++) {
+      for (int n = 0; n < 1000; n++) {
+        node.consumers().seen(thousand + "-" + n, plain);
+      }
+      assertThat(isRecordedWhenSeen(thousand + "-999")).isTrue();
+    }
+    assertThat(isRecordedWhenSeen("late")).isFalse();
+    assertThat(alarms()).containsExactly("too-many-consumers");
+
+    String first = ConsumerInfo.keyOf(plain.id(), "0-0");
+    world.await(node.metadata().update(tx -> tx.delete(ConsumerInfo.TABLE, first)));
+    assertThat(isRecordedWhenSeen("late")).isTrue();
+    world.runFor(Duration.ofSeconds(31));
+    assertThat(alarms()).isEmpty();
   }
 }

@@ -1,7 +1,5 @@
 package io.shredlog.cluster;
 
-import io.shredlog.segmentlog.SegmentLog;
-import io.shredlog.raft.GroupHost;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +16,9 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Threads;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
+import io.shredlog.segmentlog.SegmentLog;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;

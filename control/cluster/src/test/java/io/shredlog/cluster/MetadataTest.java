@@ -127,6 +127,10 @@ class MetadataTest {
     assertThat(world.await(keeper.alarms().list()))
         .extracting(Alarm::kind)
         .containsExactly("controller-unreachable");
+
+    cluster.startAll();
+    world.runFor(ofSeconds(10));
+    assertThat(world.await(keeper.alarms().list())).isEmpty();
   }
 
   @Test

@@ -160,6 +160,11 @@ class PlacementTest {
     assertThat(world.await(cluster.context(1).alarms().list()))
         .extracting(Alarm::kind)
         .contains("replica-contradicted");
+
+    cluster.machine(5).replaceDisk(new SimDisk());
+    cluster.start(5);
+    world.runFor(ofSeconds(15));
+    assertThat(world.await(cluster.context(1).alarms().list())).isEmpty();
   }
 
   @Test

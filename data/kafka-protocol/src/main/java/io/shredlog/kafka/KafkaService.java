@@ -1,11 +1,10 @@
 package io.shredlog.kafka;
 
-import io.shredlog.env.Timer;
-import java.time.Duration;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Errands;
+import io.shredlog.env.Timer;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
@@ -24,6 +23,7 @@ import io.shredlog.kafka.wire.Limits;
 import io.shredlog.kafka.wire.ReplyMemory;
 import io.shredlog.partitions.Partitions;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -117,6 +117,14 @@ class WatchTest {
         .filteredOn(alarm -> alarm.kind().startsWith("consumer-"))
         .extracting(Alarm::kind, Alarm::consumer, Alarm::entityType)
         .containsExactly(tuple("consumer-missed-type", LogWorld.WRONGED, "refund"));
+
+    log.declare(LogWorld.WRONGED, OPEN, 0, "order");
+    log.world.runFor(Duration.ofSeconds(5));
+    log.cluster.ids().forEach(id -> log.cluster.machine(id).pause());
+    log.world.runFor(Duration.ofMinutes(70));
+    log.cluster.ids().forEach(id -> log.cluster.machine(id).resume());
+    log.world.runFor(Duration.ofSeconds(10));
+    assertThat(log.alarms()).extracting(Alarm::kind).doesNotContain("consumer-missed-type");
   }
 
   @Test

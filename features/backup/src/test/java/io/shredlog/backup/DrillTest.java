@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.EventPage;
@@ -120,6 +122,7 @@ class DrillTest {
     drill.eventually("the drill stops", () -> drill.hasAlarm("drill-outdated"));
 
     drill.restore(store, Site.STREAM);
+    drill.eventually("the alarm ends", () -> !drill.hasAlarm("drill-outdated"));
 
     owner.eraseAndSeeHeld("ada");
     assertThat(drill.names()).containsExactly("null");
@@ -217,5 +220,20 @@ class DrillTest {
     assertThat(image(drill).all(Site.Feeds.TABLE)).isEmpty();
     assertThat(image(drill.restoreAndTakeOver(store)).all(Site.Feeds.TABLE))
         .containsExactly("stopped");
+  }
+
+  @Test
+  void aDrillRaisesAnAlarmWhileItIsCutOffFromTheKeepers() {
+    Site owner = Site.owner(4, POLICY).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    List<NodeId> keepers = drill.settings.borrowedKeepers().stream().map(NodeInfo::id).toList();
+
+    drill.world.network().partition(drill.logNodes().stream().map(NodeId::new).toList(), keepers);
+    drill.eventually("the alarm is raised", () -> drill.hasAlarm("drill-cut-off"));
+
+    drill.world.network().heal();
+    drill.eventually("the alarm ends", () -> !drill.hasAlarm("drill-cut-off"));
+    assertThat(drill.names()).containsExactly("ADA");
   }
 }

@@ -176,6 +176,7 @@ class KeyRecoveryTest {
     site.eventually("the alarm is raised", () -> site.hasAlarm("keys-lost"));
 
     site.beginKeyRecovery(null).complete();
+    site.eventually("the alarm ends", () -> !site.hasAlarm("keys-lost"));
     site.recoverPartitions(2);
     site.visit(CROWD).erase("ada", ERASED);
     assertThat(site.read().stream().map(KeyRecoveryTest::fate)).startsWith("erased", "BEN");

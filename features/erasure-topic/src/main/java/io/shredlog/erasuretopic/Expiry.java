@@ -55,7 +55,8 @@ final class Expiry {
     Instant now = Instant.ofEpochMilli(agreed.getAsLong());
     CompletableFuture<Void> scan = scan(now.plus(WARNING));
     return CompletableFuture.allOf(
-        scan.thenCompose(_ -> warn()), scan.thenCompose(_ -> expire(now)));
+        node.alarms().watch("check who has read the erasure topic", scan.thenCompose(_ -> warn())),
+        node.alarms().watch("expire the erasure topic's ids", scan.thenCompose(_ -> expire(now))));
   }
 
   private CompletableFuture<Void> scan(Instant soon) {

@@ -69,7 +69,9 @@ public final class NoticeService {
 
   private CompletableFuture<?> work() {
     if (node.metadata().image().get(StreamInfo.TABLE, Purges.TOPIC) == null) {
-      return isMyTurn() ? createAtFirstErasure() : loop.sleep(IDLE);
+      return isMyTurn()
+          ? node.alarms().watch("make the erasure topic", createAtFirstErasure())
+          : loop.sleep(IDLE);
     }
     Partition topic = partitions.find(Topic.PARTITION).orElse(null);
     if (topic == null || !topic.replica().hasLeaderLease()) {

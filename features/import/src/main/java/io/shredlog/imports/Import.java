@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopped why copying has stopped
  * @param stoppedForGood whether an operator can't resume it
  * @param finalOffsets where each partition ended at promotion; null before that
+ * @param mismatchedType the entity type that differs from the source, if that is why it stopped
  */
 public record Import(
     String stream,
@@ -35,7 +37,8 @@ public record Import(
     @Nullable String stopped,
     boolean stoppedForGood,
     @Nullable List<Long> finalOffsets,
-    Groups groups) {
+    Groups groups,
+    @Nullable String mismatchedType) {
 
   public Import {
     groups = Objects.requireNonNullElse(groups, Groups.UNTOLD);
@@ -112,24 +115,51 @@ public record Import(
   Import following(String id, Address address, String presentTopicId) {
     String topic = topicId.isEmpty() ? presentTopicId : topicId;
     return new Import(
-        stream, id, claimedAtMillis, address, topic, startOffsets, null, false, null, groups);
+        stream, id, claimedAtMillis, address, topic, startOffsets, null, false, null, groups, null);
   }
 
   Import stoppedBy(ImportStopped cause) {
-    return with(cause.getMessage(), cause.forGood(), finalOffsets, groups);
+    return with(cause.getMessage(), cause.forGood(), finalOffsets, groups, cause.entityType());
+  }
+
+  /** What to raise for as long as this row stands. */
+  List<Alarm> alarms() {
+    if (stopped == null) {
+      return List.of();
+    }
+    Alarm alarm = Alarm.of("import-stopped", stopped).onStream(stream);
+    return mismatchedType == null
+        ? List.of(alarm)
+        : List.of(
+            alarm, Alarm.of("import-mismatch", stopped).onStream(stream).onType(mismatchedType));
   }
 
   Import promotedAt(List<Long> ends, Groups settled) {
-    return with(null, false, ends, settled);
+    return with(null, false, ends, settled, null);
   }
 
   Import accepting(boolean all, List<String> named) {
-    return with(stopped, stoppedForGood, finalOffsets, groups.accepting(all, named));
+    return with(
+        stopped, stoppedForGood, finalOffsets, groups.accepting(all, named), mismatchedType);
   }
 
   private Import with(
-      @Nullable String why, boolean forGood, @Nullable List<Long> ends, Groups told) {
+      @Nullable String why,
+      boolean forGood,
+      @Nullable List<Long> ends,
+      Groups told,
+      @Nullable String type) {
     return new Import(
-        stream, streamId, claimedAtMillis, source, topicId, startOffsets, why, forGood, ends, told);
+        stream,
+        streamId,
+        claimedAtMillis,
+        source,
+        topicId,
+        startOffsets,
+        why,
+        forGood,
+        ends,
+        told,
+        type);
   }
 }

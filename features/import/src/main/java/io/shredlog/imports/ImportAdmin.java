@@ -134,7 +134,8 @@ final class ImportAdmin {
             null,
             false,
             null,
-            Import.Groups.UNTOLD);
+            Import.Groups.UNTOLD,
+            null);
     metadata
         .update(
             tx -> {

@@ -1,6 +1,5 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -81,10 +80,14 @@ public final class ImportService implements KafkaService.Imports {
     Image image = node.metadata().image();
     for (Import row : image.all(Import.TABLE)) {
       if (finished(image, row)) {
-        credentials.destroy(row).thenCompose(_ -> node.metadata().update(tx -> forget(tx, row)));
-      } else if (row.stopped() != null) {
-        Alarm alarm = Alarm.of("import-stopped", row.stopped()).onStream(row.stream());
-        node.alarms().raise(alarm, Duration.ofSeconds(5));
+        node.alarms()
+            .watch(
+                "forget the finished import of " + row.stream(),
+                credentials
+                    .destroy(row)
+                    .thenCompose(_ -> node.metadata().update(tx -> forget(tx, row))));
+      } else {
+        row.alarms().forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
       }
     }
   }

@@ -168,10 +168,8 @@ final class ImportWork {
       return;
     }
     if (failure instanceof ImportStopped stopped) {
-      if (stopped.entityType() != null) {
-        Alarm mismatch = Alarm.of("import-mismatch", stopped.getMessage()).onStream(row.stream());
-        node.alarms().raise(mismatch.onType(stopped.entityType()), Duration.ofHours(1));
-      }
+      // At once, in case the controller is away. From then on the row keeps them up.
+      row.stoppedBy(stopped).alarms().forEach(node.alarms()::raise);
       node.metadata()
           .update(
               tx -> {

@@ -39,7 +39,8 @@ public final class SavedImports implements CarriedRows {
             row.stoppedForGood() ? row.stopped() : RESTORED,
             row.stoppedForGood(),
             null,
-            row.groups()));
+            row.groups(),
+            row.mismatchedType()));
   }
 
   @Override
@@ -68,7 +69,8 @@ public final class SavedImports implements CarriedRows {
         UNSAVED,
         false,
         null,
-        Import.Groups.UNTOLD);
+        Import.Groups.UNTOLD,
+        null);
   }
 
   private static void putIfAbsent(Transaction tx, Import row) {

@@ -37,7 +37,8 @@ class SavedImportsTest {
           null,
           false,
           null,
-          Import.Groups.UNTOLD);
+          Import.Groups.UNTOLD,
+          null);
 
   private static Rows with(Import row) {
     return new Rows() {

@@ -62,7 +62,8 @@ class SourceTopicTest {
             null,
             false,
             null,
-            Import.Groups.UNTOLD);
+            Import.Groups.UNTOLD,
+            null);
   }
 
   @BeforeEach

@@ -1,7 +1,9 @@
 package io.shredlog.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.Table;
@@ -29,12 +31,41 @@ class StoredRowsTest {
             "why",
             false,
             List.of(9L),
-            Import.Groups.UNTOLD),
+            Import.Groups.UNTOLD,
+            null),
         Import.class,
         "v2ZzdHJlYW1mb3JkZXJzaHN0cmVhbUlkYmFib2NsYWltZWRBdE1pbGxpcwdmc291cmNlv2dzZXJ2ZXJz"
             + "amthZmthOjkwOTJldG9waWNjb2xka2NyZWRlbnRpYWxzv2ZzZWNyZXRoaW1wb3J0LzFlbm9uY2VkQUE9"
             + "PWpjaXBoZXJ0ZXh0ZEFRPT3//2d0b3BpY0lkZXRvcGljbHN0YXJ0T2Zmc2V0c4EBZ3N0b3BwZWRjd2h5"
             + "bGZpbmFsT2Zmc2V0c4EJ/w==");
+  }
+
+  @Test
+  void aMismatchIsAlarmedAboutForAsLongAsItsRowStands() {
+    var source = new Import.Address("kafka:9092", "old", null);
+    var row =
+        new Import(
+            "orders",
+            "ab",
+            7,
+            source,
+            "t",
+            List.of(1L),
+            null,
+            false,
+            null,
+            Import.Groups.UNTOLD,
+            null);
+    Codec<Import> codec = Codec.cbor(Import.class);
+
+    Import stopped =
+        codec.decode(codec.encode(row.stoppedBy(new ImportStopped("It differs.", "refund"))));
+
+    assertThat(stopped.accepting(true, List.of()).alarms())
+        .extracting(Alarm::kind, Alarm::entityType)
+        .containsExactly(tuple("import-stopped", null), tuple("import-mismatch", "refund"));
+    assertThat(stopped.promotedAt(List.of(9L), row.groups()).alarms()).isEmpty();
+    assertThat(stopped.following("ab", source, "t").alarms()).isEmpty();
   }
 
   @Test
@@ -73,7 +104,8 @@ class StoredRowsTest {
             null,
             false,
             null,
-            Import.Groups.UNTOLD);
+            Import.Groups.UNTOLD,
+            null);
 
     assertThat(CheckProgress.of(rows, row, 0))
         .isEqualTo(new CheckProgress("ab", 0, 1, Map.of(), 0, null));

@@ -81,6 +81,7 @@ public final class MigrationService {
     var started = new TaskWorker(node, loop, histories, runner, throttle);
     loop.execute(() -> taskWorker = started);
     started.start();
+    runner.start(histories);
     sealer.lendCores(started::spareSlots);
     new Reconciler(node, loop, histories).start();
     new TaskDispatcher(node, loop, histories, runner).start();

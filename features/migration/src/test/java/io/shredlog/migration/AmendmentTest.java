@@ -99,6 +99,7 @@ entities:
     assertThat(served(quayside, "app"))
         .contains(Orders.secretOf(1), Orders.secretOf(4))
         .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
+    quayside.awaitEndOf("erasure-held-by-amendment");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -124,6 +125,8 @@ class AuditTest {
     LOG_NODES.forEach(id -> quayside.machine(id).disk().remove(InsecurePlantedFault.FILE));
     quayside.call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, true));
     quayside.awaitErasure("27", ErasureState.ERASED);
+    quayside.awaitEndOf("erasure-held-by-mismatch");
+    quayside.awaitEndOf("mismatch");
     LOG_NODES.forEach(id -> quayside.machine(id).cutPower());
     assertFalse(wrong.isEmpty());
     for (int id : LOG_NODES) {
@@ -249,6 +252,16 @@ class AuditTest {
 
     quayside.eventually("the alarm", MINUTE, () -> alarmed(quayside, "unreadable", ""));
     assertEquals(0, quayside.awaitStatus(status -> status.liveEventsVerified() == 9).mismatches());
+
+    quayside.retire();
+    LOG_NODES.forEach(id -> quayside.machine(id).cutPower());
+    quayside.cluster.startAll();
+    quayside.world.runFor(MINUTE);
+    assertTrue(alarmed(quayside, "unreadable", ""));
+
+    quayside.call(
+        StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, 1000L, null, null, null));
+    quayside.awaitEndOf("unreadable");
   }
 
   @Test
@@ -291,5 +304,7 @@ class AuditTest {
     quayside.world.runFor(Duration.ofSeconds(3));
     assertArrayEquals(sound, disk.contents().get(path));
     assertEquals(List.of("damaged-range"), quayside.alarms().stream().map(Alarm::kind).toList());
+    quayside.world.runFor(Duration.ofMinutes(10));
+    assertEquals(List.of(), quayside.alarms());
   }
 }

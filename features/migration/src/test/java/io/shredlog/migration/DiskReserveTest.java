@@ -68,9 +68,11 @@ class DiskReserveTest {
 
     long taken = peak(5, () -> folders.stream().mapToLong(f -> rangeBytes(disk, f)).sum());
     assertTrue(taken > 0 && taken <= room + 1, "the new stream took " + taken + " bytes");
+    quayside.awaitAlarm("migration-stalled");
 
     quayside.machine(3).disk().setCapacity(1L << 40);
     assertEquals(9000, quayside.backfill().cutover().retire().eventsVerified());
+    quayside.awaitEndOf("migration-stalled");
   }
 
   @Test
@@ -100,5 +102,18 @@ class DiskReserveTest {
         .flatMap(partition -> disk.list(partition.replica().id().logFolder()).stream())
         .filter(name -> name.matches(".*\\.\\p{XDigit}+\\.tmp"))
         .count();
+  }
+
+  @Test
+  void aScrubWithNoRoomRaisesAnAlarmUntilItHasSome() {
+    writeHistory();
+    quayside.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("7"), null, null));
+    var disk = quayside.machine(3).disk();
+    disk.setCapacity(1);
+    quayside.awaitAlarm("scrub-failed");
+
+    disk.setCapacity(1L << 40);
+    quayside.awaitErasure("7", ErasureState.ERASED);
+    quayside.awaitEndOf("scrub-failed");
   }
 }

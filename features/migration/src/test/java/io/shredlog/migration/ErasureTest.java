@@ -331,6 +331,9 @@ class ErasureTest {
             .anyMatch(
                 a ->
                     a.kind().equals("erasure-blocked") && a.message().contains("migrate writers")));
+
+    quayside.writers().awaitErasure("7", ErasureState.ERASED);
+    quayside.awaitEndOf("erasure-blocked");
   }
 
   @Test

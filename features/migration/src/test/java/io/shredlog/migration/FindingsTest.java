@@ -58,10 +58,13 @@ class FindingsTest {
     assertTrue(
         quayside.alarms().stream()
             .anyMatch(alarm -> alarm.kind().equals("erasure-held-by-finding")));
+    assertTrue(quayside.hasAlarm("finding"));
 
     quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_REVIEWS));
     assertEquals(0, quayside.await(Step.BACKFILL).findings());
     quayside.awaitErasure("7", ErasureState.ERASED);
+    quayside.awaitEndOf("finding");
+    quayside.awaitEndOf("erasure-held-by-finding");
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
     quayside.cutover().retire();
     assertEquals(Orders.without(events, 7), Orders.without(quayside.read("app", 0, 0)));

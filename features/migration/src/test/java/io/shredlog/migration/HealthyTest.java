@@ -52,6 +52,7 @@ class HealthyTest {
 
     quayside.world.network().heal();
     quayside.eventually("it is healthy again", MINUTE, this::isHealthy);
+    quayside.awaitEndOf(alarm);
   }
 
   private boolean isHealthy() {

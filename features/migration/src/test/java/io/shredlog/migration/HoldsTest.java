@@ -275,6 +275,7 @@ class HoldsTest {
 
     quayside.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, null, true));
     quayside.eventually("they expire", PATIENCE, () -> state(quayside).startOffset() == 100);
+    quayside.awaitEndOf("retention-held");
 
     hold(quayside, 998, "CASE-1");
     quayside.append(0, Orders.history(100, 100, 50));
@@ -395,11 +396,16 @@ class HoldsTest {
     var quayside = sealed(15, Duration.ofDays(36_500).toMillis(), 0);
     List<Event> events = quayside.append(0, Orders.history(0, 100, 50));
 
-    quayside.machine(quayside.leader(0)).jumpWallClock(Duration.ofDays(73_000));
+    var wrong = quayside.machine(quayside.leader(0));
+    wrong.jumpWallClock(Duration.ofDays(73_000));
+
     quayside.world.runFor(Duration.ofSeconds(20));
 
     assertEquals(events, quayside.read("app", 0, 0));
     assertTrue(alarms(quayside).contains("clock-skew"));
+
+    wrong.jumpWallClock(Duration.ofDays(-73_000));
+    quayside.awaitEndOf("clock-skew");
   }
 
   @Test
@@ -449,5 +455,18 @@ class HoldsTest {
             .await(quayside.anyNode().metadata().latest())
             .get(StreamInfo.TABLE, STREAM)
         != null;
+  }
+
+  @Test
+  void retentionThatCannotLearnOfHoldsForAMinuteRaisesAnAlarm() {
+    var quayside = sealed(16, 20_000, 0);
+    quayside.append(0, Orders.history(0, 100, 50));
+    Quayside.KEEPERS.subList(0, 2).forEach(keeper -> quayside.machine(keeper).kill());
+    quayside.awaitAlarm("retention-overdue");
+    assertEquals(0, state(quayside).startOffset());
+
+    quayside.cluster.startAll();
+    quayside.eventually("they expire", PATIENCE, () -> state(quayside).startOffset() == 100);
+    quayside.awaitEndOf("retention-overdue");
   }
 }

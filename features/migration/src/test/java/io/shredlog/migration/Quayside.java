@@ -287,6 +287,18 @@ final class Quayside {
     return world.await(anyNode().alarms().list());
   }
 
+  boolean hasAlarm(String kind) {
+    return alarms().stream().anyMatch(alarm -> alarm.kind().equals(kind));
+  }
+
+  void awaitAlarm(String kind) {
+    eventually(kind + " is raised", Duration.ofMinutes(2), () -> hasAlarm(kind));
+  }
+
+  void awaitEndOf(String kind) {
+    eventually(kind + " ends", Duration.ofMinutes(1), () -> !hasAlarm(kind));
+  }
+
   List<PlaintextCopy> copies() {
     return world.await(anyNode().metadata().latest()).all(PlaintextCopy.TABLE);
   }

@@ -70,6 +70,7 @@ class RetirementTest {
     assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));
     quayside.hearsay = answers -> answers;
     quayside.await(Step.RETIRE);
+    quayside.awaitEndOf("erased-key-lives");
   }
 
   @Test

@@ -50,7 +50,7 @@ final class QuarantineHandler {
             PolicyRoutes.DESTROY_QUARANTINE,
             (principal, request) ->
                 node.metadata().latest().thenCompose(image -> destroy(image, request, principal)));
-    loop.every(SWEEP_EVERY, this::sweep);
+    loop.every(SWEEP_EVERY, () -> node.alarms().watch("unlist destroyed quarantine keys", sweep()));
   }
 
   private CompletableFuture<Destruction> destroy(

@@ -80,7 +80,8 @@ public final class ErasureWatcher implements Timer {
     loop.when(
         ledger
             .call(LedgerQueries.PROGRESS, new Awaited(erased + 1, ErasureState.KEY_DESTROYED))
-            .thenCompose(this::advance),
+            .thenCompose(
+                progress -> node.alarms().watch("declare people erased", advance(progress))),
         this::follow,
         error -> {
           // A cluster that has been taken over has no say.

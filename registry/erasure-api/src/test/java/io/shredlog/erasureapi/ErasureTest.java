@@ -203,6 +203,7 @@ class ErasureTest {
 
     registry.world.await(registry.cluster.context(1).streams().delete("orders"));
     registry.until("ada is erased", () -> registry.stateOf("ada") == ERASED);
+    registry.until("the alarm ends", () -> !registry.alarms().contains("erasure-blocked"));
   }
 
   @Test
@@ -228,6 +229,7 @@ class ErasureTest {
     registry.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("x", "shredded"));
     registry.until("ben is erased", () -> registry.stateOf("ben") == ERASED);
     assertThat(registry.call(CopyHandler.LIST, new CopyHandler.Filter(null))).isEmpty();
+    registry.until("the alarm ends", () -> !registry.alarms().contains("erasure-overdue"));
   }
 
   @Test

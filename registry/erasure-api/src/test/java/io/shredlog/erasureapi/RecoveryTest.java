@@ -63,6 +63,7 @@ class RecoveryTest {
         .asString()
         .contains("burnt");
     RootChangeTest.awaitSettled(registry);
+    registry.until("the alarm ends", () -> !registry.alarms().contains("lost-shares"));
   }
 
   @Test

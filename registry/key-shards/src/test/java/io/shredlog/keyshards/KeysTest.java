@@ -19,6 +19,7 @@ import io.shredlog.keeper.KeyInspector;
 import io.shredlog.sealing.KeyBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -255,7 +256,9 @@ class KeysTest {
     registry.advance(1);
     registry.keepers().forEach(keeper -> registry.world.machine(keeper).kill());
     registry.advance(15);
+    var own = new HashMap<NodeId, SimDisk>();
     for (NodeId keeper : registry.keepers()) {
+      own.put(keeper, registry.world.machine(keeper).disk().copy());
       registry.world.machine(keeper).replaceDisk(strangers.world.machine(keeper).disk().copy());
     }
 
@@ -268,6 +271,13 @@ class KeysTest {
 
     assertThat(registry.world.await(registry.cluster.context(1).alarms().list()))
         .anyMatch(alarm -> alarm.kind().equals("foreign-keepers"));
+
+    LOG_NODES.forEach(node -> registry.cluster.machine(node).kill());
+    registry.keepers().forEach(node -> registry.world.machine(node).replaceDisk(own.get(node)));
+    registry.cluster.startAll();
+    registry.advance(20);
+    assertThat(registry.world.await(registry.cluster.context(1).alarms().list()))
+        .noneMatch(alarm -> alarm.kind().equals("foreign-keepers"));
   }
 
   @Test
@@ -311,6 +321,14 @@ class KeysTest {
     assertThat(small.world.await(small.cluster.context(1).alarms().list()))
         .extracting(Alarm::kind)
         .containsExactly("key-shards-large", "key-shards-large", "key-shards-large");
+
+    small.memoryBytes = 64 << 20;
+    small.cluster.machine(1).kill();
+    small.cluster.startAll();
+    small.advance(12);
+    assertThat(small.world.await(small.cluster.context(1).alarms().list()))
+        .extracting(Alarm::subject)
+        .containsExactly("node-2", "node-3");
   }
 
   @Test

@@ -38,6 +38,10 @@ final class Registry {
 
   final SimWorld world;
   final SimCluster<Resolver> cluster;
+
+  /** What each node has when it next starts. */
+  long memoryBytes;
+
   private final ClusterSettings settings;
   private final PersonHasher hasher;
 
@@ -50,12 +54,13 @@ final class Registry {
   }
 
   Registry(long seed, long memoryBytes, int logNodes) {
+    this.memoryBytes = memoryBytes;
     world = new SimWorld(seed);
     cluster =
         new SimCluster<>(
             world,
             SimCluster.withoutConsumerGroups(logNodes),
-            node -> start(AlteredNodes.withMemory(node, memoryBytes)));
+            node -> start(AlteredNodes.withMemory(node, this.memoryBytes)));
     awaitLeases();
     settings = cluster.context(1).settings();
     hasher = keys(1).hasher();

@@ -83,6 +83,11 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
   }
 
   @Override
+  public long mostOpenFiles() {
+    return disk().mostOpenFiles();
+  }
+
+  @Override
   public long totalBytes() {
     return disk().capacityBytes();
   }

@@ -31,6 +31,7 @@ public final class SimDisk {
   private int changesUntilPowerCut;
   private boolean nextSyncFails;
   private boolean seemsToBlockReads;
+  private long mostOpenFiles = Long.MAX_VALUE;
   private @Nullable String folderOfFailingWrite;
   private final Map<SimFile, Long> unreadable = new HashMap<>();
 
@@ -116,6 +117,15 @@ public final class SimDisk {
 
   boolean seemsToBlockReads() {
     return seemsToBlockReads;
+  }
+
+  /** Sets the limit on open files that the disk reports. It is not enforced. */
+  public void limitOpenFiles(long most) {
+    mostOpenFiles = most;
+  }
+
+  long mostOpenFiles() {
+    return mostOpenFiles;
   }
 
   void checkWrite(String path) {

@@ -36,7 +36,8 @@ final class OwedEvents {
 
   /** Completes once the trail has an event that was kept. */
   static CompletableFuture<Void> pay(NodeContext node, AuditTrail.Event event) {
-    return AuditTrail.record(node, event)
+    return node.alarms()
+        .watch("give the audit trail a record", AuditTrail.record(node, event))
         .thenCompose(
             _ -> node.env().threads().disk().run(() -> node.env().disk().delete(pathOf(event))))
         .exceptionallyCompose(

@@ -92,9 +92,14 @@ public final class PendingEvents {
       return;
     }
     moving = true;
-    Futures.all(events.stream().map(event -> AuditTrail.record(node, event)).toList())
-        .thenCompose(
-            _ -> node.metadata().update(tx -> events.forEach(e -> tx.delete(TABLE, e.request()))))
+    node.alarms()
+        .watch(
+            "move records to the audit trail",
+            Futures.all(events.stream().map(event -> AuditTrail.record(node, event)).toList())
+                .thenCompose(
+                    _ ->
+                        node.metadata()
+                            .update(tx -> events.forEach(e -> tx.delete(TABLE, e.request())))))
         .whenCompleteAsync((_, _) -> moving = false, loop);
   }
 }

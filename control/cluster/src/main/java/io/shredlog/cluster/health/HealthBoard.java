@@ -12,7 +12,6 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
-import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

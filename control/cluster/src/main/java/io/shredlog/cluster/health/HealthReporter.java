@@ -53,6 +53,7 @@ public final class HealthReporter implements Alarms {
   private final int partitionCapacity;
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
+  private final FailingWork failing;
   private List<Lead> leads = List.of();
   private long reportDueNanos;
   // A node that has yet to host anything lacks all of it.
@@ -66,6 +67,8 @@ public final class HealthReporter implements Alarms {
     this.env = env;
     this.metadata = metadata;
     this.leaders = leaders;
+    this.failing =
+        new FailingWork(env.clock(), this, () -> NodeInfo.nameOf(metadata.image(), env.self()));
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
   }
@@ -91,6 +94,13 @@ public final class HealthReporter implements Alarms {
   @Override
   public void clear(Alarm alarm) {
     raised.remove(alarm.identity());
+  }
+
+  @Override
+  public <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt) {
+    long began = env.clock().nanos();
+    attempt.whenComplete((_, error) -> failing.tried(work, began, error));
+    return attempt;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
@@ -24,24 +25,29 @@ public final class ReleaseSwitch {
   private final Loop loop;
   private final Metadata metadata;
   private final HealthBoard board;
+  private final Alarms alarms;
   private boolean busy;
 
-  private ReleaseSwitch(Loop loop, Metadata metadata, HealthBoard board) {
+  private ReleaseSwitch(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms) {
     this.loop = loop;
     this.metadata = metadata;
     this.board = board;
+    this.alarms = alarms;
   }
 
   /** Runs on the board's loop. */
-  public static void start(Loop loop, Metadata metadata, HealthBoard board) {
-    var duty = new ReleaseSwitch(loop, metadata, board);
+  public static void start(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms) {
+    var duty = new ReleaseSwitch(loop, metadata, board, alarms);
     metadata.whileLeading(loop, () -> loop.every(PERIOD, duty::tick));
   }
 
   private void tick() {
     if (!busy && isDue(metadata.image())) {
       busy = true;
-      loop.when(metadata.update(this::switchIfDue), _ -> busy = false, _ -> busy = false);
+      loop.when(
+          alarms.watch("switch the cluster to its release", metadata.update(this::switchIfDue)),
+          _ -> busy = false,
+          _ -> busy = false);
     }
   }
 

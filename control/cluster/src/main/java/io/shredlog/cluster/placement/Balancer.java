@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
@@ -13,7 +14,6 @@ import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,16 +32,19 @@ public final class Balancer {
   private final Metadata metadata;
   private final HealthBoard health;
   private final Leaders leaders;
+  private final Alarms alarms;
   private boolean busy;
 
-  private Balancer(Metadata metadata, HealthBoard health, Leaders leaders) {
+  private Balancer(Metadata metadata, HealthBoard health, Leaders leaders, Alarms alarms) {
     this.metadata = metadata;
     this.health = health;
     this.leaders = leaders;
+    this.alarms = alarms;
   }
 
-  public static void start(Loop loop, Metadata metadata, HealthBoard health, Leaders leaders) {
-    var balancer = new Balancer(metadata, health, leaders);
+  public static void start(
+      Loop loop, Metadata metadata, HealthBoard health, Leaders leaders, Alarms alarms) {
+    var balancer = new Balancer(metadata, health, leaders, alarms);
     metadata.whileLeading(loop, () -> loop.every(Duration.ofSeconds(1), () -> balancer.tick(loop)));
   }
 
@@ -49,7 +52,9 @@ public final class Balancer {
     if (!busy) {
       busy = true;
       loop.when(
-          leaderless().thenComposeAsync(this::move, loop), _ -> busy = false, _ -> busy = false);
+          alarms.watch("move replicas", leaderless().thenComposeAsync(this::move, loop)),
+          _ -> busy = false,
+          _ -> busy = false);
     }
   }
 
@@ -84,11 +89,7 @@ public final class Balancer {
 
   /** The placements to change now. */
   private static List<Placement> moves(
-      Rows rows,
-      Set<NodeId> silent,
-      Set<NodeId> lost,
-      Set<GroupId> leaderless,
-      Room room) {
+      Rows rows, Set<NodeId> silent, Set<NodeId> lost, Set<GroupId> leaderless, Room room) {
     var moves = new ArrayList<Placement>();
     for (GroupKind kind : KINDS) {
       var planner = new Planner(rows, kind, silent, room, leaderless);

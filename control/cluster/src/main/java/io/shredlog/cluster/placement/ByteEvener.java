@@ -7,7 +7,6 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.NodeId;
-import io.shredlog.raft.GroupId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -77,7 +76,9 @@ final class ByteEvener {
       for (Placement large : onlyOn(fullest, emptiest)) {
         for (Placement small : smallOnes) {
           long after = Math.abs(gap - 2 * (size(large) - size(small)));
-          if (after < bestGap && room.fits(emptiest, size(large)) && room.fits(fullest, size(small))) {
+          if (after < bestGap
+              && room.fits(emptiest, size(large))
+              && room.fits(fullest, size(small))) {
             bestGap = after;
             best = List.of(moved(large, fullest, emptiest), moved(small, emptiest, fullest));
           }

@@ -86,6 +86,8 @@ public final class Founding {
   }
 
   private static void placeShards(Transaction tx, GroupKind kind, int count) {
-    new Planner(tx, kind, Set.of(), Room.ANY).place(null, count).forEach(shard -> Placements.put(tx, shard));
+    new Planner(tx, kind, Set.of(), Room.ANY)
+        .place(null, count)
+        .forEach(shard -> Placements.put(tx, shard));
   }
 }

@@ -69,7 +69,6 @@ public final class LeaderFinder implements Leaders {
   private final Map<GroupId, NodeId> lastToAnswer = new ConcurrentHashMap<>();
   private final Set<GroupId> missed = ConcurrentHashMap.newKeySet();
 
-
   public LeaderFinder(
       Env env,
       GroupHost host,

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import java.util.function.Predicate;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.NodeInfo;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +61,7 @@ public final class Planner {
   /** The most that each node may yet be sent by those moves. */
   private final Map<NodeId, Long> movingBytes = new HashMap<>();
 
-  /**
-   * {@code silent} and full nodes get nothing new, unless a new group can't do without them.
-   */
+  /** {@code silent} and full nodes get nothing new, unless a new group can't do without them. */
   public Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room) {
     this(rows, kind, silent, room, Set.of());
   }
@@ -240,7 +238,8 @@ public final class Planner {
     for (NodeId from : busiestFirst) {
       Comparator<NodeId> suitability = suitability(without(placement.replicas(), from));
       Optional<NodeId> to =
-          replacement(placement, from, ROOM_TO_EVEN * room.sizeOf(placement.group())).filter(other -> suitability.compare(other, from) < 0);
+          replacement(placement, from, ROOM_TO_EVEN * room.sizeOf(placement.group()))
+              .filter(other -> suitability.compare(other, from) < 0);
       if (to.isPresent()) {
         return Optional.of(swap(placement, from, to.get()));
       }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -44,6 +45,7 @@ public final class ReplicaKeeper implements Hosting {
   private final Loop loop;
   private final GroupHost host;
   private final Metadata metadata;
+  private final Alarms alarms;
   private final LedgerExit ledgerExit;
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
@@ -56,11 +58,12 @@ public final class ReplicaKeeper implements Hosting {
   private boolean cleaning;
   private boolean cleanAgain = true;
 
-  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata, Leaders leaders) {
+  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata, Leaders leaders, Alarms alarms) {
     this.env = env;
     this.loop = env.threads().sharedLoop();
     this.host = host;
     this.metadata = metadata;
+    this.alarms = alarms;
     this.ledgerExit = new LedgerExit(env, host, leaders);
     host.reopenWith(this::reopenSoon);
     metadata.watch(loop, this::imageChanged);
@@ -109,9 +112,11 @@ public final class ReplicaKeeper implements Hosting {
       openAgain = false;
       opening = true;
       loop.when(
-          superseded.isEmpty()
-              ? openMissing()
-              : closeSuperseded().thenComposeAsync(_ -> openMissing(), loop),
+          alarms.watch(
+              "open its replicas",
+              superseded.isEmpty()
+                  ? openMissing()
+                  : closeSuperseded().thenComposeAsync(_ -> openMissing(), loop)),
           _ -> {
             opening = false;
             unopened = 0;
@@ -134,7 +139,7 @@ public final class ReplicaKeeper implements Hosting {
       cleanAgain = false;
       cleaning = true;
       loop.when(
-          clean(),
+          alarms.watch("delete the replicas that have left it", clean()),
           _ -> {
             cleaning = false;
             proceed();

@@ -125,6 +125,7 @@ public final class DiskWatch {
                         group ->
                             tx.put(ContradictedReplica.TABLE, rowOf(group).key(), rowOf(group)));
                   });
+      context.alarms().watch("list its contradicted replicas", listing);
     }
     return actual;
   }

@@ -101,8 +101,8 @@ public final class ConsumerRouter implements Consumers {
 
   private void record() {
     List<Sighting> batch = List.copyOf(unrecorded.values());
-    metadata
-        .update(tx -> add(tx, batch))
+    alarms
+        .watch("record new consumers", metadata.update(tx -> add(tx, batch)))
         .whenComplete(
             (_, error) -> {
               if (error == null) {

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.placement.Room;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Leaders;
@@ -19,6 +18,7 @@ import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.placement.Planner;
+import io.shredlog.cluster.placement.Room;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
@@ -251,7 +251,8 @@ public final class StreamCatalog implements Streams {
     Room room =
         Room.of(nodes.stream().collect(Collectors.toMap(NodeHealth::node, NodeHealth::report)));
     List<Placement> placed =
-        new Planner(tx, GroupKind.PARTITION, silent, room).place(stream.id(), first, stream.partitions());
+        new Planner(tx, GroupKind.PARTITION, silent, room)
+            .place(stream.id(), first, stream.partitions());
     Capacity.require(
         tx,
         placed,

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
@@ -61,6 +62,28 @@ class StuckNodeTest {
                 }
               })
           .isNotInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void aNodeThatIsShortOfFilesTurnsClientsAwayWithAnAlarm() throws IOException {
+    NodeContext node = cluster.context(1);
+    cluster.machine(1).disk().limitOpenFiles(16);
+    InetSocketAddress address = freeAddress();
+    try (var _ = listen(node, address);
+        var first = new RawClient(address, "test")) {
+      first.call(new ApiVersionsRequestData(), 0);
+      try (var second = new RawClient(address, "test")) {
+        assertThatIOException().isThrownBy(() -> second.call(new ApiVersionsRequestData(), 0));
+      }
+      assertThat(world.await(node.alarms().list()))
+          .extracting(Alarm::kind)
+          .containsExactly("open-files-low");
+
+      world.runFor(ofSeconds(31));
+      assertThat(world.await(node.alarms().list()))
+          .extracting(Alarm::kind)
+          .doesNotContain("open-files-low");
     }
   }
 

@@ -91,7 +91,10 @@ final class BackupCopies {
               Math.max(image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE));
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
-            loop.when(review(), _ -> reviewed(version), _ -> reviewed(-1));
+            loop.when(
+                node.alarms().watch("review which backups hold plaintext", review()),
+                _ -> reviewed(version),
+                _ -> reviewed(-1));
           }
         });
   }

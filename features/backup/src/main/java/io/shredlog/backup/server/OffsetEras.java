@@ -1,6 +1,7 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.server.BackupFact.OffsetEra;
+import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Loop;
@@ -19,6 +20,7 @@ final class OffsetEras {
   /** No run of skips gets further. An imported topic may begin anywhere. */
   private static final long LAST_ERA = 1_000_000;
 
+  private final Alarms alarms;
   private final Keys keys;
   private final Partitions partitions;
   private final Loop loop;
@@ -26,6 +28,7 @@ final class OffsetEras {
   private boolean noting;
 
   OffsetEras(NodeContext node, Keys keys, Partitions partitions) {
+    this.alarms = node.alarms();
     this.keys = keys;
     this.partitions = partitions;
     this.loop = node.env().threads().sharedLoop();
@@ -60,7 +63,9 @@ final class OffsetEras {
     if (reached > noted && !noting && keys.leased() && !keys.readOnly()) {
       noting = true;
       loop.when(
-          Catalogue.write(keys.tables().ledger(), new OffsetEra(reached, 0)),
+          alarms.watch(
+              "tell the keepers of skipped offsets",
+              Catalogue.write(keys.tables().ledger(), new OffsetEra(reached, 0))),
           _ -> {
             noted = reached;
             noting = false;

@@ -75,7 +75,10 @@ final class Revoker {
       sweeping = true;
       sweptVersion = version;
       sweptAtNanos = now;
-      loop.when(sweep(), _ -> sweeping = false, _ -> sweeping = false);
+      loop.when(
+          node.alarms().watch("finish revoking backups", sweep()),
+          _ -> sweeping = false,
+          _ -> sweeping = false);
     }
   }
 

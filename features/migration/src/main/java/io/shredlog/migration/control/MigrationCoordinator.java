@@ -119,18 +119,23 @@ public final class MigrationCoordinator {
 
   private void occupy(String streamId, CompletableFuture<Void> work, Duration rest) {
     busy.add(streamId);
-    work.whenComplete(
-        (_, error) -> {
-          if (error != null) {
-            LOG.info("A migration could not be advanced yet: {}", Futures.cause(error).toString());
-          }
-          loop.after(
-              error == null ? rest : TICK,
-              () -> {
-                busy.remove(streamId);
-                advanceAll();
-              });
-        });
+    node.alarms()
+        .watch(
+            "advance the migration of " + StreamInfo.describe(node.metadata().image(), streamId),
+            work)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                LOG.info(
+                    "A migration could not be advanced yet: {}", Futures.cause(error).toString());
+              }
+              loop.after(
+                  error == null ? rest : TICK,
+                  () -> {
+                    busy.remove(streamId);
+                    advanceAll();
+                  });
+            });
   }
 
   private CompletableFuture<Void> advance(

@@ -188,7 +188,11 @@ public final class MisplacedCheck {
   /** A failure is tried again at the next tick. */
   private void occupy(String streamId, Supplier<CompletableFuture<Void>> work) {
     if (busy.add(streamId)) {
-      work.get().whenCompleteAsync((_, _) -> busy.remove(streamId), loop);
+      node.alarms()
+          .watch(
+              "check the amendments of " + StreamInfo.describe(node.metadata().image(), streamId),
+              work.get())
+          .whenCompleteAsync((_, _) -> busy.remove(streamId), loop);
     }
   }
 

@@ -76,6 +76,7 @@ public final class RouteCheck {
                       node.metadata()
                           .latest()
                           .thenAcceptAsync(latest -> judge(reports, askedNanos, latest), loop));
+      node.alarms().watch("check which streams consumers are served", round);
     }
   }
 

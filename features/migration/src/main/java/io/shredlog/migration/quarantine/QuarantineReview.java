@@ -97,6 +97,7 @@ public final class QuarantineReview {
                   .map(
                       id -> Futures.done().thenCompose(_ -> quarantines.noteEarlierAssignments(id)))
                   .toList());
+      node.alarms().watch("note assignments of quarantined events", noting);
     }
   }
 

@@ -58,8 +58,11 @@ public final class Deletions {
           && image.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(id, node.diskId())) == null
           && !partition.files().holdsNoEvents()
           && busy.add(id)) {
-        node.metadata()
-            .update(tx -> Placements.listRetired(tx, stream, node.self(), node.diskId()))
+        node.alarms()
+            .watch(
+                "list its copy of stream " + stream.name(),
+                node.metadata()
+                    .update(tx -> Placements.listRetired(tx, stream, node.self(), node.diskId())))
             .whenCompleteAsync((_, _) -> busy.remove(id), loop);
       }
     }
@@ -76,10 +79,10 @@ public final class Deletions {
       StreamInfo stream = StreamInfo.withId(image, id);
       if (stream != null && busy.add(id)) {
         var copy = new LocalCopy(node, stream, histories.of(id));
-        node.env()
-            .threads()
-            .disk()
-            .compose(() -> confirm(copy, migration.generation()))
+        node.alarms()
+            .watch(
+                "confirm that it has deleted the old stream of " + stream.name(),
+                node.env().threads().disk().compose(() -> confirm(copy, migration.generation())))
             .whenCompleteAsync((_, _) -> busy.remove(id), loop);
       }
     }

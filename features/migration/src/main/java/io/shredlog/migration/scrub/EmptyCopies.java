@@ -61,14 +61,17 @@ public final class EmptyCopies {
     boolean empty = isEmpty(copy);
     if (row != null && (empty ? row.cleanThrough() < position : row.cleanThrough() > 0)) {
       busy.add(copy.stream().id());
-      node.env()
-          .threads()
-          .disk()
-          .compose(
-              () ->
-                  !empty
-                      ? report(copy, 0)
-                      : copy.coversDisk() ? claim(copy, position) : Futures.done())
+      node.alarms()
+          .watch(
+              "report on its empty copy of stream " + copy.stream().name(),
+              node.env()
+                  .threads()
+                  .disk()
+                  .compose(
+                      () ->
+                          !empty
+                              ? report(copy, 0)
+                              : copy.coversDisk() ? claim(copy, position) : Futures.done()))
           .whenCompleteAsync((_, _) -> busy.remove(copy.stream().id()), loop);
     }
   }

@@ -162,14 +162,17 @@ public final class Scrubber {
   /** The disk has gone back to an older image, or has been sent plaintext, since it was clean. */
   private void retract(Watch watch, LocalCopy copy, long truth) {
     watch.busy = true;
-    node.metadata()
-        .update(
-            tx -> {
-              PlaintextCopy row = copy.row(tx);
-              if (row != null && row.cleanThrough() > truth) {
-                ScrubFloor.move(tx, copy.stream().id(), row, truth);
-              }
-            })
+    node.alarms()
+        .watch(
+            "report that its copy of stream " + copy.stream().name() + " needs a scrub",
+            node.metadata()
+                .update(
+                    tx -> {
+                      PlaintextCopy row = copy.row(tx);
+                      if (row != null && row.cleanThrough() > truth) {
+                        ScrubFloor.move(tx, copy.stream().id(), row, truth);
+                      }
+                    }))
         .whenCompleteAsync((_, _) -> watch.busy = false, loop);
   }
 
@@ -177,9 +180,18 @@ public final class Scrubber {
     long began = now();
     watch.busy = true;
     loop.when(
-        new ScrubPass(
-                copy, keys, turns, watch.seals, stamp, pass.policyVersion, () -> watch.yielding)
-            .run(),
+        node.alarms()
+            .watch(
+                "scrub stream " + copy.stream().name(),
+                new ScrubPass(
+                        copy,
+                        keys,
+                        turns,
+                        watch.seals,
+                        stamp,
+                        pass.policyVersion,
+                        () -> watch.yielding)
+                    .run()),
         clean -> {
           watch.busy = false;
           watch.schedule.passed(began, now());

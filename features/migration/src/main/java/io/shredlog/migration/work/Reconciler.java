@@ -79,12 +79,12 @@ public final class Reconciler {
       proposal = nextChange(history, node.metadata().image());
     } catch (Refusal notNow) {
       // The next tick tries again.
-      return;
+      proposal = CompletableFuture.failedFuture(notNow);
     }
     if (proposal != null) {
       proposing.add(history.group());
       loop.when(
-          proposal,
+          node.alarms().watch("migrate " + history.partition().id(), proposal),
           _ -> {
             proposing.remove(history.group());
             reconcile(history);

@@ -15,11 +15,11 @@ import io.shredlog.migration.audit.Auditor;
 import io.shredlog.migration.audit.KeyCheck;
 import io.shredlog.migration.backfill.Sealer;
 import io.shredlog.migration.history.BackfillState;
+import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.MigrationRecord;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeTransfer;
-import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
@@ -38,8 +38,6 @@ public final class TaskRunner {
   /** A range with more offsets than this is probably mostly gaps. */
   private static final long MOST_EVENTS_GUESSED = 100_000;
 
-  private static final Duration UNOPENABLE_ALARM_LASTS = Duration.ofHours(24);
-
   private final NodeContext node;
   private final Loop loop;
   private final RangeTransfer shipping;
@@ -47,6 +45,7 @@ public final class TaskRunner {
   private final Auditor auditor;
   private final Keys keys;
   private final KeyCheck keyCheck;
+  private final UnopenableEvents unopenable;
 
   public TaskRunner(
       NodeContext node,
@@ -63,6 +62,12 @@ public final class TaskRunner {
     var ledgerEnd = new LedgerEnd(node, loop, keys);
     this.auditor = new Auditor(node, keys, ledgerEnd, mostAtOnce);
     this.keyCheck = new KeyCheck(node, loop, keys, ledgerEnd);
+    this.unopenable = new UnopenableEvents(node, loop, auditor);
+  }
+
+  /** Starts keeping the alarms for what earlier tasks have found. */
+  public void start(Histories histories) {
+    unopenable.start(histories);
   }
 
   /** The consumer is shown any part that another node is doing. */
@@ -184,25 +189,22 @@ public final class TaskRunner {
   private CompletableFuture<MigrationRecord> auditTail(History history, Task task) {
     return auditor
         .open(history.partition(), task.generation(), task.from(), task.to())
-        .thenApply(
+        .thenCompose(
             verdict -> {
-              if (verdict.firstUnopenable() >= 0) {
-                raiseUnopenable(history, verdict.firstUnopenable());
-              }
-              return new MigrationRecord.TailAudited(
-                  task.generation(), task.round(), task.from(), task.to(), verdict.opened());
+              long first = verdict.firstUnopenable();
+              CompletableFuture<Void> noted =
+                  first < 0
+                      ? Futures.done()
+                      : unopenable.note(history, task.generation(), first, task.to());
+              return noted.thenApply(
+                  _ ->
+                      new MigrationRecord.TailAudited(
+                          task.generation(),
+                          task.round(),
+                          task.from(),
+                          task.to(),
+                          verdict.opened()));
             });
-  }
-
-  private void raiseUnopenable(History history, long offset) {
-    PartitionId id = history.partition().id();
-    String message =
-        "The live event at offset %d of %s does not open, in either stream. Open readers cannot pass it."
-            .formatted(offset, id);
-    node.alarms()
-        .raise(
-            Alarm.of("unreadable", message).onStream(id.stream()).about(id.toString()),
-            UNOPENABLE_ALARM_LASTS);
   }
 
   private CompletableFuture<Optional<MigrationRecord>> confirmKeys(History history, Task task) {

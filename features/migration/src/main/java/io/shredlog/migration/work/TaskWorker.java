@@ -335,12 +335,15 @@ public final class TaskWorker {
 
   private CompletableFuture<?> perform(Assignment assignment, Task task) {
     GroupId group = assignment.history.group();
-    return runner
-        .perform(assignment.history, task, limit(assignment.streamId), this::freeSlotDuring)
-        .thenCompose(
-            note ->
-                node.leaders()
-                    .call(group, Task.FINISH, new Task.Result(group, task, note.orElse(null))));
+    CompletableFuture<?> done =
+        runner
+            .perform(assignment.history, task, limit(assignment.streamId), this::freeSlotDuring)
+            .thenCompose(
+                note ->
+                    node.leaders()
+                        .call(group, Task.FINISH, new Task.Result(group, task, note.orElse(null))));
+    String work = "finish a migration task of " + assignment.history.partition().id();
+    return node.alarms().watch(work, done);
   }
 
   private void freeSlotDuring(CompletableFuture<?> elsewhere) {

@@ -85,10 +85,19 @@ class FollowedRegistryTest {
         broken = false;
         awaitAllInOrder();
 
+        // A new leader of the controller makes a pass at once.
+        broken = true;
+        Server.killTogether(cluster.nodes());
+        cluster.restart();
+        awaitAlarm(shredlog, "schema-sync-failed", "HTTP 500");
+        broken = false;
+        awaitEndOfAlarm(shredlog, "schema-sync-failed");
+
         titles.put(1, "shop.Other");
         assertThat(sync(cluster, url, store, PASSWORD).err()).contains("another schema as 1");
         awaitAlarm(shredlog, "schema-conflict", "another schema as 1");
         assertThat(shredlog.json("schema", "unfollow").path("from").asString()).isEqualTo(url);
+        awaitEndOfAlarm(shredlog, "schema-conflict");
         assertThat(shredlog.json("schema", "list").findValuesAsString("name"))
             .hasSize(5)
             .containsOnly("shop.Order");
@@ -142,6 +151,12 @@ class FollowedRegistryTest {
                         alarm.path("kind").asString().equals(kind)
                             && alarm.path("message").asString().contains(cause)),
         () -> kind + " among " + shredlog.json("alarms"));
+  }
+
+  private static void awaitEndOfAlarm(Shredlog shredlog, String kind) {
+    Program.await(
+        () -> !shredlog.json("alarms").findValuesAsString("kind").contains(kind),
+        () -> "the end of " + kind);
   }
 
   private HttpsServer serve(Path store) throws Exception {

@@ -229,6 +229,7 @@ class ImportFaultsTest extends Importing {
       allowEverything();
 
       assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(30);
+      awaitEndOfAlarm("hidden", "group-waiting");
     }
   }
 

@@ -117,6 +117,7 @@ class ImportTest extends Importing {
     assertThat(shredlog.json("keeper", "status").get("generation").asLong())
         .as("the root that reached the credentials is replaced")
         .isGreaterThan(generation);
+    awaitEndOfAlarm("live", "source-written");
   }
 
   private static List<Path> filesWith(String text) throws IOException {
@@ -254,6 +255,7 @@ class ImportTest extends Importing {
     shredlog.run("policy", "apply", "untidy", "--policy", file, "--yes");
     importTopic("untidy");
     awaitCaughtUp("untidy");
+    awaitEndOfAlarm("untidy", "import-stopped");
     assertThat(checked("untidy")).isEqualTo(6);
   }
 
@@ -316,6 +318,7 @@ class ImportTest extends Importing {
     write(kafka.account("w"), "outage", 0, 10);
 
     assertThat(read(Account.on(cluster, "r"), "outage", 1, 10)).hasSize(10);
+    awaitEndOfAlarm("outage", "import-stalled");
   }
 
   @Test

@@ -152,4 +152,10 @@ abstract class Importing {
         () -> alarmsOn(stream).stream().anyMatch(wanted), () -> kind + ": " + status(stream));
     return alarmsOn(stream).stream().filter(wanted).toList().toString();
   }
+
+  static void awaitEndOfAlarm(String stream, String kind) {
+    Program.await(
+        () -> alarmsOn(stream).stream().noneMatch(a -> a.path("kind").asString().equals(kind)),
+        () -> "the end of " + kind + ": " + alarmsOn(stream));
+  }
 }

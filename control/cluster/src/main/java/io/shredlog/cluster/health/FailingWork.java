@@ -1,0 +1,81 @@
+package io.shredlog.cluster.health;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Alarms;
+import io.shredlog.env.Clock;
+import io.shredlog.env.DiskFullException;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's background work whose last tries have failed. See {@link Alarms#watch}. Thread-safe. */
+final class FailingWork {
+  private static final Logger LOG = LoggerFactory.getLogger(FailingWork.class);
+  private static final long PATIENCE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Work that is not tried again within this time is no longer wanted. */
+  private static final Duration GIVEN_UP_AFTER = Duration.ofSeconds(45);
+
+  private static final long LONGEST_TRY_NANOS = Duration.ofHours(6).toNanos();
+
+  private record Streak(long firstNanos, long lastNanos) {}
+
+  private final Clock clock;
+  private final Alarms alarms;
+  private final Supplier<String> node;
+  private final Map<String, Streak> streaks = new HashMap<>();
+  private long sweptAtNanos;
+
+  FailingWork(Clock clock, Alarms alarms, Supplier<String> node) {
+    this.clock = clock;
+    this.alarms = alarms;
+    this.node = node;
+    sweptAtNanos = clock.nanos();
+  }
+
+  synchronized void tried(String work, long beganNanos, @Nullable Throwable error) {
+    if (error == null) {
+      if (streaks.remove(work) != null) {
+        alarms.clear(alarm(work, ""));
+      }
+      return;
+    }
+    long now = clock.nanos();
+    if (now - sweptAtNanos > LONGEST_TRY_NANOS) {
+      sweptAtNanos = now;
+      streaks.values().removeIf(streak -> isOver(streak, now - LONGEST_TRY_NANOS));
+    }
+    Streak last = streaks.get(work);
+    var streak =
+        new Streak(last == null || isOver(last, beganNanos) ? now : last.firstNanos(), now);
+    streaks.put(work, streak);
+    if (now - streak.firstNanos() >= PATIENCE_NANOS) {
+      alarms.raise(alarm(work, causeOf(error)), GIVEN_UP_AFTER);
+    }
+    if (streak.firstNanos() == now && Refusal.of(error).kind() == Refusal.Kind.INTERNAL) {
+      LOG.warn("This node can't {}.", work, error);
+    }
+  }
+
+  private static String causeOf(Throwable error) {
+    return Futures.cause(error) instanceof DiskFullException
+        ? "Its disk is full. Free some space."
+        : Refusal.of(error).getMessage();
+  }
+
+  private static boolean isOver(Streak streak, long nowNanos) {
+    return nowNanos - streak.lastNanos() > GIVEN_UP_AFTER.toNanos();
+  }
+
+  private Alarm alarm(String work, String cause) {
+    String who = node.get();
+    String message = "%s can't %s, and keeps trying. %s".formatted(who, work, cause);
+    return Alarm.of("work-failing", message).about(who + ": " + work);
+  }
+}
