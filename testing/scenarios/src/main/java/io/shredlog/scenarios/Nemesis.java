@@ -58,7 +58,6 @@ public final class Nemesis {
   private final List<SimMachine> machines;
   private final List<Fault> faults = new ArrayList<>();
   private final Map<NodeId, SimDisk> images = new TreeMap<>();
-  private final Map<NodeId, Set<Class<?>>> excuses = new TreeMap<>();
   private final int meanGapMillis;
   private @Nullable SimMachine victim;
   private final Set<SimMachine> rolledBack = new HashSet<>();
@@ -190,7 +189,6 @@ public final class Nemesis {
   public void heal() {
     LOG.info("{} s: heal", world.nanos() / 1e9);
     world.network().heal();
-    excuses.clear();
     for (SimMachine machine : machines) {
       machine.resume();
       machine.slowDisk(Duration.ofMillis(2));
@@ -306,7 +304,6 @@ public final class Nemesis {
 
   private void fill(SimMachine machine) {
     SimDisk disk = machine.disk();
-    excuse(machine, DiskFullException.class);
     disk.setCapacity(disk.usedBytes() + random.nextInt(2000));
     world.after(upTo(5000), () -> disk.setCapacity(ROOMY_BYTES));
   }
@@ -319,7 +316,6 @@ public final class Nemesis {
     if (!files.isEmpty()) {
       var file = pick(files);
       LOG.info("damaging {}", file.getKey());
-      excuse(machine, DamagedException.class);
       if (random.nextBoolean()) {
         machine.cutPower();
       }
@@ -330,13 +326,6 @@ public final class Nemesis {
       // Damage that is found late would add to the next storm's.
       world.after(upTo(2000), machine::kill);
     }
-  }
-
-  /** Until the calm, the node may stop for this cause. It must then start again unaided. */
-  private void excuse(SimMachine machine, Class<?> cause) {
-    Set<Class<?>> causes = excuses.computeIfAbsent(machine.id(), _ -> new HashSet<>());
-    causes.add(cause);
-    machine.expectHalts(error -> causes.contains(Futures.cause(error).getClass()));
   }
 
   private Duration upTo(int millis) {

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.custody;
 
+import io.shredlog.env.DiskFullException;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -61,7 +62,7 @@ public final class ShareHolder {
     serve(CustodyCalls.SETTLE, request -> disk.submit(() -> settle(request.root())));
     serve(CustodyCalls.SHARE, root -> disk.submit(() -> shareOf(root)));
     serve(CustodyCalls.PAGES, request -> disk.submit(() -> find(request.ids())));
-    env.rpc().serve(CustodyCalls.DEPOSIT, (from, deposit) -> deposit(requireKeeper(from), deposit));
+    env.rpc().serve(CustodyCalls.DEPOSIT, (from, deposit) -> refuseIfFull(deposit(requireKeeper(from), deposit)));
     env.threads()
         .controlLoop()
         .every(SWEEP_CHECK_EVERY, () -> enqueue(() -> disk.run(this::sweep)));
@@ -92,8 +93,17 @@ public final class ShareHolder {
             method,
             (from, request) -> {
               requireKeeper(from);
-              return handler.apply(request);
+              return refuseIfFull(handler.apply(request));
             });
+  }
+
+  private static <R> CompletableFuture<R> refuseIfFull(CompletableFuture<R> work) {
+    return work.exceptionallyCompose(
+        error ->
+            CompletableFuture.failedFuture(
+                Futures.cause(error) instanceof DiskFullException
+                    ? Refusal.unavailable("A keeper's disk is full. Add space.")
+                    : error));
   }
 
   private NodeId requireKeeper(NodeId node) {

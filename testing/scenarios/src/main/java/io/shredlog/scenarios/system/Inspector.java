@@ -24,7 +24,6 @@ final class Inspector {
   private final Truth truth;
   private final Predicate<SimMachine> rolledBack;
   private final Set<NodeId> everRolledBack = new HashSet<>();
-  private boolean refundsAreExposed;
 
   /** An old image brings back what was deleted, so such a disk is excused until the next calm. */
   Inspector(Site site, Truth truth, Predicate<SimMachine> rolledBack) {
@@ -51,24 +50,13 @@ final class Inspector {
               report("P5: written in the clear", secret, path, machine);
             } else if (!excused
                 && truth.erasure(person) == ErasureState.ERASED
-                && !isListedAgain(machine, person)
-                && !isPlanted(path, secret)) {
+                && !isListedAgain(machine, person)) {
               report("P3: reported erased, but on disk", secret, path, machine);
             } else if (!excused && allSealed) {
               report("retired, but on disk", secret, path, machine);
             }
           });
     }
-  }
-
-  /** From now on the backfill leaves a refund in the clear on purpose, for the audit to find. */
-  void expectExposedRefunds() {
-    refundsAreExposed = true;
-  }
-
-  /** No erasure reaches it until its range is sealed again. It must still be gone at retirement. */
-  private boolean isPlanted(String path, Sightings.Secret secret) {
-    return refundsAreExposed && Orders.isRefund(secret.event()) && path.contains("/ranges/");
   }
 
   private void report(String broken, Sightings.Secret secret, String path, SimMachine machine) {

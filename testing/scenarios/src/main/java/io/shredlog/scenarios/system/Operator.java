@@ -56,9 +56,6 @@ final class Operator {
     plant = PLANTS.get(random.nextInt(PLANTS.size()));
     planted = random.nextInt(4) == 0;
     planting = planted;
-    if (planted && plant.equals("expose")) {
-      inspector.expectExposedRefunds();
-    }
     mayRollBack = random.nextInt(3) == 0;
     migrations = random.nextInt(10) == 0 ? 2 : 1;
   }
