@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.upgrade;
 
+import org.junit.jupiter.params.ParameterizedClass;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.shredlog.acceptance.upgrade.Fixture.EVENTS;
 import static io.shredlog.acceptance.upgrade.Fixture.HALFWAY;
 import static io.shredlog.acceptance.upgrade.Fixture.HISTORY;
@@ -29,27 +31,30 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Upgrades an earlier release one node at a time, under load and in mid-backfill. It needs that
- * release's package, whose folder {@code -Dshredlog.release} names.
- */
-@EnabledIfSystemProperty(named = "shredlog.release", matches = ".+")
+/** Upgrades each earlier release one node at a time, under load and in mid-backfill. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class RollingUpgradeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String TAIL = "archive";
   private static final int STEP = 20;
 
-  private final Path release = Path.of(System.getProperty("shredlog.release"));
-  private final Path formerLauncher = release.resolve("bin/shredlog");
+  private final Path release;
+  private final Path formerLauncher;
   private final Set<Integer> erased = new HashSet<>();
   private LocalCluster cluster;
   private Shredlog shredlog;
   private boolean anyLogNodeIsUpgraded;
-  private String formerVersion;
+  private final String formerVersion;
+
+  RollingUpgradeTest(String version) {
+    formerVersion = version;
+    release = Path.of(System.getProperty("shredlog.root"), "testing/acceptance/.releases", version);
+    formerLauncher = release.resolve("bin/shredlog");
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -58,6 +63,7 @@ class RollingUpgradeTest {
         "node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1"
       })
   void nothingIsLostAndTheBackfillFinishes(String order) throws Exception {
+    assumeTrue(Files.exists(formerLauncher), "Run testing/acceptance/install-releases.");
     try (var started = LocalCluster.start(formerLauncher, List.of())) {
       cluster = started;
       shredlog = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
@@ -66,7 +72,7 @@ class RollingUpgradeTest {
       former.run("consumer", "set", TAIL, "--stream", HALFWAY, "--reads", "sealed");
       former.run("migrate", "backfill", HALFWAY, "--max-rate", 5, "--no-wait", "--yes");
       former.run("hold", "add", Fixture.HELD, "--ref", Fixture.HOLD, "--yes");
-      formerVersion = switchedTo();
+      assertThat(switchedTo()).isEqualTo(formerVersion);
       if (isFromFirstRelease()) {
         assertThat(shredlog.attempt("erase", 1, "--yes").text()).contains("run 0.1.0");
       }
