@@ -1,9 +1,6 @@
 package io.shredlog.scenarios;
 
-import io.shredlog.env.DiskFullException;
-import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;

@@ -62,7 +62,10 @@ public final class ShareHolder {
     serve(CustodyCalls.SETTLE, request -> disk.submit(() -> settle(request.root())));
     serve(CustodyCalls.SHARE, root -> disk.submit(() -> shareOf(root)));
     serve(CustodyCalls.PAGES, request -> disk.submit(() -> find(request.ids())));
-    env.rpc().serve(CustodyCalls.DEPOSIT, (from, deposit) -> refuseIfFull(deposit(requireKeeper(from), deposit)));
+    env.rpc()
+        .serve(
+            CustodyCalls.DEPOSIT,
+            (from, deposit) -> refuseIfFull(deposit(requireKeeper(from), deposit)));
     env.threads()
         .controlLoop()
         .every(SWEEP_CHECK_EVERY, () -> enqueue(() -> disk.run(this::sweep)));

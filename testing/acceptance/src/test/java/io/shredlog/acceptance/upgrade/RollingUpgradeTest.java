@@ -1,13 +1,12 @@
 package io.shredlog.acceptance.upgrade;
 
-import org.junit.jupiter.params.ParameterizedClass;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static io.shredlog.acceptance.upgrade.Fixture.EVENTS;
 import static io.shredlog.acceptance.upgrade.Fixture.HALFWAY;
 import static io.shredlog.acceptance.upgrade.Fixture.HISTORY;
 import static io.shredlog.acceptance.upgrade.Fixture.PARTITIONS;
 import static io.shredlog.acceptance.upgrade.Fixture.STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Folders;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
