@@ -6,7 +6,7 @@
 
 **Cause.** Only declared values were let through when they were empty and had no owner.
 
-**Fix.** So is an undeclared header's value, or an Avro or Protobuf value, that is blank. An undeclared header's own name is still personal.
+**Fix.** So is an undeclared header's value that is empty, and a blank Avro or Protobuf value that the copied `shredlog-erased` lists. At first any blank one was, which caused [feeds-1](bug-feeds-1-undeclared-empty-values.md). An undeclared header's own name is still personal.
 
 **Tests.** `FramedEventsTest.aCopyOfAnErasedEventIsStoredThoughItHadUndeclaredParts`.
 

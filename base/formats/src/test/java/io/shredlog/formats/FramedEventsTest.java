@@ -549,4 +549,28 @@ class FramedEventsTest {
         .scan(new FramedStream(POLICY).rules.with(lacking), events, Form.PRODUCED, new KeyBatch());
     assertThat(missed).containsExactly(SchemaId.of(77));
   }
+
+  @Test
+  void anUndeclaredValueThatOnlyLooksErasedIsRefused() {
+    FramedStream stream =
+        new FramedStream("{version: 2, entities: {o: {clear: [$.a, $.b], people: [{id: $.a}, {id: $.b}]}}}")
+            .with(1, AVRO, """
+                {"type":"record","name":"O","fields":[{"name":"a","type":"string"},
+                 {"name":"b","type":"string"},{"name":"ill","type":"boolean"}]}""")
+            .with(2, PROTOBUF, "syntax = \"proto3\"; message O { string a = 1; string b = 2; message Yes {} oneof faith { Yes x = 3; Yes y = 4; } }");
+    String listed = "[\"$.ill\",\"$.x\"]";
+
+    for (Event event :
+        List.of(
+            event(hex(1, "0231023200")),
+            event(hex(1, "000000")),
+            event(hex(1, "000001")).withHeader("shredlog-erased", listed),
+            event(hex(1, "000000")).withHeader("shredlog-erased", "[\"$.a\"]"),
+            event(hex(2, "000a01311201321a00")),
+            event(hex(2, "001a00")).withHeader("shredlog-erased", listed))) {
+      assertThat(stream.flaw(event)).as("%s", event).isEqualTo(Reason.UNDECLARED_FIELD);
+    }
+    Event copy = event(hex(1, "000000")).withHeader("shredlog-erased", listed);
+    assertThat(stream.scan(List.of(stream.open(stream.seal(copy))), Form.MASKED).findings()).isEmpty();
+  }
 }

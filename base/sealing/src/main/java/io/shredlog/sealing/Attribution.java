@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -136,7 +138,7 @@ final class Attribution {
     reason = flaw(entity);
     if (reason == null) {
       int first = holes.size();
-      assignOwners(holes);
+      assignOwners(holes, events, event, headers);
       if (isReordered()) {
         walk.found.reordered.forEach((kind, tape) -> FieldTurns.settle(holes, first, kind, tape));
       }
@@ -181,10 +183,11 @@ final class Attribution {
     return result == null || result == JsonTape.Result.VALID;
   }
 
-  private void assignOwners(PersonalSpans holes) {
+  private void assignOwners(PersonalSpans holes, EventBatch events, int event, int headers) {
     int people = cast.people.size();
     boolean undeclared = false;
     Boolean lacksRole = null;
+    ErasedPaths copied = null;
     for (int hole = 0; hole < found.size(); hole++) {
       if (found.isLength(hole)) {
         holes.addCopy(found, hole, PersonalSpans.NOBODY);
@@ -198,9 +201,15 @@ final class Attribution {
       }
       boolean stranger =
           part <= FoundHoles.EXPANDED_ID && cast.person(FoundHoles.EXPANDED_ID - part) < 0;
-      if (part == FoundHoles.UNDECLARED && people != 1 && isBlank(hole)) {
-        // As in a copy of an erased person's event.
+      // In a copy of an erased person's event, a header is empty and a binary value is blank.
+      if (part == FoundHoles.UNDECLARED && people != 1 && isEmptyHeader(hole)) {
         continue;
+      }
+      if (part == FoundHoles.UNDECLARED && people == 0 && isBlank(hole, events)) {
+        copied = copied != null ? copied : ErasedPaths.copied(events, event, headers);
+        if (copied.contains(new String(found.note(hole).path(), StandardCharsets.UTF_8))) {
+          continue;
+        }
       }
       if (part == FoundHoles.UNDECLARED && found.kind(hole) == Kind.BINARY && !walk.isEmpty(hole)) {
         lacksRole = lacksRole != null ? lacksRole : schemaLacksRole();
@@ -229,10 +238,18 @@ final class Attribution {
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
   }
 
-  /** Whether a hole is what an open reader gets for an erased header, or Avro or Protobuf value. */
-  private boolean isBlank(int hole) {
-    return (found.kind(hole) == Kind.HEADER_VALUE || found.isBinaryPart(hole))
-        && walk.isEmpty(hole);
+  private boolean isEmptyHeader(int hole) {
+    return found.kind(hole) == Kind.HEADER_VALUE && walk.isEmpty(hole);
+  }
+
+  /** Whether an Avro or Protobuf value is what an erased one would be. It may still be real. */
+  private boolean isBlank(int hole, EventBatch events) {
+    if (!found.isBinaryPart(hole)) {
+      return false;
+    }
+    byte[] blank = found.note(hole).blank();
+    int start = found.start(hole);
+    return Arrays.equals(events.bytes(), start, start + found.length(hole), blank, 0, blank.length);
   }
 
   /**

@@ -28,6 +28,18 @@ final class ErasedPaths {
     read(events, event, header, spare);
   }
 
+  /** What another stream had erased, by the headers that a producer copied with the record. */
+  static ErasedPaths copied(EventBatch events, int event, int producerHeaders) {
+    var spare = new JsonTape();
+    var paths = new ErasedPaths(events, event, -1, spare);
+    for (int header = 0; header < producerHeaders; header++) {
+      if (OwnHeaders.isCopiedListOfPaths(events, event, header)) {
+        paths.read(events, event, header, spare);
+      }
+    }
+    return paths;
+  }
+
   /** Adds those of another header, in the same way. */
   void read(EventBatch events, int event, int header, JsonTape spare) {
     if (header >= 0) {

@@ -28,12 +28,16 @@ final class OwnHeaders {
 
   private static final byte[] RESERVED = reserved("");
 
-  private static final Set<String> COPIES =
-      Stream.of(SEALED, ERASED, LOST, QUARANTINED, TYPE)
-          .map(name -> CompiledPolicy.COPIED_PREFIX + new String(name, StandardCharsets.UTF_8))
-          .collect(Collectors.toUnmodifiableSet());
+  private static final Set<String> COPIES = copies(SEALED, ERASED, LOST, QUARANTINED, TYPE);
+  private static final Set<String> COPIED_LISTS = copies(ERASED, LOST);
 
   private OwnHeaders() {}
+
+  private static Set<String> copies(byte[]... names) {
+    return Stream.of(names)
+          .map(name -> CompiledPolicy.COPIED_PREFIX + new String(name, StandardCharsets.UTF_8))
+          .collect(Collectors.toUnmodifiableSet());
+  }
 
   private static byte[] reserved(String name) {
     return (CompiledPolicy.RESERVED_PREFIX + name).getBytes(StandardCharsets.UTF_8);
@@ -53,6 +57,11 @@ final class OwnHeaders {
   /** Whether a producer's header is one of ours, as in a record copied from another stream. */
   static boolean isCopied(EventBatch events, int event, int header) {
     return COPIES.contains(servedName(events, event, header));
+  }
+
+  /** Whether it is a copy of one that lists the paths of values that are gone. */
+  static boolean isCopiedListOfPaths(EventBatch events, int event, int header) {
+    return COPIED_LISTS.contains(servedName(events, event, header));
   }
 
   /** How many of the event's headers, from the first, are the producer's. */
