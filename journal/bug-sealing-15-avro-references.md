@@ -4,12 +4,13 @@
 
 **How it showed.** A schema that used a type defined inside a reference, or referred to a union, or reached two versions of one reference, was refused.
 
-**Cause.** Only each reference's top-level type was passed on.
+**Cause.** Only each reference's top-level type was passed on, and references were sorted, so nothing said which version a registry would take.
 
-**Fix.** Every named type in a reference is.
+**Fix.** Every named type in a reference is passed on, if the top-level ones aren't enough. `schema add` and a sync keep the references' order. Where a name has two versions, the first that is met depth first is stored as the schema's own reference.
+The nearest reference already counted, so the stored form is the same, and Protobuf gets the registry's version too. A schema that is already held keeps its meaning.
 
-**Tests.** `SchemaCompilerTest.avroTakesTypesThatAreDefinedInsideAReference`.
+**First try.** Passing every nested type on at once caused [feeds-6](bug-feeds-6-held-schema-did-not-compile.md).
 
-**Cost.** None.
+**Tests.** `SchemaCompilerTest.avroTakesTypesThatAreDefinedInsideAReference` and `SchemaAdminTest.ofTwoVersionsOfAReferenceTheFirstThatIsMetCounts`.
 
-**Still open.** Two versions of one name are still refused. A registry takes the first that it meets, and we store references sorted, so choosing one could misread every event.
+**Cost.** Confluent's Python serializer takes the last version where its registry and Java's take the first, by reading their source. Its events of such a schema are read by the wrong version, and are most likely refused as damaged.

@@ -1,89 +1,28 @@
 package io.shredlog.formats;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.shredlog.env.Refusal;
 import io.shredlog.formats.SchemaCompiler.Reference;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.Type;
 import io.shredlog.sealing.schema.Type.Kind;
 import io.shredlog.sealing.schema.Type.Meaning;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema.Parser;
 import org.jspecify.annotations.Nullable;
 
-/** Reads Avro schemas with Apache Avro. */
+/** Turns what Apache Avro has parsed into the types that scans run on. */
 final class AvroSchemas {
   private final Map<String, Type> records = new HashMap<>();
 
   private AvroSchemas() {}
 
   static Schema compile(String text, List<Reference> references) {
-    return Schema.avro(new AvroSchemas().type(parse(text, named(references))));
-  }
-
-  /** Parses each reference once those that it uses have been. */
-  private static List<org.apache.avro.Schema> named(List<Reference> references) {
-    var known = new LinkedHashSet<org.apache.avro.Schema>();
-    var left = new ArrayList<>(references.stream().distinct().toList());
-    for (int failed = 0; !left.isEmpty(); ) {
-      Reference next = left.removeFirst();
-      try {
-        addNamed(parse(next.text(), List.copyOf(known)), known);
-        failed = 0;
-      } catch (Refusal refusal) {
-        left.add(next);
-        if (++failed == left.size()) {
-          throw Refusal.invalid("In the reference " + next.name() + ": " + refusal.getMessage());
-        }
-      }
-    }
-    return List.copyOf(known);
-  }
-
-  /** A registry lets a schema use every type that a reference defines, however deep in it. */
-  private static void addNamed(org.apache.avro.Schema avro, Set<org.apache.avro.Schema> known) {
-    switch (avro.getType()) {
-      case RECORD -> {
-        if (known.add(avro)) {
-          avro.getFields().forEach(field -> addNamed(field.schema(), known));
-        }
-      }
-      case ENUM, FIXED -> known.add(avro);
-      case UNION -> avro.getTypes().forEach(branch -> addNamed(branch, known));
-      case ARRAY -> addNamed(avro.getElementType(), known);
-      case MAP -> addNamed(avro.getValueType(), known);
-      default -> {}
-    }
-  }
-
-  /** As lenient as a registry is with names and defaults, which change no encoding. */
-  private static org.apache.avro.Schema parse(String text, List<org.apache.avro.Schema> known) {
-    try {
-      return new Parser(NameValidator.NO_VALIDATION)
-          .setValidateDefaults(false)
-          .addTypes(known)
-          .parse(text);
-    } catch (AvroRuntimeException | IllegalArgumentException | NullPointerException e) {
-      // Avro reports a name that is never defined with the last of these.
-      throw Refusal.invalid("This Avro schema can't be read: " + fault(e));
-    }
-  }
-
-  private static String fault(RuntimeException failure) {
-    return failure.getCause() instanceof JsonProcessingException json && json.getLocation() != null
-        ? "it is not valid JSON at line " + json.getLocation().getLineNr() + "."
-        : String.valueOf(failure.getMessage());
+    return Schema.avro(new AvroSchemas().type(AvroTexts.link(text, references)));
   }
 
   private Type type(org.apache.avro.Schema avro) {

@@ -24,7 +24,8 @@ public final class SchemaCompiler {
   /**
    * Returns the schema, or throws an invalid refusal that says what is wrong with it.
    *
-   * @param references those of the schema and of its references, in any order
+   * @param references those of the schema and of its references, in any order, but of two by one
+   *     name the first counts
    */
   public static Schema compile(Schema.Format format, String text, List<Reference> references) {
     try {

@@ -5,6 +5,7 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.AVRO;
 import static io.shredlog.sealing.schema.Schema.Format.JSON;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
@@ -553,11 +555,18 @@ class FramedEventsTest {
   @Test
   void anUndeclaredValueThatOnlyLooksErasedIsRefused() {
     FramedStream stream =
-        new FramedStream("{version: 2, entities: {o: {clear: [$.a, $.b], people: [{id: $.a}, {id: $.b}]}}}")
-            .with(1, AVRO, """
+        new FramedStream(
+                "{version: 2, entities: {o: {clear: [$.a, $.b], people: [{id: $.a}, {id: $.b}]}}}")
+            .with(
+                1,
+                AVRO,
+                """
                 {"type":"record","name":"O","fields":[{"name":"a","type":"string"},
                  {"name":"b","type":"string"},{"name":"ill","type":"boolean"}]}""")
-            .with(2, PROTOBUF, "syntax = \"proto3\"; message O { string a = 1; string b = 2; message Yes {} oneof faith { Yes x = 3; Yes y = 4; } }");
+            .with(
+                2,
+                PROTOBUF,
+                "syntax = \"proto3\"; message O { string a = 1; string b = 2; message Yes {} oneof faith { Yes x = 3; Yes y = 4; } }");
     String listed = "[\"$.ill\",\"$.x\"]";
 
     for (Event event :
@@ -571,6 +580,56 @@ class FramedEventsTest {
       assertThat(stream.flaw(event)).as("%s", event).isEqualTo(Reason.UNDECLARED_FIELD);
     }
     Event copy = event(hex(1, "000000")).withHeader("shredlog-erased", listed);
-    assertThat(stream.scan(List.of(stream.open(stream.seal(copy))), Form.MASKED).findings()).isEmpty();
+    assertThat(stream.scan(List.of(stream.open(stream.seal(copy))), Form.MASKED).findings())
+        .isEmpty();
+  }
+
+  private static FramedStream keyedByBytes() {
+    return stream(
+            "{version: 2, type: schema, entities: {shop.Order: {clear: [key], people: [{id: key, as: schema, owns: $}]}}}")
+        .with(9, AVRO, "\"bytes\"");
+  }
+
+  @Test
+  void aKeyOfAvroBytesNamesItsPersonWithALengthOrWithout() {
+    // As Confluent's serializers write u-17, and as others do; and one of theirs that reads as
+    // both.
+    Map.of("752d3137", "u-17", "08752d3137", "u-17", "04fffe", "0x04fffe")
+        .forEach(
+            (key, person) -> {
+              FramedStream stream = keyedByBytes();
+              Event event = keyed(hex(9, key), hex(1, AVRO_ORDER));
+              Event sealed = stream.seal(event);
+              assertThat(stream.open(sealed)).isEqualTo(event);
+
+              Event erased = stream.erase(person).open(sealed);
+              assertThat(erased.value()).isEqualTo(sealed.value()).isNotEqualTo(event.value());
+              assertThat(stream.mask(List.of(event), Form.PRODUCED)).containsExactly(erased);
+            });
+  }
+
+  @Test
+  void aValueOfAvroBytesWithNoLengthIsSealedWholeOrByTheJsonInIt() {
+    byte[] json = "{\"id\":7,\"name\":\"Ada\"}".getBytes(UTF_8);
+    Map.of(
+            "{id: key, owns: $}",
+            "",
+            "{id: '${}.id', owns: ['${}.name']}",
+            "{\"id\":null,\"name\":null}")
+        .forEach(
+            (person, blank) -> {
+              FramedStream stream =
+                  new FramedStream(
+                          "{version: 2, entities: {e: {clear: [key], people: [%s]}}}"
+                              .formatted(person))
+                      .with(9, AVRO, "\"bytes\"");
+              Event event = keyed("7".getBytes(UTF_8), framed(9, json));
+              Event sealed = stream.seal(event);
+
+              assertThat(stream.open(sealed)).isEqualTo(event);
+              Event erased = stream.erase("7").open(sealed);
+              assertThat(erased.value()).isEqualTo(framed(9, blank.getBytes(UTF_8)));
+              assertThat(stream.mask(List.of(erased), Form.MASKED)).containsExactly(erased);
+            });
   }
 }

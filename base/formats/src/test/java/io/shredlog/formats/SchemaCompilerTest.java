@@ -168,4 +168,27 @@ class SchemaCompilerTest {
     Schema line = compile(AVRO, LINE, new Reference("either", either));
     assertThat(view(line, "06")).isEqualTo("shop.Line {\"price\":{\"cents\":3}}");
   }
+
+  @Test
+  void avroTakesReferencesThatEachDefineOneTypeInTheirOwnWay() {
+    String holder =
+        "{'type':'record','name':'%s','namespace':'shop','fields':[{'name':'at','type':{'type':'record','name':'Address','fields':[{'name':'street','type':%s}]}}]}";
+    String order =
+        "{'type':'record','name':'shop.Order','fields':[{'name':'by','type':'Buyer'},{'name':'to','type':'%s'}]}";
+    Reference[] both = {
+      new Reference("shop.Buyer", holder.formatted("Buyer", "'string'").replace('\'', '"')),
+      new Reference(
+          "shop.Delivery",
+          holder
+              .formatted("Delivery", "{'type':'string','avro.java.string':'String'}")
+              .replace('\'', '"'))
+    };
+
+    assertThat(
+            view(compile(AVRO, order.formatted("Delivery").replace('\'', '"'), both), "02610262"))
+        .isEqualTo(
+            "shop.Order {\"by\":{\"at\":{\"street\":\"a\"}},\"to\":{\"at\":{\"street\":\"b\"}}}");
+    assertThat(view(compile(AVRO, order.formatted("Address").replace('\'', '"'), both), "02610262"))
+        .isEqualTo("shop.Order {\"by\":{\"at\":{\"street\":\"a\"}},\"to\":{\"street\":\"b\"}}");
+  }
 }

@@ -1,7 +1,5 @@
 package io.shredlog.sealing;
 
-import java.util.Arrays;
-import java.nio.charset.StandardCharsets;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -10,7 +8,9 @@ import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.SchemaId;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -24,7 +24,7 @@ final class IdReader {
 
   final SipHash hash = new SipHash();
 
-  /** The id that release 0.1.0 gave the person last hashed, if it differs and is theirs alone. */
+  /** Another id of the person last hashed, which is theirs alone: 0.1.0's, or a second reading. */
   @Nullable KeyId former;
 
   /**
@@ -36,7 +36,7 @@ final class IdReader {
   private final Bytes person = new Bytes();
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
-  private final boolean unquotes;
+  private final boolean upgraded;
   private final StreamRules.Tombstones tombstones;
 
   // The text, if it has half a surrogate pair, which its bytes can't be decoded to.
@@ -48,8 +48,11 @@ final class IdReader {
   // A key or header that is a JSON string, with its quotes.
   private @Nullable String quoted;
 
+  // Avro bytes with what seemed to be their length, which Confluent's serializers leave out.
+  private @Nullable String bare;
+
   IdReader(StreamRules rules) {
-    this.unquotes = rules.release().covers(Release.V0_3);
+    this.upgraded = rules.release().covers(Release.V0_3);
     this.hasher = rules.hasher();
     this.tombstones = rules.tombstones();
     this.policy = rules.policy().compiled();
@@ -78,6 +81,11 @@ final class IdReader {
     }
     set(tape.bytes(), 0, 0);
     tape.putText(value, text);
+    if (upgraded && tape.mayBeBare(value)) {
+      var whole = new Bytes();
+      tape.putBareText(whole);
+      bare = string(whole);
+    }
     return true;
   }
 
@@ -100,7 +108,7 @@ final class IdReader {
   boolean readBytes(byte[] bytes, int start, int length, PersonRule.@Nullable Binary as) {
     boolean isText = Utf8.isText(bytes, start, start + length);
     boolean asText = as == null || as == PersonRule.Binary.BYTES;
-    if (unquotes
+    if (upgraded
         && isText
         && (asText || (as == PersonRule.Binary.UUID && length > UUID_LENGTH))
         && JsonText.isString(bytes, start, length)) {
@@ -160,8 +168,10 @@ final class IdReader {
         || halved != null
         || hexadecimal != null
         || quoted != null
+        || bare != null
         || mayBeUpperCaseUuid()) {
-      KeyId id = idOf(new String(prefix, StandardCharsets.UTF_8));
+      String kind = new String(prefix, StandardCharsets.UTF_8);
+      KeyId id = bare == null ? idOf(kind) : eitherOf(idOf(kind), new PersonId(kind + bare));
       hash.hi = id.hi();
       hash.lo = id.lo();
     } else if (prefix.length > 0) {
@@ -172,6 +182,14 @@ final class IdReader {
     } else {
       hasher.hash(text.array(), text.size(), hash);
     }
+  }
+
+  /** The two differ by a byte that counts the rest, so no one else has the wrong one. */
+  private KeyId eitherOf(KeyId id, PersonId otherwise) {
+    KeyId other =
+        policy.ignoresCase() ? hasher.hashIgnoringCase(otherwise) : hasher.hash(otherwise);
+    former = isErased(id) || isErased(other) ? null : other;
+    return isErased(other) ? other : id;
   }
 
   /** Someone erased under the id that they had before keeps it, so that they get no new key. */
@@ -250,6 +268,7 @@ final class IdReader {
     halved = null;
     hexadecimal = null;
     quoted = null;
+    bare = null;
     text.clear();
     text.put(bytes, start, length);
     return true;

@@ -35,8 +35,8 @@ final class OwnHeaders {
 
   private static Set<String> copies(byte[]... names) {
     return Stream.of(names)
-          .map(name -> CompiledPolicy.COPIED_PREFIX + new String(name, StandardCharsets.UTF_8))
-          .collect(Collectors.toUnmodifiableSet());
+        .map(name -> CompiledPolicy.COPIED_PREFIX + new String(name, StandardCharsets.UTF_8))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static byte[] reserved(String name) {

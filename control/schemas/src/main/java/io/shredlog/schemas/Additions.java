@@ -96,8 +96,8 @@ final class Additions {
   }
 
   private StoredSchema rowOf(String name, Definition schema) {
-    Map<String, Integer> references =
-        new TreeMap<>(Objects.requireNonNullElse(schema.references(), Map.of()));
+    Map<String, Integer> inOrder = Objects.requireNonNullElse(schema.references(), Map.of());
+    Map<String, Integer> references = new TreeMap<>(inOrder);
     if (schema.schema().getBytes(UTF_8).length > Definition.MOST_BYTES) {
       throw Refusal.invalid("A schema may have up to 1 MiB of text.");
     } else if (references.containsValue(null)
@@ -113,7 +113,9 @@ final class Additions {
     if (there != null && there.isCopyOf(untitled)) {
       return there;
     }
-    Schema compiled = compile(untitled);
+    Map<String, Integer> settled =
+        new Compilation(untitled, this::find).settled(inOrder, this::find);
+    Schema compiled = compile(row(name, schema, deflated, settled, null));
     // A registry gives only the text. Its events of such a message count as damaged.
     String ambiguous =
         schema.subject() == null && there == null ? compiled.ambiguousMessage().orElse(null) : null;
@@ -122,7 +124,7 @@ final class Additions {
           "A map or group comes before %s, and serializers differ on whether that counts in its index. Give the file's descriptor in Base64, as the producers' code has it."
               .formatted(ambiguous));
     }
-    return row(name, schema, deflated, references, compiled.name());
+    return row(name, schema, deflated, settled, compiled.name());
   }
 
   private StoredSchema row(

@@ -6,10 +6,13 @@ import io.shredlog.formats.SchemaCompiler.Reference;
 import io.shredlog.sealing.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,11 @@ final class Compilation {
 
   private final StoredSchema row;
   private final List<Reference> references = new ArrayList<>();
+
+  /** The id that counts for each name, which is the nearest, and the names that have others too. */
+  private final Map<String, Integer> ids = new HashMap<>();
+
+  private final Set<String> contested = new HashSet<>();
 
   /** Refuses if it refers to a schema that the look-up lacks, or to too much. */
   Compilation(StoredSchema row, Function<String, @Nullable StoredSchema> lookUp) {
@@ -43,9 +51,35 @@ final class Compilation {
         throw Refusal.invalid(
             "A schema may refer to 500 others, of 8 MiB in all, directly or not.");
       }
+      if (ids.putIfAbsent(next.getKey(), next.getValue()) != null) {
+        contested.add(next.getKey());
+      }
       references.add(new Reference(next.getKey(), text));
       left.addAll(other.references().entrySet());
     }
+  }
+
+  /**
+   * The references to store with the row, given its own in its registry's order. Of two versions by
+   * one name, a registry takes the first that it meets, depth first. That one is stored as the
+   * row's own, so that it is the nearest.
+   */
+  Map<String, Integer> settled(
+      Map<String, Integer> inOrder, Function<String, @Nullable StoredSchema> lookUp) {
+    var settled = new TreeMap<>(inOrder);
+    if (!contested.isEmpty()) {
+      var met = new HashMap<String, Integer>();
+      inOrder.forEach(
+          (name, id) -> {
+            if (met.putIfAbsent(name, id) == null) {
+              StoredSchema other = Objects.requireNonNull(lookUp.apply(id.toString()));
+              new Compilation(other, lookUp).ids.forEach(met::putIfAbsent);
+            }
+          });
+      met.keySet().retainAll(contested);
+      settled.putAll(met);
+    }
+    return settled;
   }
 
   /** Refuses a text that is not a schema. */

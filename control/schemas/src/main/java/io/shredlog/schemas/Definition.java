@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A schema to add, under its registry's id, its GUID, or both.
  *
  * @param schema its text
- * @param references the id of each schema that it refers to, by the name that it uses for it
+ * @param references the id of each schema that it refers to, by the name that it uses for it, in
+ *     its registry's order
  * @param subject only shown in lists, as is the version
  */
 public record Definition(

@@ -20,6 +20,7 @@ import io.shredlog.schemas.SchemaRoutes.Loaded;
 import io.shredlog.schemas.SchemaRoutes.Refused;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.SchemaId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -90,6 +91,42 @@ class SchemaAdminTest {
         .hasMessageContaining("another schema as 7");
     assertThat(call(SchemaRoutes.SHOW, new SchemaRoutes.Named("7")).schema())
         .isEqualTo(first.replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ofTwoVersionsOfAReferenceTheFirstThatIsMetCounts(boolean customerFirst) {
+    start(15);
+    String order =
+        "{'type':'record','name':'Order','fields':[{'name':'by','type':%s},{'name':'to','type':'Address'}]}"
+            .replace('\'', '"');
+    call(SchemaRoutes.ADD, schema(1, AVRO, recordOf("Address", "int")));
+    call(SchemaRoutes.ADD, schema(2, AVRO, recordOf("Address", "string")));
+    call(
+        SchemaRoutes.ADD,
+        new Definition(
+            3, null, AVRO, recordOf("Customer", "Address"), Map.of("Address", 1), null, null));
+    var references = new TreeMap<>(Map.of("Address", 2, "Customer", 3));
+    var both =
+        new Definition(
+            4,
+            null,
+            AVRO,
+            order.formatted("\"Customer\""),
+            customerFirst ? references.descendingMap() : references,
+            null,
+            null);
+    String inline =
+        recordOf("Customer", "Address")
+            .replace("\"Address\"", recordOf("Address", customerFirst ? "int" : "string"));
+    call(SchemaRoutes.ADD, schema(5, AVRO, order.formatted(inline)));
+
+    assertThat(call(SchemaRoutes.ADD, both).added()).isOne();
+
+    assertThat(call(SchemaRoutes.ADD, both).held()).isOne();
+    world.runFor(Duration.ofSeconds(1));
+    HeldSchemas held = cluster.services(3);
+    assertThat(held.find(SchemaId.of(4)).readsAs(held.find(SchemaId.of(5)))).isTrue();
   }
 
   @Test

@@ -146,7 +146,7 @@ public final class SchemaSync implements AutoCloseable {
         }
         return;
       }
-      var references = new TreeMap<String, Integer>();
+      var references = new LinkedHashMap<String, Integer>();
       for (Reference reference : entry.references()) {
         if (!isInContext(reference.place().subject())) {
           refuse(

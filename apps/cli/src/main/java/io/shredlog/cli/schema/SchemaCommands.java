@@ -17,10 +17,10 @@ import io.shredlog.schemasync.SchemaSync;
 import io.shredlog.sealing.schema.Schema;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +52,7 @@ public final class SchemaCommands {
         names = "--reference",
         paramLabel = "NAME=ID",
         description = "A type or file that it uses, and that schema's id. It can be repeated.")
-    Map<String, Integer> references = new TreeMap<>();
+    Map<String, Integer> references = new LinkedHashMap<>();
 
     @Parameters(paramLabel = "FILE", description = "The schema.")
     Path file = Path.of("");

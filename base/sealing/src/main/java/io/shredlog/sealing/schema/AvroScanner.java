@@ -23,7 +23,24 @@ final class AvroScanner extends Scanner {
   @Override
   void scan(Field root, int end) {
     mostValues = FREE_VALUES + (long) MOST_VALUES_A_BYTE * (end - at);
-    value(root, -1, 0, NO_LENGTH, end, 0);
+    if (root.isPlainBytes() && !startsWithItsLength(end)) {
+      // As Confluent's serializers write a whole value of this type.
+      tape.addBare(root, at, end);
+      at = end;
+    } else {
+      value(root, -1, 0, NO_LENGTH, end, 0);
+    }
+  }
+
+  private boolean startsWithItsLength(int end) {
+    int start = at;
+    try {
+      return delimited(1, end) == end;
+    } catch (Stop _) {
+      return false;
+    } finally {
+      at = start;
+    }
   }
 
   private void value(Field declared, int parent, int position, int blockSize, int end, int depth) {

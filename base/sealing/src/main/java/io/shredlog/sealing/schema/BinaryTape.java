@@ -210,6 +210,26 @@ public final class BinaryTape implements Tape {
     outlined = false;
   }
 
+  /** Adds a whole Avro value of bytes that has no length before it. */
+  void addBare(Field root, int start, int end) {
+    add(root, -1, 0, NO_LENGTH, start, start, end);
+    outlined = false;
+  }
+
+  private boolean isBare(int value) {
+    return value == 0 && field(0).isPlainBytes() && start(0) == contentStart(0);
+  }
+
+  /** Whether what was read as the value's length may instead be the start of its content. */
+  public boolean mayBeBare(int value) {
+    return value == 0 && field(0).isPlainBytes() && !isBare(0);
+  }
+
+  /** Appends the text that such a value would then have. */
+  public void putBareText(Bytes out) {
+    ScalarText.put(schema, field(0), bytes, start(0), end(0), out);
+  }
+
   void finish(boolean valid) {
     this.valid = valid;
   }
@@ -261,12 +281,12 @@ public final class BinaryTape implements Tape {
 
   /** What stands for the value once it is sealed or erased. The caller must not change it. */
   public byte[] blank(int value) {
-    return schema.blanks.of(field(value));
+    return isBare(value) ? new byte[0] : schema.blanks.of(field(value));
   }
 
   /** As {@link #blank} for the whole document, but a union keeps its branch. */
   public byte[] blankOfSameType() {
-    return schema.blanks.ofSameType(field(0));
+    return isBare(0) ? blank(0) : schema.blanks.ofSameType(field(0));
   }
 
   /** Appends what stands for the key of a map's value. */
@@ -328,7 +348,7 @@ public final class BinaryTape implements Tape {
     Field field = field(scalar);
     return switch (field.kind) {
       case STRING -> Form.DELIMITED;
-      case BYTES -> field.site == Site.UNKNOWN ? Form.FIXED : Form.DELIMITED;
+      case BYTES -> (field.site == Site.UNKNOWN || isBare(scalar)) ? Form.FIXED : Form.DELIMITED;
       case ZIGZAG32, ZIGZAG64 -> Form.ZIGZAG;
       case BOOLEAN ->
           (hasZigzagLengths() && bytes[contentStart(scalar)] < 0) ? Form.FIXED : Form.VARINT;
@@ -522,7 +542,8 @@ public final class BinaryTape implements Tape {
 
   @Override
   public boolean canHoldJson(int value) {
-    return !has(value, ABSENT | NULL | CONTAINER) && form(value) == Form.DELIMITED;
+    return !has(value, ABSENT | NULL | CONTAINER)
+        && (form(value) == Form.DELIMITED || isBare(value));
   }
 
   /** Whether it is a string of bytes. */

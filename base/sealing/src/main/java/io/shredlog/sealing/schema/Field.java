@@ -99,6 +99,11 @@ final class Field {
         absence == Absence.NULL || (absence == Absence.EMPTY && wireType == Wire.DELIMITED);
   }
 
+  /** Whether it is bytes with no logical type, and no union's branch. */
+  boolean isPlainBytes() {
+    return declared.kind == Kind.BYTES && type.meaning == Type.Meaning.PLAIN;
+  }
+
   /** Whether a value here has a place for that path. */
   boolean declares(List<FieldPath.Step> path) {
     if (path.isEmpty() || path.getFirst().inside()) {
