@@ -10,4 +10,4 @@
 
 **Test.** `HeldPeopleTest.twoSpellingsThatAnEarlierReleaseHeldUnderOneReferenceAreBothNeededToFreeHer`.
 
-**Cost.** Where an old reference also holds numbers or ids with capitals, a released id with letters is reported as still held, and must be released again later. Such a release reads all the holds.
+**Cost.** Where an old reference also holds numbers or ids with capitals, a released id with letters is reported as still held, until [the doubt ends](bug-quorum-4-release-left-in-doubt.md). Such a release reads all the holds.

@@ -27,12 +27,14 @@ public final class HoldHandler {
   private final LedgerClient ledger;
   private final People people;
   private final PeopleCommands commands;
+  private final DeferredReleases deferred;
 
   public HoldHandler(NodeContext node, LedgerClient ledger, People people, Notices notices) {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
     this.commands = new PeopleCommands(ledger, people, notices);
+    this.deferred = new DeferredReleases(node.env(), ledger, people, commands);
   }
 
   public void serve(AdminApi admin) {
@@ -55,6 +57,8 @@ public final class HoldHandler {
 
   /** A deletion may be under way, or a partition about to expire events, by older holds. */
   private CompletableFuture<Void> bringIntoForce() {
+    // A hold that is placed again says whose it is, which may end a doubt.
+    var _ = deferred.retry();
     return node.metadata()
         .update(new HoldStamp(node.env().entropy().hex(16))::put)
         .thenCompose(
@@ -94,7 +98,21 @@ public final class HoldHandler {
     return people
         .name(request.ids())
         .thenCompose(named -> commands.release(named, request.ref(), request.asOf()))
-        .thenApply(HoldHandler::released);
+        .thenCompose(
+            done ->
+                Futures.afterCommit(Errand.regardless(() -> settleDoubts(request, done)))
+                    .thenApply(_ -> released(done)));
+  }
+
+  /** The parts of a long list are in doubt until the last, so only that one retries the others. */
+  private CompletableFuture<Void> settleDoubts(
+      ErasureRoutes.ReleaseHold request, PeopleCommands.Done done) {
+    boolean moreToCome =
+        request.ids().size() == ErasureRoutes.MOST_RELEASED
+            && !done.with(Standing.IN_DOUBT).isEmpty();
+    return deferred
+        .keep(request.ids(), request.ref(), done)
+        .thenCompose(_ -> moreToCome ? Futures.done() : deferred.retry());
   }
 
   private static HoldsChanged released(PeopleCommands.Done done) {

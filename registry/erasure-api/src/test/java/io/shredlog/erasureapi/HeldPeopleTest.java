@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds, releases and erasures that meet, on people who have several ids. */
 class HeldPeopleTest {
@@ -257,6 +259,32 @@ class HeldPeopleTest {
     release("case-1", "Jo");
 
     registry.until("she is erased", () -> registry.stateOf("jo") == ERASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReleaseThatWasLeftInDoubtIsFinishedOnceTheDoubtEnds(boolean byPlacingAgain) {
+    registry.enrol("Ada");
+    submit(new Command.Hold(idsOf(ANY_CASE + "ada", "Ada", "17"), "case-1", "counsel"));
+    submit(new Command.Erase(idsOf(ANY_CASE + "ada", "Ada"), "T-1", "clerk", Command.Context.NONE));
+    release("case-1", "Ada");
+    assertThat(registry.stateOf("Ada")).isEqualTo(HELD);
+
+    if (byPlacingAgain) {
+      hold("case-1", "17");
+    } else {
+      release("case-1", "17");
+    }
+
+    registry.until("she is erased", () -> registry.stateOf("Ada") == ERASED);
+    assertThat(registry.living()).isEmpty();
+    var stories = ledger.call(LedgerQueries.STORIES, new LedgerQueries.After(0, 10, true));
+    var notice = registry.world.await(stories).stories().getLast().run().context().notice();
+    var notices = new Notices(registry.cluster.context(1), ledger);
+    assertThat(registry.world.await(notices.read(notice))).containsExactly("Ada");
+    registry.until(
+        "her id is kept no longer",
+        () -> registry.world.await(ledger.notes("deferred-release/")).isEmpty());
   }
 
   @Test

@@ -215,6 +215,13 @@ public final class Holds {
         .collect(Collectors.toSet());
   }
 
+  /** Whether a person has a wanted hold that names no exact id. */
+  boolean hasUnlinked(List<KeyId> person, Predicate<Hold> wanted) {
+    return entriesOf(person)
+        .flatMap(entry -> entry.holds.stream())
+        .anyMatch(hold -> hold.by == null && wanted.test(hold));
+  }
+
   private Stream<String> unlinkedRefs(KeyId id) {
     return Stream.ofNullable(held.get(id))
         .flatMap(entry -> entry.holds.stream())

@@ -132,8 +132,15 @@ public final class Requests {
     List<List<KeyId>> people =
         IntStream.range(0, request.people().count()).mapToObj(request.people()::of).toList();
     int lifted = holds.lift(people, wanted, freed);
-    return outcome(
-        request.people(), lifted, runKept(madeWhole(freed, people), request.context(), atMillis));
+    long last = runKept(madeWhole(freed, people), request.context(), atMillis);
+    Outcome outcome = outcome(request.people(), lifted, last);
+    byte[] standings = Objects.requireNonNull(outcome.people());
+    for (int p = 0; p < standings.length; p++) {
+      if (holds.hasUnlinked(people.get(p), wanted)) {
+        standings[p] |= Standing.IN_DOUBT;
+      }
+    }
+    return outcome;
   }
 
   /** A request that was kept for bare ids takes in all that the person has gained since. */

@@ -18,6 +18,9 @@ public final class Standing {
   /** Nothing of the request was done, since this person would be kept and has no spelling. */
   public static final byte UNSPELLED = 8;
 
+  /** A release has left a hold from before 0.3.0 on them, as it may be another spelling's. */
+  public static final byte IN_DOUBT = 16;
+
   private Standing() {}
 
   /** From each id's position, which is negative if it is held, and 0 if it has no tombstone. */
