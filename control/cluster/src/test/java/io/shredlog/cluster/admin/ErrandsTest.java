@@ -100,7 +100,14 @@ class ErrandsTest {
                     ? ofSeconds(20)
                     : Duration.ZERO);
 
-    assertThatThrownBy(() -> world.await(delete())).hasMessageContaining("not available");
+    var metadata = cluster.context(4).metadata();
+    var late =
+        cluster
+            .services(4)
+            .run(
+                Errands.Sender.LOCAL,
+                () -> metadata.update(tx -> tx.delete(StreamInfo.TABLE, "orders")));
+    assertThatThrownBy(() -> world.await(late)).hasMessageContaining("not available");
 
     world.runFor(ofSeconds(30));
     assertThat(stream()).isNotNull();
