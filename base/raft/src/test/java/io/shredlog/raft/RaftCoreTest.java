@@ -173,6 +173,11 @@ class RaftCoreTest {
     }
 
     @Override
+    public long recoveriesIfForgotten() {
+      return 0;
+    }
+
+    @Override
     public boolean isBeatTick() {
       return true;
     }

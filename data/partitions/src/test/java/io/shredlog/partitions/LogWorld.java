@@ -98,9 +98,12 @@ final class LogWorld {
     return new LogWorld(1, null, millis, bytes);
   }
 
-  private static Optional<Services> start(NodeContext node) {
+  static Optional<Services> start(NodeContext node) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
+      return Optional.empty();
+    }
+    if (!node.self().has(Role.LOG)) {
       return Optional.empty();
     }
     Keys keys = KeyService.start(node);

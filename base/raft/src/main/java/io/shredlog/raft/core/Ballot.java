@@ -75,7 +75,11 @@ final class Ballot implements ReplicaRole {
 
   boolean won() {
     boolean sound = context.voteState().standing() == Standing.SOUND;
-    return unanimous() || (sound && count(Standing.SOUND) >= members.quorum());
+    return unanimous() || (sound && hasSoundMajority());
+  }
+
+  boolean hasSoundMajority() {
+    return count(Standing.SOUND) >= members.quorum();
   }
 
   /** The voters, if all of them voted. Their votes then prove the term as a confirmation would. */

@@ -31,6 +31,12 @@ public interface Effects {
    */
   boolean mayCampaign(long waitedNanos, boolean again);
 
+  /**
+   * If this is a founder whose disk has gone back since the founding, how many recoveries a term
+   * must count to be later than any that the disk has forgotten. Otherwise 0.
+   */
+  long recoveriesIfForgotten();
+
   /** Whether this tick is one at which the node's leaders beat. It is every second one. */
   boolean isBeatTick();
 

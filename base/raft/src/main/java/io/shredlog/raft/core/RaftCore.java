@@ -329,6 +329,8 @@ public final class RaftCore {
             : Long.compare(request.lastTerm(), log.lastTerm());
     boolean granted =
         request.term() >= term() && lead >= 0 && (poll || voteState.mayVoteFor(candidate));
+    granted &=
+        poll || request.lastIndex() > 0 || Terms.recoveries(request.term()) >= recoveriesOwed();
     Sender voter = voteState.voter(request.lastIndex());
     if (granted && !poll) {
       if (voter.standing() == Standing.BEHIND) {
@@ -343,6 +345,17 @@ public final class RaftCore {
       yieldBriefly();
     }
     voteState.send(candidate, new VoteReply(term(), request.ballot(), granted, voter));
+  }
+
+  /**
+   * An empty founder whose disk has gone back may have forgotten a whole life of the group. So it
+   * helps to begin the log again only in a term that counts as a recovery, which tells the state
+   * machine that entries may be lost. A sound majority needs no such help.
+   */
+  private long recoveriesOwed() {
+    return log.lastIndex() == 0 && standing() != Standing.SOUND
+        ? context.effects().recoveriesIfForgotten()
+        : 0;
   }
 
   /** Lets a better rival go first, so that two who time out together don't split the vote. */
@@ -363,7 +376,8 @@ public final class RaftCore {
       return;
     }
     if (purpose != Purpose.POLL) {
-      enter(term() + 1);
+      long owed = recoveriesOwed();
+      enter(Terms.recoveries(term()) < owed ? Terms.afterRecovery(term(), owed) : term() + 1);
       voteState.voteFor(context.self());
     }
     var ballot = new Ballot(context, purpose, random.nextLong());
@@ -383,12 +397,14 @@ public final class RaftCore {
     if (!ballot.equals(role) || !ballot.won() || context.now() >= campaignAtNanos) {
       return;
     }
-    if (ballot.isPoll()) {
+    if (!ballot.isPoll()) {
+      lead(Entry.Kind.TERM_START, new byte[0], ballot.unanimousVoters());
+    } else if (recoveriesOwed() > 0 && ballot.hasSoundMajority()) {
+      // They have forgotten nothing, and one of them will be elected in an ordinary term.
+      resign();
+    } else {
       campaign(Purpose.ELECTION);
-      return;
     }
-
-    lead(Entry.Kind.TERM_START, new byte[0], ballot.unanimousVoters());
   }
 
   private void lead(Entry.Kind firstKind, byte[] firstPayload, Map<NodeId, Sender> unanimous) {

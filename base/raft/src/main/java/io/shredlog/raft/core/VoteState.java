@@ -98,7 +98,10 @@ final class VoteState {
   void witnessed(long diskEra) {
     witnessed = true;
     if (diskEra != record.diskEra() && record.standing() != Standing.CONTRADICTED) {
-      change(record.withStanding(readmitted ? Standing.SOUND : Standing.BEHIND, diskEra));
+      // A founder that has seen nothing yet stands as if it had been opened in the new era.
+      boolean blank = record.standing() == Standing.SOUND && term() == 0 && !record.everVoted();
+      Standing unsound = blank ? Standing.UNPROVEN : Standing.BEHIND;
+      change(record.withStanding(readmitted ? Standing.SOUND : unsound, diskEra));
     }
   }
 

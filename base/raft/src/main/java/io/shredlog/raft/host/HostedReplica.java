@@ -27,6 +27,7 @@ import io.shredlog.raft.core.VoteRecord;
 import io.shredlog.raft.host.TermWaiters.Proposal;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +57,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final boolean oneOfMany;
   private final boolean prompt;
   private final int leastVoters;
+  private final OptionalLong foundingEra;
   private final GroupFiles files;
   private final LogStore store;
   private final Loop loop;
@@ -90,6 +92,10 @@ final class HostedReplica<R> implements Replica<R> {
     oneOfMany = spec.oneOfMany();
     prompt = spec.prompt();
     leastVoters = spec.leastVoters();
+    foundingEra =
+        oneOfMany && spec.origin() == GroupSpec.Origin.FOUNDER
+            ? OptionalLong.of(spec.foundingEra())
+            : OptionalLong.empty();
     this.store = store;
     files = new GroupFiles(env.disk(), resources.votes(), spec.id());
     machine = spec.machine();
@@ -561,6 +567,13 @@ final class HostedReplica<R> implements Replica<R> {
           && mayVote()
           && (waitedNanos >= GIVE_WAY_NANOS || !givesWay())
           && takesTurn(again);
+    }
+
+    @Override
+    public long recoveriesIfForgotten() {
+      return foundingEra.isPresent() && foundingEra.getAsLong() != counter.presumedEra(true)
+          ? Math.max(1, counter.rollbacks())
+          : 0;
     }
 
     @Override

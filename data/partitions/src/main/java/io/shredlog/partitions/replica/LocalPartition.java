@@ -29,6 +29,7 @@ import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
@@ -114,6 +115,14 @@ public final class LocalPartition implements Partition {
             .foundedInEra(placement.foundingEraOf(host.node.self().id()))
             .asOneOfMany();
     replica = host.node.groups().open(spec.withLog(log));
+  }
+
+  /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
+  private long firstSkipsFrom(long endOffset) {
+    boolean begunAgain = Terms.recoveries(log.term(Math.max(1, log.firstIndex() - 1))) > 0;
+    return Math.max(
+        begunAgain ? LostOffsets.SLACK : 0,
+        LostOffsets.skipsFrom(host.node.metadata().image(), streamId, endOffset));
   }
 
   @Override
@@ -473,7 +482,7 @@ public final class LocalPartition implements Partition {
               host.layout.space(),
               host.producerRoom,
               host::count,
-              end -> LostOffsets.skipsFrom(host.node.metadata().image(), streamId, end),
+              LocalPartition.this::firstSkipsFrom,
               () -> UsedOffsets.of(host.node.metadata().image(), id.stream()));
       trimmer =
           new Trimmer(
