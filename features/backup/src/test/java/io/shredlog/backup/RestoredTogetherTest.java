@@ -78,6 +78,8 @@ class RestoredTogetherTest {
     site.recoverPartitions(1);
 
     assertThat(site.names()).containsExactly("null");
+    site.eventually("Ada's shard stops", () -> site.hasAlarm("keys-lost"));
+    site.beginKeyRecovery(null).complete();
     assertThat(site.visit("ben").names()).containsExactly("null", "BEN");
     site.erase("ben", ErasureState.ERASED);
     assertThat(site.kindsOfCopy()).isEmpty();

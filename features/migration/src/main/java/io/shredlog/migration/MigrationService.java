@@ -25,6 +25,7 @@ import io.shredlog.migration.retire.Readiness;
 import io.shredlog.migration.scrub.EmptyCopies;
 import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.migration.scrub.Scrubber;
+import io.shredlog.migration.work.CatchUp;
 import io.shredlog.migration.work.Reconciler;
 import io.shredlog.migration.work.TaskDispatcher;
 import io.shredlog.migration.work.TaskRunner;
@@ -83,8 +84,9 @@ public final class MigrationService {
     started.start();
     runner.start(histories);
     sealer.lendCores(started::spareSlots);
-    new Reconciler(node, loop, histories).start();
-    new TaskDispatcher(node, loop, histories, runner).start();
+    var dispatcher = new TaskDispatcher(node, loop, histories, runner);
+    new Reconciler(node, loop, histories, dispatcher).start();
+    dispatcher.start();
     new RangeScanner(node.env(), loop, histories, shipping, this::isRetiring).start();
     new Scrubber(node, loop, keys, histories).start();
     new EmptyCopies(node, loop, keys, histories).start();
@@ -110,7 +112,7 @@ public final class MigrationService {
   }
 
   private boolean isRetiring(History history) {
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     return migration != null && migration.stage() == Stage.CHECKING;
   }
 }

@@ -16,6 +16,7 @@ import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.records.Event;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,29 @@ class CatchUpTest {
     quayside.await(Step.BACKFILL);
     assertThat(Orders.without(quayside.cutover().read("app", 0, 0)))
         .isEqualTo(Orders.without(events));
+  }
+
+  @Test
+  void itSealsNothingByAPolicyThatItKnowsToBeReplaced() {
+    quayside.readers(Orders.POLICY).writers();
+    int leader = quayside.leader(0);
+    var partition = (LocalPartition) quayside.partitions(leader).hosted().getFirst();
+    var node = quayside.cluster.context(leader);
+    var tookAppendsBehind = new ArrayList<Boolean>();
+    node.metadata()
+        .watch(
+            node.env().threads().sharedLoop(),
+            image -> {
+              if (image.all(OrderedPolicy.TABLE).getFirst().policy().version()
+                  > partition.state().policies().size()) {
+                tookAppendsBehind.add(!partition.sealsOutOfDate());
+              }
+            });
+
+    quayside.amend(Orders.POLICY + "# amended\n");
+    quayside.append(0, Orders.history(600, 610, 50));
+
+    assertThat(tookAppendsBehind).containsOnly(false);
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.shredlog.migration;
 import static io.shredlog.keyshards.shard.ShardTable.ROW_BYTES;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.ORDERS;
+import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
@@ -13,6 +15,9 @@ import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.PartitionId;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
@@ -106,6 +111,43 @@ class KeyProofTest {
         Duration.ofSeconds(60),
         () -> quayside.alarms().stream().anyMatch(a -> a.kind().equals("erased-key-lives")));
     assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));
+  }
+
+  @Test
+  void aRecoveredPartitionProvesItsKeysAgainThoughTheControllerIsPastThat() {
+    migrate();
+    regrow("7", row -> row.putLong(Long.BYTES, 12345));
+    for (int partition = 0; partition < 2; partition++) {
+      recover(partition);
+    }
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(
+                tx -> {
+                  Migration migration = tx.all(Migration.TABLE).getFirst();
+                  tx.put(Migration.TABLE, migration.streamId(), migration.at(Stage.RETIRED));
+                  tx.put(StreamInfo.TABLE, STREAM, StreamInfo.require(tx, STREAM).retired());
+                }));
+
+    quayside.eventually(
+        "the deletion",
+        Duration.ofMinutes(2),
+        () -> quayside.disksShowing(Orders.SECRET).isEmpty());
+    assertTrue(Orders.without(quayside.read("app", 0, 0)).toString().contains(Orders.secretOf(7)));
+    quayside.awaitStatus(status -> status.state() == State.DONE);
+  }
+
+  private void recover(int partition) {
+    var id = new PartitionId(STREAM, partition);
+    int survivor = quayside.leader(partition);
+    var replica = quayside.partitions(survivor).find(id).orElseThrow().replica();
+    LOG_NODES.stream().filter(node -> node != survivor).forEach(n -> quayside.machine(n).kill());
+    quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.world.await(replica.recoverAlone());
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(30));
   }
 
   private void migrate() {

@@ -6,6 +6,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations on erasures and legal holds. */
@@ -192,7 +193,12 @@ public final class ErasureRoutes {
    * @param retentionSuspended the streams in which nothing expires under a hold, for want of a
    *     policy
    */
-  public record HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {}
+  public record HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {
+    /** A node of an earlier release names none. */
+    public HoldsChanged {
+      retentionSuspended = Objects.requireNonNullElse(retentionSuspended, List.of());
+    }
+  }
 
   public record HoldFilter(@Nullable String ref) {}
 

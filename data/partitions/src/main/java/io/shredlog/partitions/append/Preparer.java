@@ -179,7 +179,7 @@ final class Preparer {
         } else if (partition.mayBeOutdated()) {
           batch.postpone(
               "This node is out of touch with the controller and the keepers. Try again.");
-        } else if (partition.lacksMarker()) {
+        } else if (partition.sealsOutOfDate()) {
           batch.postpone("The partition is catching up with its stream's migration. Try again.");
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());

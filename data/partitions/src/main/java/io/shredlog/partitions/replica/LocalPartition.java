@@ -235,11 +235,12 @@ public final class LocalPartition implements Partition {
    */
   public boolean serves() {
     // The lease is asked first: the state is then as new as what it vouches for.
-    if (!leads() || !replica().hasLeaderLease()) {
-      return false;
-    }
+    return leads() && replica().hasLeaderLease() && !lacksPolicy();
+  }
+
+  private boolean lacksPolicy() {
     AttachedPolicy policy = state().policy();
-    return (policy == null ? 0 : policy.version()) >= history().orderedVersion();
+    return (policy == null ? 0 : policy.version()) < history().orderedVersion();
   }
 
   /** Whether the stream may have been deleted without this node's knowing. */
@@ -247,11 +248,12 @@ public final class LocalPartition implements Partition {
     return !host.node.metadata().isInformed();
   }
 
-  /** Whether the stream is known to seal in a generation that this log has not reached. */
-  public boolean lacksMarker() {
+  /** Whether the stream is known to seal in a generation, or by a policy, that this log lacks. */
+  public boolean sealsOutOfDate() {
     StreamInfo stream = host.stream(id.stream());
     int oldest = stream == null ? 0 : stream.oldestGeneration();
-    return state().generation() < Math.max(oldest, history().sealedEverywhere());
+    return state().generation() < Math.max(oldest, history().sealedEverywhere())
+        || (state().generation() > 0 && lacksPolicy());
   }
 
   /** On the leader, the policy that the next batch must be sealed by, if any. */

@@ -1,5 +1,6 @@
 package io.shredlog.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
@@ -46,8 +47,8 @@ public record Manifest(
       List<SavedStream> streams,
       List<ConsumerInfo> consumers,
       List<Committed> offsets,
-      List<String> skipped) {
-    /** Releases before 0.3.0 did not store the last. */
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> skipped) {
+    /** Releases before 0.3.0 did not store the last, and refuse it in a request. */
     public Outline {
       skipped = Objects.requireNonNullElse(skipped, List.of());
     }
@@ -69,8 +70,8 @@ public record Manifest(
           skipped);
     }
 
-    /** All that a later backup needs of it. */
-    public Outline withoutConsumers() {
+    /** All that a later backup needs of it, which a node of 0.2.0 can read too. */
+    public Outline asParent() {
       return new Outline(
           id,
           createdAtMillis,
@@ -78,7 +79,9 @@ public record Manifest(
           registryId,
           epoch,
           keyShards,
-          streams,
+          streams.stream()
+              .map(one -> new SavedStream(one.info, one.wrappedKey, one.continued, null, null))
+              .toList(),
           List.of(),
           List.of(),
           skipped);

@@ -76,7 +76,7 @@ public final class BackupJob {
             id,
             repository.location(),
             skipStreams,
-            parent == null ? null : parent.outline().withoutConsumers());
+            parent == null ? null : parent.outline().asParent());
     BackupRoutes.Finish finish;
     try {
       Outline outline = admin.call(BackupRoutes.BEGIN, begin);

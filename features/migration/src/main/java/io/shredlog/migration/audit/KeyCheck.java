@@ -17,9 +17,11 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.work.CatchUp;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
@@ -71,12 +73,20 @@ public final class KeyCheck {
   }
 
   private CompletableFuture<KeyProof> prove(History history, List<TableMark> marks, int triesLeft) {
-    Migration migration = Migration.find(node.metadata().image(), history.streamId());
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     if (migration == null || migration.stage() != Stage.CHECKING) {
       return CompletableFuture.failedFuture(Refusal.conflict("Retirement is not under way here."));
     }
-    // The last entry was made no sooner than this attempt at retirement began.
-    String occasion = history.streamId() + "@" + migration.journal().getLast().epochMillis();
+    // The last entry was made no sooner than this attempt at retirement began, and a partition that
+    // has been recovered since makes an attempt of its own in each term.
+    long term = history.partition().replica().status().term();
+    String occasion =
+        "%s@%d/%d/%d"
+            .formatted(
+                history.streamId(),
+                migration.journal().isEmpty() ? 0 : migration.journal().getLast().epochMillis(),
+                Terms.recoveries(term) > 0 ? term : 0,
+                migration.orders().round());
     return keys.prove(occasion, marks)
         .thenCompose(
             proof ->

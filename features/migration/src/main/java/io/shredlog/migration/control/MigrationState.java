@@ -202,7 +202,10 @@ record MigrationState(
   }
 
   private boolean isCurrent(PartitionProgress progress) {
-    return progress.round() == migration.orders().round();
+    // Once deletion has begun, a recovered partition redoes its mismatches in rounds of its own.
+    return migration.stage().isBefore(Stage.DELETING)
+        ? progress.round() == migration.orders().round()
+        : progress.round() >= migration.orders().round();
   }
 
   private boolean isVoid(PartitionProgress progress) {

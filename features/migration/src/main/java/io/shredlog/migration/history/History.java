@@ -311,4 +311,9 @@ public final class History implements PartitionHistory {
     Alarm alarm = Alarm.of("damaged-range", message).onStream(partition.id().stream());
     node.alarms().raise(alarm.about(where), DAMAGE_ALARM_LASTS);
   }
+
+  /** Whether every peer has a release. */
+  boolean allows(Release release) {
+    return Releases.allows(node.metadata().image(), release);
+  }
 }

@@ -6,8 +6,10 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.raft.core.Terms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * be behind the controller's stage. It then takes every step that it lacks, one generation at a
  * time. The stage itself can't go back, since other partitions may have deleted their old stream.
  */
-final class CatchUp {
+public final class CatchUp {
   private CatchUp() {}
 
   /** The stream's migration, at the generation and the stage that this partition is to work at. */
-  static @Nullable Migration migrationOf(History history, Rows rows) {
+  public static @Nullable Migration migrationOf(History history, Rows rows) {
     Migration migration = Migration.find(rows, history.streamId());
     int generation = history.partition().state().oldestGeneration() + 1;
     if (migration == null || generation > migration.generation()) {
@@ -33,11 +35,31 @@ final class CatchUp {
               .at(Stage.RETIRED)
               .under(earlier.orders().redoing(build == null ? 0 : build.round()));
     }
-    if (migration.stage().isBefore(Stage.VERIFIED)
-        || (build != null && build.round() >= migration.orders().round() && build.isSettled())) {
+    if (migration.stage().isBefore(Stage.VERIFIED)) {
       return migration;
     }
-    return migration.at(Stage.BACKFILLING);
+    boolean proves = provesAgain(history, rows);
+    if (proves && build != null) {
+      migration = migration.under(migration.orders().redoing(build.round()));
+    }
+    if (build == null || build.round() < migration.orders().round() || !build.isSettled()) {
+      return migration.at(Stage.BACKFILLING);
+    }
+    return proves ? migration.at(Stage.CHECKING) : migration;
+  }
+
+  /**
+   * Whether the partition must prove its keys by itself, and redo what fails, before it deletes its
+   * old stream. The controller is past its checks, and a recovery may have come since.
+   */
+  static boolean provesAgain(History history, Rows rows) {
+    Migration ordered = Migration.find(rows, history.streamId());
+    Partition partition = history.partition();
+    int generation = partition.state().oldestGeneration() + 1;
+    return ordered != null
+        && Terms.recoveries(partition.replica().status().term()) > 0
+        && (generation < ordered.generation()
+            || (generation == ordered.generation() && !ordered.stage().isBefore(Stage.DELETING)));
   }
 
   /** The policy that the partition is to have now, if any has been ordered. */

@@ -21,8 +21,10 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.MissingSchemas;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -56,9 +58,16 @@ public final class Reconciler {
   private final NodeContext node;
   private final Loop loop;
   private final Histories histories;
+  private final TaskDispatcher tasks;
   private final Set<GroupId> proposing = new HashSet<>();
 
-  public Reconciler(NodeContext node, Loop loop, Histories histories) {
+  /**
+   * The term in which a recovered partition last redid its mismatches, which it does once in each.
+   */
+  private final Map<GroupId, Long> redoneInTerm = new HashMap<>();
+
+  public Reconciler(NodeContext node, Loop loop, Histories histories, TaskDispatcher tasks) {
+    this.tasks = tasks;
     this.node = node;
     this.loop = loop;
     this.histories = histories;
@@ -127,12 +136,27 @@ public final class Reconciler {
               MigrationRecord.FORMAT.encode(
                   new MigrationRecord.NewRound(generation, orders.round(), discard)));
     }
+    boolean provesAgain = CatchUp.provesAgain(history, rows);
+    if (provesAgain && build.isSettled() && !build.mismatches().isEmpty()) {
+      return redoOnce(history, build);
+    }
     // Whatever the stage, the old stream goes only where this replica has all of the new one.
     boolean retires =
-        !migration.stage().isBefore(Stage.DELETING)
+        (provesAgain
+                ? tasks.keysAreConfirmed(history, build)
+                : !migration.stage().isBefore(Stage.DELETING))
             && build.ranges().stream().allMatch(Range::verified)
             && history.completeness().getAsBoolean();
     return retires ? partition.commands().retireBefore(generation) : null;
+  }
+
+  private @Nullable CompletableFuture<?> redoOnce(History history, BackfillState build) {
+    Long term = history.partition().replica().status().term();
+    if (term.equals(redoneInTerm.put(history.group(), term))) {
+      return null;
+    }
+    var redo = new MigrationRecord.NewRound(build.generation(), build.round() + 1, false);
+    return history.partition().commands().note(MigrationRecord.FORMAT.encode(redo));
   }
 
   /** Sizes the ranges from the files' sizes alone. No event is read before the backfill. */

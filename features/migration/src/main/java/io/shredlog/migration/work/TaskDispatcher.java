@@ -172,12 +172,6 @@ public final class TaskDispatcher {
       total += events;
       verified += range.verified() ? events : 0;
     }
-    TaskClaims taskClaims = taskClaims(history, build);
-    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
-    if (migration != null) {
-      taskClaims.observe(migration, now());
-      taskClaims.prove(() -> runner.proveKeys(history, build));
-    }
     // A range that an amendment may yet attribute has no findings until it has been tried again.
     var settled =
         build.ranges().stream()
@@ -191,11 +185,27 @@ public final class TaskDispatcher {
         verified,
         (int) build.ranges().stream().filter(range -> !range.verified()).count(),
         (int) settled.stream().filter(r -> r.file() == null || !r.mismatches().isEmpty()).count(),
-        taskClaims.rangesUnconfirmed(build),
+        confirmKeys(history, build),
         FindingGroup.merge(settled.stream().flatMap(r -> r.findings().stream()).toList()),
         build.mismatches(),
         build.tallies(),
         build.tail().tallies());
+  }
+
+  /** Whether this leader has confirmed every range's keys. Asking gets that under way. */
+  boolean keysAreConfirmed(History history, BackfillState build) {
+    return confirmKeys(history, build) == 0;
+  }
+
+  /** Gives how many ranges are left. */
+  private int confirmKeys(History history, BackfillState build) {
+    TaskClaims taskClaims = taskClaims(history, build);
+    Migration migration = CatchUp.migrationOf(history, node.metadata().image());
+    if (migration != null) {
+      taskClaims.observe(migration, now());
+      taskClaims.prove(() -> runner.proveKeys(history, build));
+    }
+    return taskClaims.rangesUnconfirmed(build);
   }
 
   /** The lease keeps a deposed leader from saying that all is well. */

@@ -6,7 +6,6 @@ import static io.shredlog.acceptance.upgrade.Fixture.HISTORY;
 import static io.shredlog.acceptance.upgrade.Fixture.PARTITIONS;
 import static io.shredlog.acceptance.upgrade.Fixture.STREAMS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Folders;
@@ -42,8 +41,7 @@ class RollingUpgradeTest {
   private static final String TAIL = "archive";
   private static final int STEP = 20;
 
-  private final Path release;
-  private final Path formerLauncher;
+  private final EarlierRelease release;
   private final Set<Integer> erased = new HashSet<>();
   private LocalCluster cluster;
   private Shredlog shredlog;
@@ -52,8 +50,7 @@ class RollingUpgradeTest {
 
   RollingUpgradeTest(String version) {
     formerVersion = version;
-    release = Path.of(System.getProperty("shredlog.root"), "testing/acceptance/.releases", version);
-    formerLauncher = release.resolve("bin/shredlog");
+    release = EarlierRelease.require(version);
   }
 
   @ParameterizedTest
@@ -63,8 +60,7 @@ class RollingUpgradeTest {
         "node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1"
       })
   void nothingIsLostAndTheBackfillFinishes(String order) throws Exception {
-    assumeTrue(Files.exists(formerLauncher), "Run testing/acceptance/install-releases.");
-    try (var started = LocalCluster.start(formerLauncher, List.of())) {
+    try (var started = LocalCluster.start(release.launcher(), List.of())) {
       cluster = started;
       shredlog = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
       STREAMS.forEach(stream -> Fixture.write(cluster, stream));
@@ -187,7 +183,7 @@ class RollingUpgradeTest {
         Shredlog.execute(
             "timeout",
             "60",
-            formerLauncher.toString(),
+            release.launcher().toString(),
             "node",
             "run",
             "--config",
@@ -221,7 +217,7 @@ class RollingUpgradeTest {
             ProcessHandle.current().info().command().orElseThrow(),
             "-XX:TieredStopAtLevel=1",
             "-cp",
-            release.resolve("lib") + "/*:" + classes,
+            release.folder().resolve("lib") + "/*:" + classes,
             SealedTail.class.getName(),
             cluster.profile().file().toString(),
             HALFWAY,

@@ -1,0 +1,13 @@
+# rescue-11: during an upgrade from 0.2.0, `backup create` failed where there was a backup already
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** "unknown key `parent.skipped`".
+
+**Cause.** The command sends the earlier backup's outline, to which fixes had added members, and a node refuses what it doesn't know.
+
+**Fix.** An empty list is left out, and so is all that a later backup doesn't need of a stream. The new test found the second: `sound` had been added meanwhile.
+
+**Test.** `MixedCommandsTest`, which runs 35 commands through a node of each release.
+
+**Cost.** None. A backup that left streams out, and that an upgraded node began, can be followed only through an upgraded node, or with `--full`.

@@ -1,0 +1,97 @@
+package io.shredlog.acceptance.upgrade;
+
+import static io.shredlog.acceptance.upgrade.Fixture.HALFWAY;
+import static io.shredlog.acceptance.upgrade.Fixture.PLAIN;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Once one log node of 0.2.0 is upgraded, the new command works whichever node answers it. */
+class MixedCommandsTest {
+  /** In these, N is the number of the node that is asked, and HERE a scratch folder. */
+  private static final List<String> COMMANDS =
+      List.of(
+          "cluster status",
+          "alarms",
+          "audit list",
+          "keeper status",
+          "stream create newN --plaintext",
+          "stream alter newN --partitions 2 --retain-for 7d --yes",
+          "stream classify newN --no-personal-data --yes",
+          "stream list",
+          "stream stats halfway",
+          "stream trim plain --partition 0 --before N --yes",
+          "stream delete newN --yes",
+          "consumer set cN --stream halfway --reads open --types refund",
+          "consumer list --stream halfway",
+          "consumer lag --stream halfway",
+          "consumer remove cN --stream halfway",
+          "policy suggest plain",
+          "policy check halfway --policy HERE/policy.yaml",
+          "migrate status halfway",
+          "migrate report halfway",
+          "findings list halfway",
+          "quarantine list halfway",
+          "schema list",
+          "partition show halfway --partition 0",
+          "person export 4",
+          "hold add 1N --ref H --yes",
+          "hold list",
+          "hold release 1N --ref H --yes",
+          "erase 2N --ref TN --yes --until key-destroyed",
+          "erasure show 2N",
+          "erasure list",
+          "erasure public-key",
+          "copy list",
+          "backup create HERE/backup",
+          "backup list",
+          "backup verify HERE/backup");
+
+  @Test
+  void everyDailyCommandWorksThroughAnOldNodeAndThroughANewOne() throws IOException {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.2.0").launcher(), List.of())) {
+      Fixture.write(cluster, PLAIN);
+      Fixture.write(cluster, HALFWAY);
+      cluster.shredlog().run("backup", "create", cluster.scratch().resolve("backup"));
+      ProcessHandle first = new Server(cluster.folder().resolve("node-1")).running();
+      first.destroy();
+      first.onExit().join();
+      through(cluster, 1).run("local", "start", cluster.folder());
+
+      List<Shredlog> nodes = List.of(through(cluster, 1), through(cluster, 2));
+      assertSoftly(
+          softly -> {
+            for (int node = 1; node <= nodes.size(); node++) {
+              for (String command : COMMANDS) {
+                String line =
+                    command.replace("N", "" + node).replace("HERE", cluster.scratch().toString());
+                var result = nodes.get(node - 1).attempt((Object[]) line.split(" "));
+                softly
+                    .assertThat(result.exitCode())
+                    .as("node-%d, %s: %s", node, line, result.text())
+                    .isZero();
+              }
+            }
+          });
+    }
+  }
+
+  private static Shredlog through(LocalCluster cluster, int node) throws IOException {
+    String profile = Files.readString(cluster.profile().file());
+    String chosen = cluster.profile().adminUrls().get(node - 1);
+    for (String url : cluster.profile().adminUrls()) {
+      profile = profile.replace(url, chosen);
+    }
+    Path file = Folders.write(cluster.scratch().resolve("node-" + node + ".yaml"), profile);
+    return new Shredlog(Clusters.LAUNCHER, file);
+  }
+}
