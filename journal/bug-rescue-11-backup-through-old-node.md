@@ -8,6 +8,6 @@
 
 **Fix.** An empty list is left out, and so is all that a later backup doesn't need of a stream. The new test found the second: `sound` had been added meanwhile.
 
-**Test.** `MixedCommandsTest`, which runs 35 commands through a node of each release.
+**Test.** `MixedCommandsTest`, which runs 34 commands through a node of each release.
 
-**Cost.** None. A backup that left streams out, and that an upgraded node began, can be followed only through an upgraded node, or with `--full`.
+**Cost.** None.

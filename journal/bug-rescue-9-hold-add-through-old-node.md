@@ -8,6 +8,6 @@
 
 **Fix.** A missing list is empty.
 
-**Test.** `MixedCommandsTest`, which runs 35 commands through a node of each release.
+**Test.** `MixedCommandsTest`, which runs 34 commands through a node of each release.
 
 **Cost.** None.

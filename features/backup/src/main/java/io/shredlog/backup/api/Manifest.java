@@ -84,7 +84,7 @@ public record Manifest(
               .toList(),
           List.of(),
           List.of(),
-          skipped);
+          List.of());
     }
   }
 

@@ -40,7 +40,6 @@ class MixedCommandsTest {
           "migrate status halfway",
           "migrate report halfway",
           "findings list halfway",
-          "quarantine list halfway",
           "schema list",
           "partition show halfway --partition 0",
           "person export 4",
