@@ -50,7 +50,7 @@ Spilling to disk would have no such bound, but every new producer would need a r
 
 **Fix.** A stream that replaces lost partitions gives the highest epoch, as a recovered partition already did. Adding an offset to the term was rejected, since the old partition may have been recovered.
 
-**Test.** `MetadataApiTest.afterATakeoverNoClientCanHaveSeenAHigherLeaderEpoch`.
+**Test.** `MetadataApiTest.afterATakeoverNoClientCanHaveSeenAHigherLeaderEpoch`. A Java and a librdkafka producer also ran on through a real takeover at the same addresses.
 
 **Cost.** On such a stream a client can't tell a stale leader by its epoch, so it may need one more retry at a change of leader.
 

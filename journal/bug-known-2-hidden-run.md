@@ -23,7 +23,7 @@ Waiting for the kernel to close a connection, in place of refusing one, would be
 **Fix.** The disk brings its own proof (`EndProof`). A clean stop is marked on the disk. For a kill, each count is first noted in the machine's shared memory, which outlives the process and is in no image. A refusal means that the machine was up, so the note is normally there when it is needed.
 With neither proof, the witness treats the refusal as silence, and every partner must answer. A run that began without proof leaves none until the doubt is over, or a second restart would launder the image.
 
-**Tests.** `RejectingFirewallTest`, and `FolderDiskTest.aNoteIsKeptByTheMachineAndNotInTheFolder`.
+**Tests.** `RejectingFirewallTest`, and `FolderDiskTest.aNoteIsKeptByTheMachineAndNotInTheFolder`. With real processes behind rules that reset connections, 0.2.0 lost an acknowledged change, and this release waited. Two nodes killed together, of which one returned, went on.
 
 **Cost.** One small file in `/dev/shm` for each node, left behind by a kill. Two replicas that are killed together, of which one returns after a reboot or in a new container, now wait for the other or for `node vouch`.
 `disk-count` and the report each gain a field. A disk that 0.2.0 wrote last, or a witness of that release, follows the old rule, so that an upgrade with one node down does not stop.

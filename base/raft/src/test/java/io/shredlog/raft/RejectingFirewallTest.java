@@ -36,6 +36,10 @@ class RejectingFirewallTest {
   @ValueSource(booleans = {false, true})
   void theImageWaitsThoughBothAreKilledAndItsNodeRestartsAgain(boolean rebooted) {
     found();
+    // A witness vouches for a run in doubt only if it has vouched for the one before.
+    group.machine(2).kill();
+    group.start(2, Origin.FOUNDER);
+    group.runSeconds(10);
     firewall = true;
     group.isolate(3);
     SimDisk image = group.machine(2).disk().copy();
