@@ -1,6 +1,12 @@
 package io.shredlog.cluster;
 
-/** What a cluster that is filled from a backup must hold back. Thread-safe, and cheap. */
+import io.shredlog.env.Futures;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a cluster must hold back for the sake of restores, its own or later ones. Thread-safe, and
+ * cheap.
+ */
 public interface RestoreGuard {
   /** For a node that restores nothing. */
   RestoreGuard NONE = new RestoreGuard() {};
@@ -15,4 +21,12 @@ public interface RestoreGuard {
 
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
+
+  /** The same, for a change that a restore may have to make while it loads. */
+  default void requireChangeableUnlessLoading(Rows rows) {}
+
+  /** Refuses while the stream's newest backup needs a quarantine key that the stream does not. */
+  default CompletableFuture<Void> requireBackupWithoutQuarantine(Rows rows, StreamInfo stream) {
+    return Futures.done();
+  }
 }

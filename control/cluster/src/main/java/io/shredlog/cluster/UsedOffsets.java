@@ -17,6 +17,23 @@ public record UsedOffsets(String name, long end, long order) {
 
   private static final Table<UsedOffsets> TABLE = new Table<>("used-offsets", UsedOffsets.class);
 
+  /** Its one row holds for streams of any name. */
+  private static final Table<Long> FLOOR = new Table<>("offset-floor", Long.class);
+
+  private static final String ALL = "all";
+
+  /** Where a stream puts each partition's first event, unless it skips lost offsets of its own. */
+  public static long firstIn(Rows rows, String name, String streamId) {
+    Long floor = rows.get(FLOOR, ALL);
+    boolean exempt = name.startsWith(StreamInfo.OWN_PREFIX) || LostOffsets.marked(rows, streamId);
+    return Math.max(of(rows, name), floor == null || exempt ? 0 : floor);
+  }
+
+  /** Records that streams whose names are lost may have used the offsets below one. */
+  public static void addForEveryName(Transaction tx, long end) {
+    tx.put(FLOOR, ALL, end);
+  }
+
   /** Where a new stream of that name puts each partition's first event. */
   public static long of(Rows rows, String name) {
     UsedOffsets used = rows.get(TABLE, name);

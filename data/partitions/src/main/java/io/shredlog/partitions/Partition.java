@@ -87,6 +87,9 @@ public interface Partition {
   /** The people to whom the event at an offset was assigned, in any generation; usually none. */
   List<KeyId> assignedTo(long offset);
 
+  /** What is known of the offsets below the start. */
+  Deletions deletions();
+
   /** The offsets of the events that were assigned, in order. */
   List<Long> assignedOffsets();
 

@@ -34,6 +34,9 @@ public interface PartitionCommands {
    */
   CompletableFuture<Void> assign(int generation, long offset, List<KeyId> owners, byte[] batch);
 
+  /** Takes over what the original of a restored partition knew of its deleted offsets. */
+  CompletableFuture<Void> inherit(Deletions deletions);
+
   /** Retires every generation before this one. Each replica then deletes its log below S. */
   CompletableFuture<Void> retireBefore(int generation);
 }

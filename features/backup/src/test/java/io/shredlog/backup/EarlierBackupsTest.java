@@ -168,7 +168,7 @@ class EarlierBackupsTest {
 
   private static Object withoutAdditions(Object answer) {
     return switch (answer) {
-      case Bounds bounds -> new Bounds(bounds.start(), bounds.end(), null, null);
+      case Bounds bounds -> new Bounds(bounds.start(), bounds.end());
       case Outline outline ->
           outline.withOnly(
               outline.streams().stream()

@@ -72,9 +72,18 @@ final class QuarantineHandler {
     copies.forEach(copy -> requireNoPlaintext(rows, copy));
     KeyIds ids = KeyIds.of(copies.stream().map(Quarantines::keyOf).toList());
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
-    return holds
-        .eraseAfter(
-            () -> requireNoHold(stream, ids, request), ids, Ledger.QUARANTINE_REF + name, principal)
+    CompletableFuture<Void> backedUp =
+        stream == null || copies.stream().noneMatch(copy -> stream.id().equals(copy.streamId()))
+            ? Futures.done()
+            : node.streams().restoreGuard().requireBackupWithoutQuarantine(rows, stream);
+    return backedUp
+        .thenCompose(
+            _ ->
+                holds.eraseAfter(
+                    () -> requireNoHold(stream, ids, request),
+                    ids,
+                    Ledger.QUARANTINE_REF + name,
+                    principal))
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
   }

@@ -13,15 +13,25 @@ import org.jspecify.annotations.Nullable;
  * @param backup the backup's id
  * @param loading whether a restore is under way: events may be lacking, and policies too
  * @param loaded the ids of the streams that were wholly loaded when a restore last ended. Releases
- *     before 0.3.0 stored neither this nor the next.
+ *     before 0.3.0 stored none of this and the next two.
  * @param takingOver whether the old cluster is fenced, and the takeover's last step has begun
+ * @param drill tells this drill from others that have had the same settings on other disks
  */
 public record Restoring(
-    String backup, boolean loading, @Nullable List<String> loaded, boolean takingOver) {
+    String backup,
+    boolean loading,
+    @Nullable List<String> loaded,
+    boolean takingOver,
+    @Nullable String drill) {
   public static final Table<Restoring> TABLE = new Table<>("restoring", Restoring.class);
 
   /** The key of the one row. */
   public static final String KEY = "cluster";
+
+  /** What the ledger and the list of copies call this drill. */
+  public String nameIn(String clusterId) {
+    return drill == null ? clusterId : clusterId + "." + drill;
+  }
 
   public static boolean isLoading(Rows rows) {
     Restoring restoring = find(rows);

@@ -318,6 +318,7 @@ public final class StreamCatalog implements Streams {
   public CompletableFuture<StreamInfo> classify(String name, Contents contents) {
     return metadata.transact(
         tx -> {
+          restoreGuard.requireChangeableUnlessLoading(tx);
           StreamInfo before = StreamInfo.require(tx, name);
           if (before.policy() != null) {
             throw Refusal.conflict(

@@ -200,7 +200,9 @@ final class PartitionGatherer {
 
   private View view(PartitionState state) {
     int generation = Math.max(route.generation(), state.oldestGeneration());
-    return new View(generation, !route.stored(), route.quarantine(), types);
+    // A drill doesn't hear whose a quarantined event turns out to be, so it can't mask one.
+    boolean quarantine = route.quarantine() && (generation == 0 || !feed.isInDrill());
+    return new View(generation, !route.stored(), quarantine, types);
   }
 
   /** What it has gathered. */

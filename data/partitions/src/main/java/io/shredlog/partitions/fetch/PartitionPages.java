@@ -3,6 +3,7 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
@@ -75,6 +76,10 @@ final class PartitionPages {
     pacedHorizon = new ReadLimit(() -> partition.state().endOffset());
     quickHorizon = new ReadLimit(() -> partition.state().endOffset());
     sweep();
+  }
+
+  boolean isInDrill() {
+    return Restoring.find(path.node.metadata().image()) != null;
   }
 
   void sweep() {

@@ -18,6 +18,7 @@ import io.shredlog.sealing.KeyId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,9 @@ public final class Quarantines {
   /** The keys, by themselves in hexadecimal, of which some event has been assigned. */
   private static final Table<String> ASSIGNED_FROM =
       new Table<>("assigned-quarantines", String.class);
+
+  /** By stream id, how often an event has been assigned since release 0.3.0. */
+  private static final Table<Long> ASSIGNMENTS = new Table<>("assignment-counts", Long.class);
 
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -153,6 +157,16 @@ public final class Quarantines {
             || used.stream().anyMatch(key -> rows.get(ASSIGNED_FROM, key.hex()) != null))
         ? Futures.done()
         : metadata.update(tx -> noteAssignment(tx, used));
+  }
+
+  /** Makes {@link #assignments} rise. */
+  public static void countAssignment(Transaction tx, String streamId) {
+    tx.put(ASSIGNMENTS, streamId, assignments(tx, streamId) + 1);
+  }
+
+  /** A number that has risen by the time that each assignment in the stream is confirmed. */
+  public static long assignments(Rows rows, String streamId) {
+    return Objects.requireNonNullElse(rows.get(ASSIGNMENTS, streamId), 0L);
   }
 
   /** The keys of {@link #noteAssignment}, destroyed or not. */

@@ -14,6 +14,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Outcome;
@@ -162,6 +163,12 @@ public final class LocalPartition implements Partition {
   public boolean isPastEnd(long offset) {
     Sequencer leader = sequencer;
     return leader != null && leader.isPastEnd(offset, this::awaitsLoad);
+  }
+
+  @Override
+  public Deletions deletions() {
+    Control.Absent absent = machine.absent();
+    return new Deletions(machine.firstOffset(), absent.fromByType(), absent.to());
   }
 
   /** Where to read from an offset: further on, if no event of these types was deleted between. */
@@ -485,7 +492,7 @@ public final class LocalPartition implements Partition {
               host.producerRoom,
               host::count,
               LocalPartition.this::firstSkipsFrom,
-              () -> UsedOffsets.of(host.node.metadata().image(), id.stream()));
+              () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId));
       trimmer =
           new Trimmer(
               host.node,

@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
+import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
@@ -73,6 +74,13 @@ final class Proposals implements PartitionCommands {
                 throw Refusal.conflict("The event was assigned, or a migration began, meanwhile.");
               }
             });
+  }
+
+  @Override
+  public CompletableFuture<Void> inherit(Deletions deletions) {
+    return propose(new Control.Begin(deletions.firstOffset()))
+        .thenCompose(_ -> propose(new Control.Absent(deletions.absentFrom(), deletions.absentTo())))
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<PartitionState> reach(Predicate<PartitionState> goal, Control step) {

@@ -7,6 +7,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.partitions.Deletions;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -43,9 +44,18 @@ public final class BackupRoutes {
    * @param past the same for as long as each offset would be saved as the same event. Absent if
    *     that can't be told.
    * @param assigned the events that an operator has given owners; absent if there are none
+   * @param deletions what is known of the offsets below the start, if anything
    */
   public record Bounds(
-      long start, long end, @Nullable String past, @Nullable List<Manifest.Assigned> assigned) {}
+      long start,
+      long end,
+      @Nullable String past,
+      @Nullable List<Manifest.Assigned> assigned,
+      @Nullable Deletions deletions) {
+    public Bounds(long start, long end) {
+      this(start, end, null, null, null);
+    }
+  }
 
   /** Asks for a chunk of the events from an offset, which must be below the partition's end. */
   public record EventsFrom(Place place, long offset) {}

@@ -7,6 +7,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.partitions.Deletions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -115,11 +116,16 @@ public record Manifest(
    *
    * @param past as the partition's {@link BackupRoutes.Bounds} gave it before the chunks were read
    * @param assigned likewise; absent if there are none
+   * @param deletions likewise
    */
   public record Run(
-      long start, List<Chunk> chunks, @Nullable String past, @Nullable List<Assigned> assigned) {
+      long start,
+      List<Chunk> chunks,
+      @Nullable String past,
+      @Nullable List<Assigned> assigned,
+      @Nullable Deletions deletions) {
     public Run(long start, List<Chunk> chunks) {
-      this(start, chunks, null, null);
+      this(start, chunks, null, null, null);
     }
 
     /** The first offset or row that it lacks. */

@@ -10,6 +10,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.partitions.Deletions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,6 +78,9 @@ public final class RestoreRoutes {
   /** Names the owners of events that are loaded. It can be repeated. */
   public record LoadAssignments(Place place, List<Manifest.Assigned> assigned) {}
 
+  /** Says what a loaded partition's original knew of the offsets below its start. */
+  public record LoadDeletions(Place place, Deletions deletions) {}
+
   /** Carries over the plaintext that the old cluster still had. */
   public record Fence(List<PlaintextCopy> copies) {}
 
@@ -113,6 +117,14 @@ public final class RestoreRoutes {
           "Load the owners of events that were assigned out of quarantine.",
           Grant.ADMIN,
           LoadAssignments.class,
+          Nothing.class);
+
+  public static final Route<LoadDeletions, Nothing> DELETIONS =
+      Route.query(
+          "restore/deletions",
+          "Load what a partition knew of its deleted events.",
+          Grant.ADMIN,
+          LoadDeletions.class,
           Nothing.class);
 
   public static final Route<Nothing, Nothing> OPEN =

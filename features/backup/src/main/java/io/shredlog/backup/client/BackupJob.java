@@ -180,7 +180,7 @@ public final class BackupJob {
         throw refusal;
       }
       deletedStreams.add(place.stream().info().id());
-      return new Bounds(0, 0, null, null);
+      return new Bounds(0, 0);
     }
   }
 
@@ -222,7 +222,11 @@ public final class BackupJob {
       host.advance(Math.min(offset, firstEnd) - Math.min(from, firstEnd));
     }
     return new Run(
-        start, chunks, start == shared.start() ? shared.past() : null, shared.assigned());
+        start,
+        chunks,
+        start == shared.start() ? shared.past() : null,
+        shared.assigned(),
+        shared.deletions());
   }
 
   private List<Run> copyKeys(Outline outline) {
@@ -231,7 +235,7 @@ public final class BackupJob {
     for (int shard = 0; shard < outline.keyShards(); shard++) {
       int number = shard;
       int size = admin.call(BackupRoutes.KEYS, new RowsFrom(shard, 0, 0, false)).size();
-      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size, null, null));
+      Run shared = shared(earlierKeys(outline, shard), new Bounds(0, size));
       missing += size - shared.end();
       tasks.add(() -> copyShard(number, shared, size));
     }
@@ -293,7 +297,7 @@ public final class BackupJob {
             .dropWhile(chunk -> chunk.to() <= wanted.start())
             .takeWhile(chunk -> !shrank && intact.contains(chunk.sha256()))
             .toList();
-    return new Run(wanted.start(), kept, wanted.past(), wanted.assigned());
+    return new Run(wanted.start(), kept, wanted.past(), wanted.assigned(), wanted.deletions());
   }
 
   private Chunk write(long from, long to, byte[] bytes) {

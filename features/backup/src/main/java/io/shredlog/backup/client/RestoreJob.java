@@ -20,6 +20,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
@@ -211,6 +212,10 @@ public final class RestoreJob {
                     RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
     if (!run.chunks().isEmpty() && run.chunks().getFirst().from() < run.start()) {
       deleteBefore(place, run.start());
+    }
+    Deletions deletions = run.deletions();
+    if (deletions != null) {
+      admin.call(RestoreRoutes.DELETIONS, new RestoreRoutes.LoadDeletions(place, deletions));
     }
     return run;
   }

@@ -12,6 +12,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,9 +126,10 @@ final class BackupCopies {
 
   private void list(Catalogue catalogue, Transaction tx) {
     listBackups(catalogue, tx);
+    Restoring own = Restoring.find(tx);
     for (BackupFact.Drill drill : catalogue.all(BackupFact.Drill.class)) {
       // A drill that is taking over lists its disks one by one.
-      if (!drill.cluster().equals(node.settings().clusterId())) {
+      if (own == null || !drill.cluster().equals(own.nameIn(node.settings().clusterId()))) {
         listDrill(catalogue, drill, tx);
       }
     }

@@ -113,6 +113,8 @@ sealed interface BackupFact {
   /**
    * What a drill holds that was not plaintext when it was restored, and a later policy may make so.
    * Written before it loads anything, and emptied when it takes over.
+   *
+   * @param cluster its {@link io.shredlog.keyshards.Restoring#nameIn name}
    */
   record Drill(String cluster, String backup, int epoch, List<Held> held) implements BackupFact {
     @Override
@@ -129,6 +131,14 @@ sealed interface BackupFact {
     @Override
     public String name() {
       return BACKUPS + "takeover/" + epoch;
+    }
+  }
+
+  /** A digest of the policy, and the number of assignments, by which a backup has a stream. */
+  record Attributed(String backup, String streamId, String digest) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "attributed/" + backup + "/" + streamId;
     }
   }
 

@@ -59,6 +59,7 @@ public final class BackupService {
     admin.serve(
         RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
     admin.serve(RestoreRoutes.ASSIGNMENTS, (_, load) -> chunks.assign(load));
+    admin.serve(RestoreRoutes.DELETIONS, (_, load) -> chunks.inherit(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
     admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open().thenApply(_ -> Nothing.NOTHING));
     admin.serve(

@@ -8,6 +8,7 @@ import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Done;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
@@ -186,6 +187,11 @@ final class Catalogue {
     return policiesOf(held.streamId())
         .filter(policy -> policy.outdates(held))
         .max(Comparator.comparingInt(BackupFact.PolicyAttached::generation));
+  }
+
+  /** Whether the stream's policy here is one that its original has had since some backup. */
+  boolean knowsPolicyOf(StreamInfo stream) {
+    return policiesOf(stream.id()).anyMatch(policy -> policy.policy().equals(stream.policy()));
   }
 
   Optional<BackupFact.PolicyAttached> policyOf(String streamId, int generation) {

@@ -14,6 +14,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Sealing;
@@ -137,12 +138,14 @@ final class ChunkReader {
         partition.assignedOffsets().stream()
             .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
             .toList();
+    Deletions deletions = partition.deletions();
     boolean keepsHeld = state.expiredOffset() > state.startOffset();
     return new Bounds(
         state.startOffset(),
         state.endOffset(),
         keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)),
-        assigned.isEmpty() ? null : assigned);
+        assigned.isEmpty() ? null : assigned,
+        deletions.equals(Deletions.NONE) ? null : deletions);
   }
 
   static Refusal changed(StreamInfo stream) {

@@ -11,6 +11,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,19 @@ final class DrillWatch implements RestoreGuard {
       throw Refusal.conflict(
           "This cluster is a drill, and keeps its streams as the backup has them. Take over first, or delete the drill.");
     }
+  }
+
+  @Override
+  public void requireChangeableUnlessLoading(Rows rows) {
+    if (!Restoring.isLoading(rows)) {
+      requireChangeable(rows);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> requireBackupWithoutQuarantine(Rows rows, StreamInfo stream) {
+    return Catalogue.read(keys.tables().ledger())
+        .thenAccept(catalogue -> QuarantineInBackups.requireCurrent(catalogue, rows, stream));
   }
 
   /** Whether a stream is not masked by its policy among those. */

@@ -52,8 +52,9 @@ final class Drills {
     BackupInfo backup = catalogue.check(request.claim(), identity, node.metadata().image()).info();
     backup.requireReadable(request.streams().stream().map(StreamInfo::name).toList());
     List<Held> saved = catalogue.require(backup.id()).held();
+    String fresh = node.env().entropy().hex(4);
     return node.metadata()
-        .transact(tx -> close(tx, identity, request, saved))
+        .transact(tx -> close(tx, identity, request, saved, fresh))
         .thenCompose(
             loaded -> {
               List<Held> held =
@@ -96,7 +97,7 @@ final class Drills {
     tx.put(
         Restoring.TABLE,
         Restoring.KEY,
-        new Restoring(restoring.backup(), false, streamsIn(tx), false));
+        new Restoring(restoring.backup(), false, streamsIn(tx), false, restoring.drill()));
   }
 
   private static List<String> streamsIn(Rows rows) {
@@ -105,8 +106,14 @@ final class Drills {
 
   /** Withdraws all that this cluster declared as a drill, since an owner lists its own disks. */
   CompletableFuture<?> end(Identity identity) {
-    return note("")
-        .thenCompose(_ -> Catalogue.write(ledger, drill("", identity.epoch(), List.of())));
+    String name = name(node.metadata().image());
+    var nothing = new BackupFact.Drill(name, "", identity.epoch(), List.of());
+    return note(name, "").thenCompose(_ -> Catalogue.write(ledger, nothing));
+  }
+
+  /** What the ledger and the list of copies call this drill. */
+  String name(Rows rows) {
+    return mark(rows).nameIn(node.settings().clusterId());
   }
 
   static void requireLoaded(Rows rows) {
@@ -117,7 +124,11 @@ final class Drills {
 
   /** Closes the cluster to consumers, and gives the streams that it has whole. */
   private static List<String> close(
-      Transaction tx, Identity identity, RestoreRoutes.Begin request, List<Held> saved) {
+      Transaction tx,
+      Identity identity,
+      RestoreRoutes.Begin request,
+      List<Held> saved,
+      String fresh) {
     String backup = request.claim().backup();
     Restoring already = Restoring.find(tx);
     List<String> loaded = List.of();
@@ -135,7 +146,10 @@ final class Drills {
                 .formatted(held.stream()));
       }
     }
-    tx.put(Restoring.TABLE, Restoring.KEY, new Restoring(backup, true, loaded, false));
+    tx.put(
+        Restoring.TABLE,
+        Restoring.KEY,
+        new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill()));
     return loaded;
   }
 
@@ -176,10 +190,12 @@ final class Drills {
    */
   private CompletableFuture<Void> declare(
       Catalogue catalogue, Identity identity, String backup, List<Held> held) {
-    String cluster = node.settings().clusterId();
-    BackupFact.Drill before =
-        catalogue.drill(cluster).orElseGet(() -> drill(backup, identity.epoch(), List.of()));
     Rows rows = node.metadata().image();
+    String cluster = name(rows);
+    BackupFact.Drill before =
+        catalogue
+            .drill(cluster)
+            .orElseGet(() -> new BackupFact.Drill(cluster, backup, identity.epoch(), List.of()));
     var others = new ArrayList<>(before.held());
     var plaintext = new ArrayList<String>();
     for (Held one : held) {
@@ -195,8 +211,11 @@ final class Drills {
     String description =
         "cluster %s, a drill with plaintext of %s from backup %s"
             .formatted(cluster, String.join(", ", plaintext), backup);
-    return (plaintext.isEmpty() ? Futures.done() : note(description))
-        .thenCompose(_ -> Catalogue.write(ledger, drill(backup, before.epoch(), others)));
+    return (plaintext.isEmpty() ? Futures.done() : note(cluster, description))
+        .thenCompose(
+            _ ->
+                Catalogue.write(
+                    ledger, new BackupFact.Drill(cluster, backup, before.epoch(), others)));
   }
 
   /** A stream that has since been found to hold personal data holds it here too. */
@@ -243,12 +262,8 @@ final class Drills {
     }
   }
 
-  private BackupFact.Drill drill(String backup, int epoch, List<Held> held) {
-    return new BackupFact.Drill(node.settings().clusterId(), backup, epoch, held);
-  }
-
-  private CompletableFuture<Void> note(String plaintext) {
-    return ledger.note(Ledger.DRILL_NOTES + node.settings().clusterId(), plaintext.getBytes(UTF_8));
+  private CompletableFuture<Void> note(String name, String plaintext) {
+    return ledger.note(Ledger.DRILL_NOTES + name, plaintext.getBytes(UTF_8));
   }
 
   /** What was backed up is sealed throughout if it has a policy, however far its migration was. */

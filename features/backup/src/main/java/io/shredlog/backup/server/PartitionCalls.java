@@ -5,6 +5,7 @@ import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
+import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -45,6 +46,9 @@ final class PartitionCalls {
   private static final Method<LoadAssignments, Nothing> ASSIGN =
       Method.of("backup.assign", Method.Lane.BULK, LoadAssignments.class, Nothing.class);
 
+  private static final Method<LoadDeletions, Nothing> INHERIT =
+      Method.of("backup.deletions", Method.Lane.BULK, LoadDeletions.class, Nothing.class);
+
   private final NodeContext node;
   private final Keys keys;
   private final Partitions partitions;
@@ -70,6 +74,8 @@ final class PartitionCalls {
                     found -> reader.read(found, read.place().stream().info(), read.offset()))
                 .thenCompose(batches -> cipher.encrypt(read.place(), batches)));
     rpc.serve(ASSIGN, (_, load) -> leading(load.place()).thenCompose(found -> assign(found, load)));
+    rpc.serve(
+        INHERIT, (_, load) -> leading(load.place()).thenCompose(found -> inherit(found, load)));
     rpc.serve(LOAD, (_, load) -> leading(load.place()).thenCompose(found -> load(found, load)));
   }
 
@@ -174,6 +180,22 @@ final class PartitionCalls {
                                 new byte[0]))
                 .toList())
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  CompletableFuture<Nothing> inherit(LoadDeletions load) {
+    return call(load.place(), INHERIT, load);
+  }
+
+  private CompletableFuture<Nothing> inherit(Partition partition, LoadDeletions load) {
+    requireRestoring();
+    if (!Releases.allows(node.metadata().image(), Release.V0_3)) {
+      throw Refusal.unavailable(
+          "This backup is restored once every node is known to have release 0.3.0.");
+    }
+    if (load.deletions().firstOffset() > partition.state().endOffset()) {
+      throw Refusal.invalid("The first offset is past the partition's end.");
+    }
+    return partition.commands().inherit(load.deletions()).thenApply(_ -> Nothing.NOTHING);
   }
 
   private void requireRestoring() {

@@ -8,6 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -46,8 +47,17 @@ final class Takeover {
    * Erasures can finish as soon as this cluster owns the keepers, so the copies are listed first.
    */
   CompletableFuture<Void> fence(RestoreRoutes.Fence request) {
-    return Catalogue.read(ledger)
-        .thenAcceptBoth(tables.identity(), this::requireNoTakeoverSince)
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            rows ->
+                Catalogue.read(ledger)
+                    .thenAcceptBoth(
+                        tables.identity(),
+                        (catalogue, identity) -> {
+                          requireNoTakeoverSince(catalogue, identity, drills.name(rows));
+                          requireRealPolicies(catalogue, rows);
+                        }))
         .thenCompose(_ -> ledger.notes(Ledger.WRITE_OFF_NOTES))
         .thenApply(notes -> notes.values().stream().map(PlaintextCopy.NOTE::decode).toList())
         .thenCompose(writtenOff -> listAndFence(request, writtenOff));
@@ -56,13 +66,23 @@ final class Takeover {
   /**
    * Another takeover may have destroyed rows that this drill has, and put others in their place.
    */
-  private void requireNoTakeoverSince(Catalogue catalogue, Identity identity) {
+  private static void requireNoTakeoverSince(Catalogue catalogue, Identity identity, String name) {
     boolean overtaken =
-        catalogue.drill(node.settings().clusterId()).stream()
-            .anyMatch(drill -> drill.epoch() < identity.epoch());
+        catalogue.drill(name).stream().anyMatch(drill -> drill.epoch() < identity.epoch());
     if (overtaken && !identity.owner()) {
       throw Refusal.conflict(
           "Another cluster has taken over since this drill was restored. Restore into a new cluster.");
+    }
+  }
+
+  /** Releases before 0.3.0 let anyone attach a policy to a drill's stream. */
+  private static void requireRealPolicies(Catalogue catalogue, Rows rows) {
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      if (stream.migrating() && !catalogue.knowsPolicyOf(stream)) {
+        throw Refusal.conflict(
+            "Stream '%s' has a policy on this drill that is not the old cluster's. Run the takeover again, or else restore into a new cluster."
+                .formatted(stream.name()));
+      }
     }
   }
 
@@ -92,7 +112,7 @@ final class Takeover {
 
   /** The old cluster's disks are out of this one's reach, so only an operator can clear them. */
   private void inherit(PlaintextCopy copy, Transaction tx) {
-    if (copy.id().startsWith(BackupCopies.drillPrefix(node.settings().clusterId()))) {
+    if (copy.id().startsWith(BackupCopies.drillPrefix(drills.name(tx)))) {
       return;
     }
     boolean disk = copy.disk() != null;
@@ -181,10 +201,13 @@ final class Takeover {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
     }
     tx.put(
-        Restoring.TABLE, Restoring.KEY, new Restoring(drill.backup(), false, drill.loaded(), true));
+        Restoring.TABLE,
+        Restoring.KEY,
+        new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()));
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
+    UsedOffsets.addForEveryName(tx, era * LostOffsets.SKIP);
     return streams.stream().filter(StreamInfo::migrating).toList();
   }
 

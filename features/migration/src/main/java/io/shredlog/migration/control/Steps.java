@@ -51,6 +51,9 @@ final class Steps {
 
   /** {@code undeclared} says what undeclared consumers read; {@code strict} forbids any. */
   void readers(Policy policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict) {
+    if (Restoring.find(tx) != null) {
+      throw keptAsRestored();
+    }
     boolean attached = isAttached(policy);
     if (stream.migrating() && !attached) {
       throw conflict(
@@ -89,6 +92,7 @@ final class Steps {
     if (Restoring.find(tx) == null) {
       throw conflict("is not in a drill. Use `shredlog policy apply` or `shredlog migrate run`.");
     }
+    requireOwnerOrRestore();
     declare(ConsumerInfo.Reads.OPEN, false);
     if (stream.migrating() && policy.text().equals(stream.policy())) {
       return;
@@ -102,6 +106,18 @@ final class Steps {
     } else {
       amend(policy);
     }
+  }
+
+  /** A takeover would put in force whatever had been tried on its drill. */
+  private void requireOwnerOrRestore() {
+    if (Restoring.find(tx) != null && !Restoring.isLoading(tx)) {
+      throw keptAsRestored();
+    }
+  }
+
+  private Refusal keptAsRestored() {
+    return conflict(
+        "is in a drill, which keeps the real policy. Try a draft with `shredlog policy check`, or take over first.");
   }
 
   private void begin(Policy policy) {
@@ -221,6 +237,7 @@ final class Steps {
 
   /** Gives the stream a policy that attributes more than its present one, and nothing otherwise. */
   void amend(Policy amended) {
+    requireOwnerOrRestore();
     OrderedPolicy last = OrderedPolicy.inForce(tx, stream);
     if (last == null) {
       throw conflict("has no policy to amend. Attach one with `shredlog migrate readers`.");

@@ -12,6 +12,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -139,13 +140,17 @@ public final class QuarantineReview {
                     + "` first.");
           }
           return ask(ASSIGN, rows, stream, place, to.ids())
-              .thenCompose(_ -> stopLending(keysOf(rows, stream)));
+              .thenCompose(_ -> stopLending(stream, keysOf(rows, stream)));
         });
   }
 
-  private CompletableFuture<Nothing> stopLending(List<KeyId> quarantineKeys) {
+  private CompletableFuture<Nothing> stopLending(StreamInfo stream, List<KeyId> quarantineKeys) {
     return node.metadata()
-        .update(tx -> Quarantines.noteAssignment(tx, quarantineKeys))
+        .update(
+            tx -> {
+              Quarantines.noteAssignment(tx, quarantineKeys);
+              Quarantines.countAssignment(tx, stream.id());
+            })
         .thenCompose(_ -> node.metadata().awaitSpread())
         .handle(
             (_, error) -> {
@@ -164,6 +169,10 @@ public final class QuarantineReview {
         .thenCompose(
             rows -> {
               Releases.require(rows, Release.V0_2, "Reviewing quarantined events");
+              if (Restoring.find(rows) != null) {
+                throw Refusal.conflict(
+                    "This cluster is a drill, which opens no quarantined event. Use the cluster that owns the keepers.");
+              }
               StreamInfo stream = StreamInfo.require(rows, name);
               Migration migration = Migration.find(rows, stream.id());
               if (migration != null && migration.stage().isBefore(Stage.VERIFIED)) {

@@ -1,0 +1,60 @@
+package io.shredlog.backup.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.backup.api.BackupInfo.State;
+import io.shredlog.backup.server.BackupFact.Attributed;
+import io.shredlog.backup.server.BackupFact.Begun;
+import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
+import io.shredlog.partitions.quarantine.Quarantines;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A backup keeps under the quarantine key whatever named nobody when it was taken. A later policy
+ * or assignment may give those events to living people, whom that key's destruction would take out.
+ */
+final class QuarantineInBackups {
+  private QuarantineInBackups() {}
+
+  /** What to note of a backup that begins now. */
+  static List<BackupFact> factsOf(String backup, Rows rows, List<StreamInfo> streams) {
+    return streams.stream()
+        .filter(stream -> stream.policy() != null)
+        .<BackupFact>map(stream -> factOf(backup, rows, stream))
+        .toList();
+  }
+
+  /** Refuses unless the stream has no backup, or one that loses no more than the stream does. */
+  static void requireCurrent(Catalogue catalogue, Rows rows, StreamInfo stream) {
+    List<String> outdated = new ArrayList<>();
+    for (Begun backup : catalogue.all(Begun.class)) {
+      Optional<Held> held =
+          backup.held().stream()
+              .filter(one -> one.streamId().equals(stream.id()))
+              .filter(one -> one.generation() > 0 && !catalogue.unreadable(backup, one))
+              .findAny();
+      if (held.isPresent() && catalogue.state(backup) == State.COMPLETE) {
+        if (catalogue.has(factOf(backup.backup(), rows, stream))) {
+          return;
+        }
+        outdated.add(backup.backup());
+      }
+    }
+    if (!outdated.isEmpty()) {
+      throw Refusal.conflict(
+          "Backup %s may have events of '%s' under this key that have since been given to living people. Run `shredlog backup create` first, or revoke the stream's backups."
+              .formatted(outdated.getLast(), stream.name()));
+    }
+  }
+
+  private static Attributed factOf(String backup, Rows rows, StreamInfo stream) {
+    String by = Quarantines.assignments(rows, stream.id()) + " " + stream.policy();
+    return new Attributed(backup, stream.id(), Sha256.hex(by.getBytes(UTF_8)));
+  }
+}

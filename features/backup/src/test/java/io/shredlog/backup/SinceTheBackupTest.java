@@ -1,0 +1,165 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.backup.Site.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.records.Event;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a drill and a takeover make of things that their backup doesn't have. */
+class SinceTheBackupTest {
+  private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
+
+  private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void aDrillTakesNoPolicyOfItsOwn() {
+    Site owner = Site.owner(1, Site.STRICTER).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+
+    assertThatThrownBy(() -> drill.migrate(POLICY, Step.READERS, Step.READERS))
+        .hasMessageContaining("is in a drill");
+    for (var route : List.of(MigrationRoutes.AMEND, MigrationRoutes.MASK)) {
+      assertThatThrownBy(() -> drill.call(route, new MigrationRoutes.Amend(STREAM, POLICY)))
+          .hasMessageContaining("is in a drill");
+    }
+  }
+
+  @Test
+  void aDrillsPlaintextCannotBeCalledImpersonal() {
+    Site owner = Site.owner(2, null).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    var none = new StreamRoutes.Classification(STREAM, StreamInfo.Contents.NO_PERSONAL_DATA);
+
+    assertThatThrownBy(() -> drill.call(StreamRoutes.CLASSIFY, none))
+        .hasMessageContaining("is a drill");
+  }
+
+  @Test
+  void aSecondDrillOnEmptiedDisksHoldsErasuresUpThoughTheFirstWasWrittenOff() {
+    Site owner = Site.owner(3, POLICY).visit("ada", "ben");
+    String backup = owner.backUp(store).backup().id();
+    Site drill = owner.attached().restore(store);
+    drill.logNodes().forEach(node -> drill.cluster.machine(node).replaceDisk(new SimDisk()));
+    owner.migrate(Site.STRICTER, Step.READERS, Step.RETIRE);
+    owner.writeOff("drill-");
+
+    drill.cluster.startAll();
+    drill.restore(store);
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup));
+
+    owner.eraseAndSeeHeld("ada");
+    owner.writeOff("drill/").awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void aStreamThatWasLostWholeGivesOutNoOffsetAgainAfterATakeover() {
+    Site owner = Site.owner(4, POLICY);
+    owner.backUp(store, STREAM);
+    owner.visit("ada").loseLogNodes();
+    Site heir = owner.attached().restore(store);
+    var repository = new Repository(store);
+    var job = new TakeoverJob(heir, heir);
+    job.fence(repository, repository.newest(), null);
+    job.complete();
+
+    heir.withStream(POLICY).visit("ben");
+
+    var part = heir.fetch(heir.leader(), 1);
+    assertThat(part.batches()).hasSize(1);
+    assertThat(part.highWatermark()).isGreaterThan(LostOffsets.SKIP);
+  }
+
+  @Test
+  void aDrillServesNoQuarantinedEventWhoseOwnerHasSinceBeenErased() {
+    Site owner = quarantining(5);
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+
+    assignToBen(owner);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+
+    assertThat(drill.read()).hasSize(2).map(Event::valueText).doesNotContain("about ben");
+    var search = new QuarantineRoutes.Search(STREAM, null);
+    assertThatThrownBy(() -> drill.call(QuarantineRoutes.LIST, search))
+        .hasMessageContaining("is a drill");
+  }
+
+  @Test
+  void theQuarantineKeyStaysUntilSomeBackupHasWhatWasSinceAttributed() {
+    Site owner = quarantining(6);
+    checkDestruction(owner);
+    owner.backUp(store);
+    checkDestruction(owner);
+
+    assignToBen(owner);
+    assertThatThrownBy(() -> checkDestruction(owner)).hasMessageContaining("backup create");
+    owner.backUp(store);
+    checkDestruction(owner);
+
+    String amended = QUARANTINING.replace("id: $.id", "id: [$.id, $.city]");
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, amended));
+    assertThatThrownBy(() -> checkDestruction(owner)).hasMessageContaining("backup create");
+  }
+
+  @Test
+  void aFilteredConsumerResumesPastDeletedEventsThatItDidNotWantAfterATakeover() {
+    Site owner = Site.owner(7, POLICY + "  refund: {clear: [$]}\n");
+    owner.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("reader", STREAM, Reads.OPEN, List.of("refund"), null));
+    List<String> refund = List.of("{\"type\":\"refund\"}");
+    owner.visit("ada").tryAppend(refund);
+    owner.visit("ben", "cat");
+    owner.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 4, false));
+    owner.tryAppend(refund);
+    owner.backUp(store);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(heir.fetch(heir.leader(), 2).batches()).hasSize(1);
+    assertThat(heir.fetch(heir.leader(), 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  private static Site quarantining(long seed) {
+    Site owner = Site.owner(seed, QUARANTINING).visit("ada");
+    assertThat(owner.tryAppend(List.of("about ben"))).isEqualTo(Outcome.OK);
+    return owner;
+  }
+
+  private static void assignToBen(Site owner) {
+    owner.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
+  }
+
+  private static void checkDestruction(Site site) {
+    Image image = site.world.await(site.node().metadata().latest());
+    site.world.await(
+        site.node()
+            .streams()
+            .restoreGuard()
+            .requireBackupWithoutQuarantine(image, StreamInfo.require(image, STREAM)));
+  }
+}
