@@ -10,4 +10,4 @@
 
 **Test.** `AmendmentTest.whatAnEarlierReleaseLeftInTheClearHoldsErasuresUntilTheSamePolicyMigratesIt` and `erasuresWaitForTheSearchOfWhatAnEarlierReleaseSealed`.
 
-**Cost.** One background read and decryption of every sealed stream after the upgrade, during which erasures wait at `key-destroyed`. The first version didn't make them wait, and so could still say `erased` falsely. Readers get the values that are found until the stream is migrated. A backup of an earlier release that is restored on this one is not searched.
+**Cost.** One background read and decryption of every sealed stream after the upgrade, during which erasures wait at `key-destroyed`. The first version didn't make them wait, and so could still say `erased` falsely. Until a stream is found sound or migrated, its reads are masked by its policy too, which scans each event once more. See also [rescue-2](bug-rescue-2-finding-missed-by-search.md) and [rescue-3](bug-rescue-3-earlier-backups-unsearched.md).

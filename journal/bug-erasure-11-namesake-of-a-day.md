@@ -12,4 +12,9 @@
 
 **Cost.** One comparison of a length for each id.
 
-**Still open.** What an earlier release sealed for such a customer stays under the day's key: it goes when that day's notices expire, if it has any, and their erasure no longer reaches it.
+**What earlier releases stored.** Their events have such a customer under the day's key. The [search after an upgrade](bug-amend-4-sealed-wrongly-by-0.2.0.md) finds them, so erasures wait until the stream is migrated again, and reads are masked meanwhile. The journal had called this a false `erased`, but its test had only the registry, and no search.
+Their holds and erasures of the customer were on the day's id too, and the first fix lost sight of both. Each also covered the case-blind id, which a day's expiry never does, so that id tells them apart. A request now takes in those ids where they are in use, and someone who was erased keeps theirs.
+Marking each expiry with a further tombstone was considered, and would not have told the expiries of earlier releases.
+The tests are `AmendmentTest.whatAnEarlierReleaseSealedUnderADaysKeyIsMaskedAndHoldsItsNamesakesErasure` and `aNamesakeWhomAnEarlierReleaseErasedStaysErasedAndADaysExpiryErasesNone`, and `SpellingsTest.anEarlierHoldOnACustomerNamedLikeADayKeepsThem`.
+
+**Limit.** Until that migration the old values share the day's key, and go if that day's notices expire first. The alarm asks for the migration as soon as the search ends.

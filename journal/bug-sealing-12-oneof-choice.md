@@ -16,4 +16,7 @@ A boolean or number that came out of turn still showed by its hole's place, sinc
 
 **Cost.** A sort for each such event, and about three sealed bytes for each field of a message in which one moves. That begins once every node runs 0.3.0. The 0.2.0 reader library opens such a record to an equal message, with its fields in another order. During an upgrade, an auditor of 0.2.0 may report a false mismatch for one, which a redo clears.
 
-**Still open.** Records that are already sealed keep their order until the stream is migrated again. The size of what is sealed shows, as the manual says.
+**What 0.2.0 stored** has the order on disk, and in the associated data, so no read can mend it. The search after an upgrade now finds it, whether or not the person lives, and erasures wait until the stream is migrated again. The test is `EarlierReleaseTest.pathsThatShowWhichChoiceOfAOneofWasSetAreFound`.
+A first version took the fields' numbers from the opened event, which has none for someone erased.
+
+**Still open.** The size of what is sealed shows, as the manual says.

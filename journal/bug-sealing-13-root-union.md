@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** An event that 0.2.0 sealed keeps the wrong branch in its stored form, though its entity type is right. A migration mends those whose person still lives.
+**What 0.2.0 stored** has the wrong branch as its placeholder, and the right entity type. A node now puts the type's branch back whenever it opens such an event for someone erased (`ErasedBranches`), so consumers and later migrations get it right. The test is `EarlierReleaseTest.anErasedValueOfAUnionGetsItsBranchBack`.
+
+**Still open.** The reader library gives the stored placeholder until the stream is migrated again, and for ever from a copy that a consumer has kept. It has no schema, and the record has nothing else of the branch, so no fix can exist there. The type that it reports is right. An event of the type `*` doesn't say which branch it had either.
+`EarlierReleaseTest.soItDoesWhereThereIsNoSchema` shows it.

@@ -12,4 +12,6 @@
 
 **Cost.** Optional fields in the manifest. The whole import is compared with its source again.
 
-**Still open.** A backup that an earlier release took has no import in it, so its stream comes back as an ordinary one. Take a new backup after the upgrade.
+**Backups of earlier releases** have no import, but list its source as a copy until that is written off, which comes soon after a promotion since erasures wait for it. A takeover now restores such a stream as a stopped import, with the address from that copy, and says so. It takes the topic's id when it is resumed, and everything is compared with the source again.
+Nothing in such a backup tells a promoted stream from one that is not, so the former needs `stream promote --source-lost` once more. The groups' positions count as their own, so a group may repeat what it read at the source after the backup.
+The tests are `EarlierBackupsTest.aStreamWhoseSourceWasStillListedComesBackAsAnImport` and the two after it, and `SavedImportsTest`.

@@ -8,6 +8,7 @@ import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Misplacement;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
@@ -109,6 +110,16 @@ final class FramedStream {
       assertThat(read.events()).isEqualTo(sealed.events());
     }
     return sealed.events();
+  }
+
+  /** Whether the search after an upgrade would find it. */
+  boolean isMisplaced(Event sealed) {
+    var keys = new KeyBatch();
+    var opened = new EventBatch();
+    opening.collect(EventBatch.of(List.of(sealed)), keys);
+    lookUp(keys);
+    opening.open(true, opened);
+    return new Misplacement(List.of(rules.policy()), true).isIn(rules, opening, opened);
   }
 
   void assertPassesAudit(List<Event> originals, Form form, List<Event> sealed) {

@@ -75,6 +75,7 @@ class GeneratedSchemasTest {
     assertThat(stream.scan(originals, Form.PRODUCED).findings()).as(trial::toString).isEmpty();
     List<Event> sealed = stream.seal(originals, Form.PRODUCED);
     assertThat(stream.open(sealed)).isEqualTo(originals);
+    assertThat(sealed).as(trial::toString).noneMatch(stream::isMisplaced);
     trial.assertDecodeWithout(Set.copyOf(Ownership.PEOPLE), originals, sealed);
 
     var people = new ArrayList<>(Ownership.PEOPLE);

@@ -11,6 +11,7 @@ import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.schema.BinaryTape;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,7 @@ final class IdReader {
         || hexadecimal != null
         || quoted != null
         || bare != null
+        || PersonHasher.mayNameADay(prefix, text.array(), text.size())
         || mayBeUpperCaseUuid()) {
       String kind = new String(prefix, StandardCharsets.UTF_8);
       KeyId id = bare == null ? idOf(kind) : eitherOf(idOf(kind), new PersonId(kind + bare));
@@ -212,6 +214,14 @@ final class IdReader {
       if (wasErasedAsAnyone(misread)) {
         return earlierId(misread);
       }
+    }
+    List<KeyId> ofNamesake = hasher.earlierIdsOfNamesake(named);
+    if (!ofNamesake.isEmpty()) {
+      KeyId earlier = policy.ignoresCase() ? ofNamesake.getFirst() : ofNamesake.getLast();
+      if (isErased(ofNamesake.getFirst()) && isErased(earlier)) {
+        return earlier;
+      }
+      alias = alias != null ? alias : earlier;
     }
     if (!policy.ignoresCase()) {
       return hasher.hash(named);

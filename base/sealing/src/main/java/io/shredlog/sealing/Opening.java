@@ -423,6 +423,13 @@ public final class Opening {
     }
   }
 
+  /** The path of a hole of the event last unsealed. It is empty unless the hole is binary. */
+  ByteBuffer path(int hole) {
+    findPaths();
+    int start = paths.get(hole, PATH_START);
+    return ByteBuffer.wrap(events.bytes(), start, paths.get(hole, PATH_END) - start);
+  }
+
   /** Whether a binary hole of the event last unsealed has that path. */
   boolean hasPath(int hole, byte[] path) {
     findPaths();
@@ -442,11 +449,7 @@ public final class Opening {
     }
     if (enclosedPaths.isEmpty()) {
       for (int each = 0; each < holes.size(); each++) {
-        int start = paths.get(each, PATH_START);
-        enclosedPaths.add(
-            Map.entry(
-                holes.owner(each),
-                ByteBuffer.wrap(events.bytes(), start, paths.get(each, PATH_END) - start)));
+        enclosedPaths.add(Map.entry(holes.owner(each), path(each)));
       }
     }
     return enclosedPaths.contains(Map.entry(holes.owner(hole), ByteBuffer.wrap(path)));

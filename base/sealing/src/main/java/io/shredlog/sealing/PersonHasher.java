@@ -51,6 +51,28 @@ public final class PersonHasher {
     return ofDays == null ? this : ofDays;
   }
 
+  /** A quick test that most ids fail, given their kind with its colon and the rest. */
+  static boolean mayNameADay(byte[] prefix, byte[] rest, int restLength) {
+    return prefix.length + restLength == DAY_BYTES
+        && (prefix.length == 0
+            ? rest[DAY_PREFIX.length - 1] == ':'
+            : Arrays.equals(prefix, DAY_PREFIX));
+  }
+
+  /**
+   * The ids that releases before 0.3.0 gave someone who is named like a day, and none for anyone
+   * else. The first is case-blind. Their requests for the person covered both, while a day's expiry
+   * covers only the second.
+   */
+  public List<KeyId> earlierIdsOfNamesake(PersonId person) {
+    String text = person.text();
+    return ofDays == null
+            || !text.regionMatches(true, 0, DAY_KIND, 0, DAY_KIND.length())
+            || ofDays.hashInLowerCase(person).equals(hashInLowerCase(person))
+        ? List.of()
+        : List.of(ofDays.hashInLowerCase(person), ofDays.hash(person));
+  }
+
   /** The person as a stream with that policy names them. */
   public KeyId hashUnder(Policy policy, PersonId person) {
     return policy.ignoresCase() ? hashIgnoringCase(person) : hash(person);

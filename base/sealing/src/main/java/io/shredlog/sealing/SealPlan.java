@@ -624,11 +624,7 @@ public final class SealPlan {
    *
    * @param stored has collected the same events as they are stored
    */
-  public boolean lacksAnOwner(int event, Opening stored) {
-    // What is under the quarantine key holds erasures up as it is.
-    if (Opening.isQuarantined(stored.events(), event)) {
-      return false;
-    }
+  boolean lacksAnOwner(int event, Opening stored) {
     List<KeyId> owners = stored.owners(event);
     int rows = rowsAPerson(event);
     for (int row = firstPerson(event); row < firstPerson(event + 1); row += rows) {
@@ -753,6 +749,16 @@ public final class SealPlan {
   /** The events last scanned. */
   EventBatch events() {
     return events;
+  }
+
+  /** The holes, of which the event's are now from {@link #editedFrom} to {@link #editedTo}. */
+  PersonalSpans holesOf(int event) {
+    visit(event);
+    return holes;
+  }
+
+  boolean isRefused(int event) {
+    return refused.get(event);
   }
 
   boolean isUnderQuarantineKey(int event) {

@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -51,6 +52,11 @@ public final class Recipients {
     }
     tx.delete(ConsumerInfo.TABLE, consumer.key());
     tx.delete(PURGED, consumer.key());
+  }
+
+  /** Takes over those of the cluster that a backup was made of. */
+  public static void inherit(Transaction tx, List<String> names) {
+    names.forEach(name -> tx.put(FORMER, name, new Former(name)));
   }
 
   /** The operator's word that a consumer has only records of the kind that it is served now. */

@@ -91,6 +91,14 @@ public interface PartitionHistory {
     return Scrubs.OF_EVERYONE;
   }
 
+  /**
+   * Whether an earlier release may have sealed some events wrongly, so that their policy must mask
+   * them as they are read. Any thread may ask, for every page.
+   */
+  default boolean mayBeMissealed() {
+    return false;
+  }
+
   /** How many events were quarantined when the history was sealed. Any thread may ask. */
   default long quarantined() {
     return 0;

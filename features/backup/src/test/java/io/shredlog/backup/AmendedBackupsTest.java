@@ -118,4 +118,21 @@ class AmendedBackupsTest {
         .flatMap(batch -> new EventBatch().read(batch.duplicate()).events())
         .anyMatch(event -> event.valueText().contains("gift"));
   }
+
+  @Test
+  void aLaterBackupHasWhomItNamesInAQuarantinedEvent() {
+    String first =
+        POLICY.replace("$.city]", "$.city, $.user]") + "unattributed: quarantine\nversion: 2\n";
+    Site owner = Site.owner(21, first);
+    owner.visit("ben").tryAppend(List.of("{\"type\":\"visit\",\"user\":\"ada\",\"name\":\"ADA\"}"));
+    amend(owner, first.replace("id: $.id", "id: [$.id, $.user]"));
+    owner.sleep(Duration.ofSeconds(5));
+    owner.backUp(store);
+    owner.erase("ada", KEY_DESTROYED);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.open(drill.readSealed()).stream().map(Site::nameIn))
+        .containsExactly("BEN", "null");
+  }
 }

@@ -2,15 +2,20 @@ package io.shredlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.SearchJob;
+import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
@@ -18,6 +23,7 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
@@ -29,7 +35,9 @@ import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +120,94 @@ class EarlierBackupsTest {
     assertThat(feeds(takeOver(owner))).isEmpty();
   }
 
+  @Test
+  void oneWithValuesThatTheStreamNoLongerHasHoldsErasuresAndIsMasked() {
+    Site owner = Site.owner(7, Site.POLICY);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    String id = backUpBeforeTheSearch(owner, true);
+    owner.eraseAndSeeHeld("ben");
+
+    assertThat(search(owner).run(id)).containsExactly(Site.STREAM);
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("null");
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+    owner.eraseAndSeeHeld("ben");
+    owner.writeOff("drill").awaitErasure("ben", ErasureState.ERASED);
+  }
+
+  @Test
+  void aSoundOneHoldsThemOnlyUntilItIsSearched() {
+    Site owner = Site.owner(8, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("junk"));
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("bea")));
+    String id = backUpBeforeTheSearch(owner.writeOff("quarantine"), true);
+    owner.attached().restore(store);
+    owner.eraseAndSeeHeld("cy");
+    assertThat(search(owner).due()).containsExactly(id);
+
+    assertThat(search(owner).run(id)).isEmpty();
+
+    owner.awaitErasure("cy", ErasureState.ERASED);
+    assertThat(search(owner).due()).isEmpty();
+  }
+
+  @Test
+  void theSearchOfAStreamThatHasDeletedNothingStandsForItsBackups() {
+    Site owner = Site.owner(9, Site.POLICY).visit("ada");
+    backUpBeforeTheSearch(owner, false);
+
+    owner.erase("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void aTakeoverKnowsWhoWasGivenPersonalData() {
+    Site owner = Site.owner(10, null).visit("ada");
+    for (String name : List.of("archive", "crm")) {
+      var reads = name.equals("crm") ? Reads.OPEN : Reads.SEALED;
+      owner.call(
+          ConsumerRoutes.SET,
+          new ConsumerRoutes.Declaration(name, Site.STREAM, reads, List.of(), null));
+    }
+    owner.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    backUpAsBefore030(owner);
+    assertThat(recipients(owner.attached().restore(store))).contains("archive", "crm");
+
+    owner.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("crm", Site.STREAM));
+    owner.backUp(store);
+    assertThat(recipients(takeOver(owner))).contains("archive", "crm");
+  }
+
+  private static SortedSet<String> recipients(Site site) {
+    return Recipients.of(site.world.await(site.node().metadata().latest()));
+  }
+
+  private SearchJob search(Site owner) {
+    return new SearchJob(owner, new Repository(store), owner);
+  }
+
+  /** Backs up just after the switch to this release, and may then delete the first event. */
+  private String backUpBeforeTheSearch(Site owner, boolean trims) {
+    var network = owner.world.network();
+    network.intercept(
+        (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    owner.sleep(Duration.ofSeconds(3));
+    owner.world.await(
+        owner
+            .node()
+            .metadata()
+            .update(tx -> tx.delete(MisplacedValues.TABLE, "inheritance-noted")));
+    owner.sleep(Duration.ofSeconds(3));
+    String id = owner.backUp(store).backup().id();
+    if (trims) {
+      owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    }
+    network.intercept((_, _, _, _) -> Duration.ZERO);
+    owner.eventually("the stream is searched", () -> !owner.kindsOfCopy().contains("unsearched"));
+    return id;
+  }
+
   private Site takeOver(Site owner) {
     owner.loseLogNodes();
     return owner.attached().restoreAndTakeOver(store).writeOffOldDisks();
@@ -169,11 +265,21 @@ class EarlierBackupsTest {
   private static Object withoutAdditions(Object answer) {
     return switch (answer) {
       case Bounds bounds -> new Bounds(bounds.start(), bounds.end());
-      case Outline outline ->
-          outline.withOnly(
-              outline.streams().stream()
+      case Outline o ->
+          new Outline(
+              o.id(),
+              o.createdAtMillis(),
+              o.clusterId(),
+              o.registryId(),
+              o.epoch(),
+              o.keyShards(),
+              o.streams().stream()
                   .map(s -> new SavedStream(s.info(), s.wrappedKey(), s.continued(), null, null))
-                  .toList());
+                  .toList(),
+              o.consumers(),
+              o.offsets(),
+              null,
+              null);
       default -> answer;
     };
   }

@@ -111,6 +111,7 @@ final class Publisher {
       for (String id : list) {
         var person = new PersonId(id);
         hasher.furtherIds(person).forEach(further -> ids.put(further, id));
+        hasher.earlierIdsOfNamesake(person).forEach(earlier -> ids.put(earlier, id));
         ids.put(hasher.hash(person), id);
       }
     }

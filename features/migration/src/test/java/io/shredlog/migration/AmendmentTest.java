@@ -10,8 +10,10 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
@@ -23,7 +25,9 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
@@ -32,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What was sealed or scrubbed under a policy is trusted only for that version of it. */
@@ -290,6 +295,9 @@ entities:
     quayside.erase(ErasureState.KEY_DESTROYED, "4");
     quayside.world.runFor(Duration.ofSeconds(5));
     assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.read("app", 1, 0).getFirst().valueText())
+        .contains(Orders.secretOf(3))
+        .doesNotContain(Orders.secretOf(4));
 
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
     quayside.awaitErasure("4", ErasureState.ERASED);
@@ -308,6 +316,64 @@ entities:
     quayside.readers(sharing).writers().backfill().cutover().retire();
 
     assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+  }
+
+  @Test
+  void whatAnEarlierReleaseSealedUnderADaysKeyIsMaskedAndHoldsItsNamesakesErasure() {
+    var quayside =
+        new Quayside(
+            129, new Streams.NewStream(STREAM, 2, StreamInfo.Contents.SEALED, BUYERS, 0, 0));
+    String namesake = "shredlog-notices:2026-03-01";
+    String order = "{\"type\":\"order\",\"buyer\":\"%s\",\"name\":\"NAMESAKE\"}";
+    quayside.append(1, List.of(Orders.event(0, order.formatted("ada"))));
+    Keys keys = quayside.keys.get(new NodeId(1));
+    var people = new KeyBatch();
+    var plan = new SealPlan();
+    var sealed = new EventBatch();
+    plan.scan(
+        new StreamRules(
+            Policy.parse(BUYERS), keys.hasher().ofDays(), keys.hasher().quarantine("", 0)),
+        EventBatch.of(List.of(Orders.event(0, order.formatted(namesake)))),
+        Form.PRODUCED,
+        people);
+    quayside.world.await(keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
+    plan.seal(new SplittableRandom(1), sealed);
+    quayside.load(0, 0, 1, sealed.events(), true);
+    inherit(quayside);
+    assertThat(quayside.read("app", 0, 0).getFirst().valueText()).contains("NAMESAKE");
+
+    quayside.erase(ErasureState.KEY_DESTROYED, namesake);
+    quayside.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(quayside.erasure(namesake).state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.read("app", 0, 0).getFirst().valueText()).doesNotContain("NAMESAKE");
+    quayside.readers(BUYERS).writers().backfill().cutover().retire();
+    quayside.awaitErasure(namesake, ErasureState.ERASED);
+    assertThat(quayside.read("app", 0, 0).getFirst().valueText()).doesNotContain("NAMESAKE");
+  }
+
+  @Test
+  void aNamesakeWhomAnEarlierReleaseErasedStaysErasedAndADaysExpiryErasesNone() {
+    var quayside =
+        new Quayside(
+            130, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, BUYERS, 0, 0));
+    String order = "{\"type\":\"order\",\"buyer\":\"%s\",\"name\":\"N\"}";
+    quayside.append(0, List.of(Orders.event(0, order.formatted("ada"))));
+    Keys keys = quayside.keys.get(new NodeId(1));
+    var erased = new PersonId("shredlog-notices:2026-03-01");
+    var expired = new PersonId("shredlog-notices:2026-03-02");
+    var gone = new ArrayList<>(keys.hasher().earlierIdsOfNamesake(erased));
+    gone.add(keys.hasher().ofDays().hash(expired));
+    quayside.world.await(keys.tables().ledger().erase(KeyIds.of(gone), "before", "officer"));
+    quayside.awaitErasure(erased.text(), ErasureState.ERASED);
+
+    quayside.append(
+        0,
+        Stream.of(erased, expired).map(id -> Orders.event(0, order.formatted(id.text()))).toList());
+
+    assertThat(quayside.read("app", 0, 1))
+        .map(event -> event.valueText().contains("\"N\""))
+        .containsExactly(false, true);
   }
 
   /** As if the cluster had only now switched to this release. */

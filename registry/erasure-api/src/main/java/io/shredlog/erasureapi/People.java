@@ -15,7 +15,9 @@ import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -139,7 +141,12 @@ public final class People {
     Workers live = node.env().threads().live();
     return hasher()
         .thenComposeAsync(
-            h -> asHeld(h, ids, quotedCounts).thenApplyAsync(spelt -> name(h, ids, spelt), live),
+            h ->
+                asHeld(h, ids, quotedCounts)
+                    .thenCombineAsync(
+                        earlierIdsInUse(h, ids),
+                        (spelt, earlier) -> name(h, ids, spelt, earlier),
+                        live),
             live);
   }
 
@@ -171,6 +178,33 @@ public final class People {
             });
   }
 
+  /**
+   * For those who are named like a day, the ids under which an earlier release held or erased them.
+   * The others are left alone, since they may be the day's.
+   */
+  private CompletableFuture<Map<String, List<KeyId>>> earlierIdsInUse(
+      PersonHasher hasher, List<String> ids) {
+    var inUse = new HashMap<String, List<KeyId>>();
+    List<String> namesakes =
+        ids.stream().filter(id -> !hasher.earlierIdsOfNamesake(parse(id)).isEmpty()).toList();
+    List<KeyId> keys =
+        namesakes.stream().flatMap(id -> hasher.earlierIdsOfNamesake(parse(id)).stream()).toList();
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(inUse);
+    }
+    return find(KeyIds.of(keys), 0, new long[keys.size()], 0)
+        .thenApply(
+            found -> {
+              for (int n = 0; n < keys.size(); n += 2) {
+                if (found.positions()[n] != 0) {
+                  int end = found.positions()[n + 1] != 0 ? n + 2 : n + 1;
+                  inUse.put(namesakes.get(n / 2), keys.subList(n, end));
+                }
+              }
+              return inUse;
+            });
+  }
+
   /** A long list is read in parts, and the progress is that of the last. */
   CompletableFuture<Found> find(Named people) {
     long[] positions = new long[people.ids.size()];
@@ -198,13 +232,16 @@ public final class People {
 
   // A case-blind id comes first. It leaves a gap on the erasure topic, and a request that ended in
   // one could not be confirmed by a commit.
-  private static Named name(PersonHasher hasher, List<String> typed, List<String> ids) {
+  private static Named name(
+      PersonHasher hasher, List<String> typed, List<String> ids, Map<String, List<KeyId>> earlier) {
     var forms = new ArrayList<String>(ids.size());
     var keys = new ArrayList<KeyId>(ids.size());
     int[] starts = new int[ids.size() + 1];
     var further = new BitSet();
     for (int person = 0; person < ids.size(); person++) {
       String given = parse(ids.get(person)).text();
+      List<KeyId> requested = earlier.getOrDefault(typed.get(person), List.of());
+      keys.addAll(requested);
       for (PersonId form : formsOf(ids.get(person))) {
         int first = keys.size();
         forms.add(form.text());
@@ -216,7 +253,8 @@ public final class People {
         }
         keys.add(hasher.hash(form));
         // Earlier releases knew only the id as given, and the whole number that it begins with.
-        if (!given.startsWith(form.text()) && given.equals(parse(typed.get(person)).text())) {
+        if (!requested.isEmpty()
+            || (!given.startsWith(form.text()) && given.equals(parse(typed.get(person)).text()))) {
           further.set(first, keys.size());
         }
       }

@@ -4,7 +4,6 @@ import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -106,13 +105,18 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug("erasure-11")
-  void erasureReachesWhatAnEarlierReleaseSealedForACustomerNamedLikeADay() {
+  void anEarlierHoldOnACustomerNamedLikeADayKeepsThem() {
     String namesake = "shredlog-notices:2026-03-01";
-    registry.enrol(SimRegistry.BEFORE_030 + namesake, SimRegistry.BEFORE_030 + "ada", namesake);
+    registry.enrol(namesake);
+    List<KeyId> earlier = registry.hasher.earlierIdsOfNamesake(new PersonId(namesake));
+    submit(new Command.Hold(KeyIds.of(earlier), "case-1", "counsel"));
 
-    assertThat(registry.erase(ERASED, namesake, "ada").state()).isEqualTo(ERASED);
+    assertThat(registry.erase(ERASED, namesake).state()).isEqualTo(ErasureState.HELD);
+    assertThat(registry.living()).containsExactly(namesake);
 
+    registry.call(
+        ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(namesake), "case-1"));
+    registry.until("they are erased", () -> registry.stateOf(namesake) == ERASED);
     assertThat(registry.living()).isEmpty();
   }
 }

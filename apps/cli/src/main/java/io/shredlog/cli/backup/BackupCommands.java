@@ -6,11 +6,13 @@ import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.SearchJob;
 import io.shredlog.backup.objectstore.ObjectStore;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
+import io.shredlog.env.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -128,11 +130,16 @@ public final class BackupCommands {
       try (ObjectStore store = ObjectStore.at(place)) {
         var repository = new Repository(store);
         Repository.Stored stored = id == null ? repository.newest() : repository.manifest(id);
+        BackupInfo noted = client().call(BackupRoutes.CHECK, stored.claim()).info();
+        noted.requireReadable(
+            noted.revokedStreams().equals(noted.streams()) ? noted.streams() : List.of());
+        var workshop = new JobResources(DEFAULT_PARALLEL, this::progress);
+        repository.verify(stored.manifest().chunks(), workshop);
+        var search = new SearchJob(JobResources.adminOf(client().profile()), repository, workshop);
+        search.due().stream()
+            .filter(due -> id == null || id.equals(due))
+            .forEach(due -> say(search(search, due)));
         BackupInfo backup = client().call(BackupRoutes.CHECK, stored.claim()).info();
-        backup.requireReadable(
-            backup.revokedStreams().equals(backup.streams()) ? backup.streams() : List.of());
-        repository.verify(
-            stored.manifest().chunks(), new JobResources(DEFAULT_PARALLEL, this::progress));
         String but =
             backup.revokedStreams().isEmpty()
                 ? ""
@@ -144,6 +151,20 @@ public final class BackupCommands {
             () ->
                 "Backup %s is whole%s: %s."
                     .formatted(backup.id(), but, Text.bytes(backup.bytes())));
+      }
+    }
+
+    /** One backup's failure does not keep the others from being searched. */
+    private static String search(SearchJob job, String backup) {
+      try {
+        List<String> unsound = job.run(backup);
+        return unsound.isEmpty()
+            ? "Backup %s has been searched, and nothing in it is sealed wrongly.".formatted(backup)
+            : "Backup %s has values of %s that an earlier release sealed wrongly. Take a new backup. Erasures wait until `shredlog backup revoke %1$s`."
+                .formatted(backup, Text.word(unsound));
+      } catch (Refusal refusal) {
+        return "Backup %s could not be searched, so erasures still wait for it. %s"
+            .formatted(backup, refusal.getMessage());
       }
     }
   }

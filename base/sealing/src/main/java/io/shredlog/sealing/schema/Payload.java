@@ -6,6 +6,7 @@ import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape.Result;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.schema.Schema.Format;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -186,6 +187,22 @@ public final class Payload {
   public <V> @Nullable V byTypeName(NameTable<V> table) {
     byte[] name = rootField().typeName;
     return table.get(name, 0, name.length);
+  }
+
+  /** Whether its schema is an Avro union, of which each value takes one branch. */
+  public boolean isUnion() {
+    return encoding == Encoding.BINARY
+        && Objects.requireNonNull(schema).fields[root].kind == Type.Kind.UNION;
+  }
+
+  /** What an erased value of a union's branch is, or null if no branch has that name. */
+  public byte @Nullable [] blankOfBranch(String typeName) {
+    Schema known = Objects.requireNonNull(schema);
+    return Arrays.stream(known.fields[root].children)
+        .filter(branch -> branch.type.name.equals(typeName))
+        .findFirst()
+        .map(known.blanks::ofSameType)
+        .orElse(null);
   }
 
   private Field rootField() {

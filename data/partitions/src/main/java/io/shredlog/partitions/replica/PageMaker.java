@@ -48,7 +48,7 @@ final class PageMaker {
   /**
    * One page to make.
    *
-   * @param typing the policy that is stored, if it gives types to records with no value
+   * @param typing the policy that is stored, if {@link StoredTypes} needs it
    */
   record Order(
       View view,
@@ -192,6 +192,9 @@ final class PageMaker {
         .thenCompose(
             _ -> {
               page.swap();
+              if (storedTypes.mendBranches(page.events(), opening::type, page.spare())) {
+                page.swap();
+              }
               return order.mask() == null
                   ? finish(this::openedType, ticket)
                   : mask(order, Form.MASKED, ticket, withholding);

@@ -209,7 +209,8 @@ public final class PartitionReader {
         || view.masking() == View.Masking.NONE
         || sealedIn > state.generation()
         || (newest.generation() == sealedIn
-            && !amendedAt(state, sealedIn, offset).changesReads())) {
+            && !amendedAt(state, sealedIn, offset).changesReads()
+            && !partition.history().mayBeMissealed())) {
       return null;
     }
     List<AttachedPolicy> sealers = sealers(state, sealedIn, offset);
@@ -220,7 +221,7 @@ public final class PartitionReader {
   /** See {@link StoredTypes}. */
   private @Nullable StreamRules typing(PartitionState state, View view, long offset) {
     AttachedPolicy policy = state.policyOf(Math.max(view.generation(), state.generationAt(offset)));
-    return policy != null && host.policyCache.typesRecordsWithNoValue(policy)
+    return policy != null && StoredTypes.mayErr(host.policyCache.parsed(policy))
         ? partition.rules(policy)
         : null;
   }

@@ -59,11 +59,9 @@ final class PolicyCache {
         Releases.inUse(metadata.image()));
   }
 
-  /** See {@link Policy#typesRecordsWithNoValue}. */
-  boolean typesRecordsWithNoValue(AttachedPolicy policy) {
-    return parsed
-        .computeIfAbsent(List.of(policy.text()), PolicyCache::parse)
-        .typesRecordsWithNoValue();
+  /** Without what the policies before it add. */
+  Policy parsed(AttachedPolicy policy) {
+    return parsed.computeIfAbsent(List.of(policy.text()), PolicyCache::parse);
   }
 
   private static Policy parse(List<String> lineage) {

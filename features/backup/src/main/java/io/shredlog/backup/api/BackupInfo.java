@@ -2,12 +2,15 @@ package io.shredlog.backup.api;
 
 import io.shredlog.env.Refusal;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A backup, as the ledger has it.
  *
  * @param plaintext the streams whose copy here an erasure can't reach, and waits for
  * @param revokedStreams the streams that can no longer be restored from it
+ * @param unsearched the streams that an earlier release may have sealed wrongly, which erasures
+ *     wait to have searched
  */
 public record BackupInfo(
     String id,
@@ -17,7 +20,13 @@ public record BackupInfo(
     long bytes,
     List<String> streams,
     List<String> plaintext,
-    List<String> revokedStreams) {
+    List<String> revokedStreams,
+    List<String> unsearched) {
+
+  /** Releases before 0.3.0 do not give the last. */
+  public BackupInfo {
+    unsearched = Objects.requireNonNullElse(unsearched, List.of());
+  }
 
   /** Only a complete backup can be restored. */
   public enum State {

@@ -76,6 +76,15 @@ public final class BackupRoutes {
   /** Names a backup. */
   public record Of(String backup) {}
 
+  /** A chunk of a backup, to be searched. */
+  public record Search(Place place, Events events) {}
+
+  /** Whether a chunk has a value that its owner's erasure would not reach. */
+  public record Searched(boolean misplaced) {}
+
+  /** Names a stream in a backup. */
+  public record StreamIn(String backup, String streamId) {}
+
   /** What a manifest says that it is. */
   public record Claim(String backup, String registryId, String manifestSha256) {}
 
@@ -167,6 +176,22 @@ public final class BackupRoutes {
           Grant.ADMIN,
           Claim.class,
           Standing.class);
+
+  public static final Route<Search, Searched> SEARCH =
+      Route.query(
+          "backup/search",
+          "Search a chunk for values that an earlier release sealed wrongly.",
+          Grant.ADMIN,
+          Search.class,
+          Searched.class);
+
+  public static final Route<StreamIn, BackupInfo> SOUND =
+      Route.action(
+          "backup/sound",
+          "Register that no chunk of a backup's stream has such values.",
+          Grant.ADMIN,
+          StreamIn.class,
+          BackupInfo.class);
 
   public static final Route<Of, BackupInfo> REVOKE =
       Route.action(

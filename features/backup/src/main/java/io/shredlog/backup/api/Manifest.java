@@ -37,6 +37,7 @@ public record Manifest(
    *
    * @param offsets read before any partition's end, so that none points past the backup
    * @param skipped the streams that the operator left out, as far as is known
+   * @param recipients the consumers that had been given personal data, and had not purged it
    */
   public record Outline(
       String id,
@@ -48,10 +49,20 @@ public record Manifest(
       List<SavedStream> streams,
       List<ConsumerInfo> consumers,
       List<Committed> offsets,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> skipped) {
-    /** Releases before 0.3.0 did not store the last, and refuse it in a request. */
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> skipped,
+      @Nullable List<String> recipients) {
+    /** Releases before 0.3.0 stored neither of the last two, and refuse them in a request. */
     public Outline {
       skipped = Objects.requireNonNullElse(skipped, List.of());
+    }
+
+    /**
+     * The recipients or, if none are listed, those whom a cutover has moved from a clearer stream.
+     */
+    public List<String> knownRecipients() {
+      return recipients != null
+          ? recipients
+          : consumers.stream().filter(one -> one.generation() > 0).map(ConsumerInfo::name).toList();
     }
 
     /** With only those of its streams. */
@@ -68,7 +79,8 @@ public record Manifest(
           kept,
           consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
           offsets.stream().filter(offset -> names.contains(offset.stream())).toList(),
-          skipped);
+          skipped,
+          recipients);
     }
 
     /** All that a later backup needs of it, which a node of 0.2.0 can read too. */
@@ -85,7 +97,8 @@ public record Manifest(
               .toList(),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          null);
     }
   }
 
@@ -96,7 +109,7 @@ public record Manifest(
    * @param continued whether that key is the parent backup's, whose chunks can so be shared
    * @param feed the import that was filling it, if any
    * @param sound whether it was known to have nothing that a release before 0.3.0 sealed wrongly;
-   *     absent if such a release took the backup
+   *     absent before the switch to 0.3.0
    */
   public record SavedStream(
       StreamInfo info,
@@ -160,7 +173,8 @@ public record Manifest(
   public Optional<PlaintextCopy> unsavedImportOf(SavedStream stream) {
     String id = PlaintextCopy.idOfSource(stream.info.id());
     return copies.stream()
-        .filter(copy -> stream.sound == null && copy.id().equals(id) && copy.writtenOff() == null)
+        .filter(_ -> stream.sound == null && stream.feed == null)
+        .filter(copy -> copy.id().equals(id) && copy.writtenOff() == null)
         .findAny();
   }
 

@@ -36,12 +36,14 @@ public final class RestoreRoutes {
       boolean takeover,
       Map<String, byte[]> feeds,
       Map<String, UnsavedFeed> unsavedFeeds,
-      List<String> sound) {
+      List<String> sound,
+      List<String> recipients) {
     /** Commands before 0.3.0 send only the first three. */
     public Begin {
       feeds = Objects.requireNonNullElse(feeds, Map.of());
       unsavedFeeds = Objects.requireNonNullElse(unsavedFeeds, Map.of());
       sound = Objects.requireNonNullElse(sound, List.of());
+      recipients = Objects.requireNonNullElse(recipients, List.of());
     }
   }
 
@@ -81,8 +83,13 @@ public final class RestoreRoutes {
   /** Says what a loaded partition's original knew of the offsets below its start. */
   public record LoadDeletions(Place place, Deletions deletions) {}
 
-  /** Carries over the plaintext that the old cluster still had. */
-  public record Fence(List<PlaintextCopy> copies) {}
+  /** Carries over the plaintext that the old cluster still had, and whom it had given any. */
+  public record Fence(List<PlaintextCopy> copies, List<String> recipients) {
+    /** Commands before 0.3.0 send only the first. */
+    public Fence {
+      recipients = Objects.requireNonNullElse(recipients, List.of());
+    }
+  }
 
   /**
    * The slots of a shard that the old cluster may have used, and that no loaded row accounts for.

@@ -105,7 +105,8 @@ public final class RestoreJob {
                 takeover,
                 feeds,
                 unsavedFeeds(),
-                all.stream().filter(s -> !s.needsSearch()).map(s -> s.info().id()).toList()));
+                all.stream().filter(s -> !s.needsSearch()).map(s -> s.info().id()).toList(),
+                manifest.outline().knownRecipients()));
     List<StreamInfo> here =
         all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {

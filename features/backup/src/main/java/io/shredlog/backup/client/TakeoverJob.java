@@ -33,7 +33,10 @@ public final class TakeoverJob {
     KeyLoader.load(admin, repository, newest.manifest(), standing, host);
     SchemaChunks.load(admin, repository, newest.manifest());
     host.stage("Fencing the old cluster", 0);
-    admin.call(RestoreRoutes.FENCE, new RestoreRoutes.Fence(newest.manifest().copies()));
+    admin.call(
+        RestoreRoutes.FENCE,
+        new RestoreRoutes.Fence(
+            newest.manifest().copies(), newest.manifest().outline().knownRecipients()));
     if (survivors != null) {
       // Only now can the old cluster make no more keys.
       for (int shard = 0; shard < newest.manifest().keys().size(); shard++) {

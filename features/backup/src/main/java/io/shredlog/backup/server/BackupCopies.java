@@ -5,6 +5,7 @@ import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
@@ -16,6 +17,7 @@ import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 final class BackupCopies {
   static final String KIND = "backup";
   static final String DRILL = "drill";
+
+  /** Ends the id of a copy that is listed only until its backup has been searched. */
+  private static final String UNSEARCHED = "-unsearched";
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
@@ -62,19 +67,38 @@ final class BackupCopies {
                 node.metadata().update(tx -> list(catalogue, tx)).thenApply(_ -> catalogue));
   }
 
-  /** Takes what has been revoked off the list. */
-  CompletableFuture<Void> unlistRevoked(Catalogue catalogue) {
-    var ids = new ArrayList<String>();
-    for (Begun backup : catalogue.all(Begun.class)) {
-      backup.held().stream()
-          .filter(held -> catalogue.revoked(backup, held))
-          .map(held -> idOf(backup, held))
-          .filter(id -> node.metadata().image().get(PlaintextCopy.TABLE, id) != null)
-          .forEach(ids::add);
-    }
+  /** Takes what has been revoked, or found sound, off the list. */
+  CompletableFuture<Void> unlistSettled(Catalogue catalogue) {
+    List<String> ids = settled(catalogue, node.metadata().image());
     return ids.isEmpty()
         ? Futures.done()
         : node.metadata().update(tx -> ids.forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
+  }
+
+  /** The ids of such rows. No later fact lists one again, so an old catalogue will do. */
+  private static List<String> settled(Catalogue catalogue, Rows rows) {
+    var ids = new ArrayList<String>();
+    for (Begun backup : catalogue.all(Begun.class)) {
+      for (Held held : backup.held()) {
+        boolean revoked = catalogue.revoked(backup, held);
+        if (revoked) {
+          ids.add(idOf(backup, held));
+        }
+        if (!held.sound() && (revoked || !catalogue.isUnsearched(backup.backup(), held))) {
+          ids.add(idOf(backup, held) + UNSEARCHED);
+        }
+      }
+    }
+    for (BackupFact.Drill drill : catalogue.all(BackupFact.Drill.class)) {
+      drill.held().stream()
+          .filter(held -> !held.sound() && !catalogue.isUnsearched(drill.backup(), held))
+          .forEach(held -> ids.add(idOf(drill, held) + UNSEARCHED));
+    }
+    return ids.stream().filter(id -> rows.get(PlaintextCopy.TABLE, id) != null).toList();
+  }
+
+  private static String idOf(BackupFact.Drill drill, Held held) {
+    return drillPrefix(drill.cluster()) + held.streamId().substring(0, 8);
   }
 
   private static String idOf(Begun backup, Held held) {
@@ -125,6 +149,7 @@ final class BackupCopies {
   }
 
   private void list(Catalogue catalogue, Transaction tx) {
+    settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
     listBackups(catalogue, tx);
     Restoring own = Restoring.find(tx);
     for (BackupFact.Drill drill : catalogue.all(BackupFact.Drill.class)) {
@@ -137,12 +162,16 @@ final class BackupCopies {
 
   private static void listDrill(Catalogue catalogue, BackupFact.Drill drill, Transaction tx) {
     for (Held held : drill.held()) {
-      String id = drillPrefix(drill.cluster()) + held.streamId().substring(0, 8);
-      if (tx.get(PlaintextCopy.TABLE, id) == null && catalogue.plaintext(held, tx)) {
-        String description =
-            "cluster %s, a drill of backup %s, with fields of '%s' that have since become personal"
-                .formatted(drill.cluster(), drill.backup(), held.stream());
-        tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, DRILL, description, held.stream()));
+      String what = "cluster %s, a drill of backup %s".formatted(drill.cluster(), drill.backup());
+      if (catalogue.plaintext(held, tx)) {
+        String why =
+            ", with fields of '%s' that have since become personal".formatted(held.stream());
+        listOnce(tx, idOf(drill, held), DRILL, what + why, held);
+      } else if (catalogue.awaitsSearch(drill.backup(), held, tx)) {
+        String why =
+            ", until `shredlog backup verify` finds that backup's '%s' sound"
+                .formatted(held.stream());
+        listOnce(tx, idOf(drill, held) + UNSEARCHED, DRILL, what + why, held);
       }
     }
   }
@@ -150,18 +179,28 @@ final class BackupCopies {
   private static void listBackups(Catalogue catalogue, Transaction tx) {
     for (Begun backup : catalogue.all(Begun.class)) {
       for (Held held : backup.held()) {
-        String id = idOf(backup, held);
-        boolean listed = tx.get(PlaintextCopy.TABLE, id) != null;
-        boolean revoked = catalogue.revoked(backup, held);
-        if (listed && revoked) {
-          tx.delete(PlaintextCopy.TABLE, id);
-        } else if (!listed && !revoked && catalogue.plaintext(held, tx)) {
-          String description =
-              "backup %s of stream '%s' at %s, until `shredlog backup revoke %1$s`"
-                  .formatted(backup.backup(), held.stream(), backup.destination());
-          tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, KIND, description, held.stream()));
+        if (catalogue.revoked(backup, held)) {
+          continue;
+        }
+        String what =
+            "backup %s of stream '%s' at %s"
+                .formatted(backup.backup(), held.stream(), backup.destination());
+        String revoke = "`shredlog backup revoke %s`".formatted(backup.backup());
+        if (catalogue.plaintext(held, tx)) {
+          listOnce(tx, idOf(backup, held), KIND, what + ", until " + revoke, held);
+        } else if (catalogue.awaitsSearch(backup.backup(), held, tx)) {
+          String why =
+              ", which an earlier release may have sealed wrongly, until `shredlog backup verify` finds it sound, or ";
+          listOnce(tx, idOf(backup, held) + UNSEARCHED, KIND, what + why + revoke, held);
         }
       }
+    }
+  }
+
+  private static void listOnce(
+      Transaction tx, String id, String kind, String description, Held held) {
+    if (tx.get(PlaintextCopy.TABLE, id) == null) {
+      tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, kind, description, held.stream()));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.migration.model.MisplacedValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +32,24 @@ sealed interface BackupFact {
    * A generation of a stream, as a backup holds it, numbered by its {@link RestoredGenerations}.
    *
    * @param revision as {@link PolicyAttached} counted it when the backup began
+   * @param sound whether it was then known to have nothing that a release before 0.3.0 sealed
+   *     wrongly. Those releases did not say.
    */
-  record Held(String stream, String streamId, int generation, boolean personal, int revision) {
+  record Held(
+      String stream,
+      String streamId,
+      int generation,
+      boolean personal,
+      int revision,
+      boolean sound) {
     static Held of(StreamInfo stream, Rows rows, int revision) {
       return new Held(
           stream.name(),
           stream.id(),
           RestoredGenerations.newest(rows, stream),
           stream.policy() == null && stream.contents() == StreamInfo.Contents.PLAINTEXT,
-          revision);
+          revision,
+          MisplacedValues.isSound(rows, stream));
     }
 
     /** Whether it has personal values that no person's key protects, by what is known now. */
@@ -149,6 +159,14 @@ sealed interface BackupFact {
     @Override
     public String name() {
       return SINCE_0_3 + "classified/" + streamId;
+    }
+  }
+
+  /** A search has found nothing in a backup's stream that an earlier release sealed wrongly. */
+  record Sound(String backup, String streamId) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "sound/" + backup + "/" + streamId;
     }
   }
 

@@ -53,6 +53,8 @@ public final class BackupService {
     admin.serve(BackupRoutes.FINISH, (_, finish) -> backups.finish(finish));
     admin.serve(BackupRoutes.LIST, (_, _) -> backups.list());
     admin.serve(BackupRoutes.CHECK, (_, claim) -> backups.check(claim));
+    admin.serve(BackupRoutes.SEARCH, (_, search) -> chunks.search(search));
+    admin.serve(BackupRoutes.SOUND, (_, stream) -> backups.noteSound(stream));
     admin.serve(BackupRoutes.REVOKE, (_, of) -> backups.revoke(of.backup()));
 
     admin.serve(RestoreRoutes.BEGIN, (_, begin) -> drills.begin(begin));

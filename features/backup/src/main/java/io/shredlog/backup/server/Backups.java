@@ -10,12 +10,15 @@ import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
@@ -162,6 +165,22 @@ final class Backups {
             (catalogue, identity) -> catalogue.check(claim, identity, node.metadata().image()));
   }
 
+  CompletableFuture<BackupInfo> noteSound(BackupRoutes.StreamIn stream) {
+    Releases.require(node.metadata().image(), Release.V0_3, "Searching a backup");
+    return Catalogue.read(ledger)
+        .thenAccept(
+            catalogue -> {
+              if (catalogue.require(stream.backup()).held().stream()
+                  .noneMatch(held -> held.streamId().equals(stream.streamId()))) {
+                throw Refusal.notFound("Backup " + stream.backup() + " has no such stream.");
+              }
+            })
+        .thenCompose(
+            _ -> Catalogue.write(ledger, new BackupFact.Sound(stream.backup(), stream.streamId())))
+        .thenCompose(_ -> copies.settle())
+        .thenApply(catalogue -> info(catalogue, stream.backup()));
+  }
+
   CompletableFuture<BackupInfo> revoke(String id) {
     return Catalogue.read(ledger)
         .thenApply(catalogue -> catalogue.require(id))
@@ -216,14 +235,19 @@ final class Backups {
                     saved,
                     streams.stream().flatMap(s -> ConsumerInfo.of(image, s).stream()).toList(),
                     Arrays.stream(offsets).filter(o -> names.contains(o.stream())).toList(),
-                    request.skipStreams()));
+                    request.skipStreams(),
+                    List.copyOf(Recipients.of(image))));
   }
 
   /** A key that lived on in a later backup would open the chunks of one that must be revoked. */
   private CompletableFuture<SavedStream> save(
       String id, StreamInfo stream, @Nullable Outline parent, StreamNotes notes) {
     byte[] feed = imports.save(notes.rows(), stream);
-    boolean sound = MisplacedValues.isSound(notes.rows(), stream);
+    // The command sends this back with each request, and a node of 0.2.0 would refuse it.
+    Boolean sound =
+        Releases.allows(notes.rows(), Release.V0_3)
+            ? MisplacedValues.isSound(notes.rows(), stream)
+            : null;
     if (parent != null && notes.catalogue().holdsAlike(parent.id(), notes.held(stream))) {
       for (SavedStream earlier : parent.streams()) {
         if (earlier.info().id().equals(stream.id())) {

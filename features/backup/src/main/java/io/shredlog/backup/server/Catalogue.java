@@ -13,6 +13,8 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.model.MisplacedValues;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -139,7 +141,28 @@ final class Catalogue {
         done(backup).map(Done::bytes).orElse(0L),
         names(backup, _ -> true),
         names(backup, held -> !revoked(backup, held) && plaintext(held, rows)),
-        names(backup, held -> unreadable(backup, held)));
+        names(backup, held -> unreadable(backup, held)),
+        // A drill can't note what a search finds.
+        names(
+            backup,
+            held ->
+                Restoring.find(rows) == null
+                    && !unreadable(backup, held)
+                    && awaitsSearch(backup.backup(), held, rows)));
+  }
+
+  /** Whether a copy may have values that an earlier release sealed wrongly. */
+  boolean isUnsearched(String backup, Held held) {
+    return held.generation() > 0
+        && !held.sound()
+        && !has(new BackupFact.Sound(backup, held.streamId()));
+  }
+
+  /** Whether erasures wait for a copy only because of that. They do from the switch to 0.3.0. */
+  boolean awaitsSearch(String backup, Held held, Rows rows) {
+    return MisplacedValues.knowsInheritance(rows)
+        && isUnsearched(backup, held)
+        && !plaintext(held, rows);
   }
 
   /** Whether a copy is out of an erasure's reach, though its stream may be gone. */

@@ -117,6 +117,7 @@ final class ChunkReader {
     boolean searched = search != null && search.searchedVersion() >= policy.version();
     Amendment.Effect effect = partition.amendedAt(policy.generation(), offset);
     return effect.retypes()
+        || effect.namesMore()
         || (effect.reattribution() != null && !searched)
         || MisplacedValues.copyOf(rows, stream.id()) != null;
   }

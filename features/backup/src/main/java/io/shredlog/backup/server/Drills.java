@@ -9,6 +9,7 @@ import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -236,6 +237,7 @@ final class Drills {
 
   private void prepare(
       Transaction tx, RestoreRoutes.Begin request, List<Held> held, List<String> settled) {
+    Recipients.inherit(tx, request.recipients());
     for (Held one : held) {
       String id = one.streamId();
       LostOffsets.mark(tx, id);
@@ -251,7 +253,7 @@ final class Drills {
       if (!settled.contains(id)) {
         // A migration seals everything afresh.
         if (stream.policy() != null && !stream.migrating() && !request.sound().contains(id)) {
-          MisplacedValues.inherit(tx, stream);
+          MisplacedValues.inherit(tx, stream, false);
         }
         RestoredGenerations.restored(tx, one);
         ConsumerInfo.of(tx, stream).forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));

@@ -4,6 +4,8 @@ import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.BackupRoutes.Search;
+import io.shredlog.backup.api.BackupRoutes.Searched;
 import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
@@ -16,20 +18,21 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
+import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
-import io.shredlog.partitions.StoredBatch;
-import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.BatchHeader;
-import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Both ends of the calls that take a chunk from a partition's leader, or give it one. */
@@ -134,20 +137,41 @@ final class PartitionCalls {
                 .thenApply(PartitionCalls::requireLoaded)
                 .thenCompose(
                     loaded ->
-                        load.findAssigned()
+                        load.findAssigned() && partition.state().policy() != null
                             ? assignUnsaved(partition, load, bytes)
                             : CompletableFuture.completedFuture(loaded)));
   }
 
   private CompletableFuture<Nothing> assignUnsaved(
       Partition partition, LoadEvents load, byte[] bytes) {
-    List<StoredBatch> batches =
-        BatchHeader.split(ByteBuffer.wrap(bytes)).stream()
-            .map(batch -> new StoredBatch(batch, Form.SEALED))
-            .toList();
-    var chunk = new StoredPage(batches, load.events().to());
-    return UnsavedAssignments.in(chunk, partition, keys, node.env().threads().bulk())
+    AttachedPolicy policy = Objects.requireNonNull(partition.state().policy());
+    Workers bulk = node.env().threads().bulk();
+    return partition
+        .largeEvents()
+        .run(
+            bulk,
+            limit ->
+                new ChunkInspection(keys, bulk, partition.rules(policy), bytes, limit)
+                    .assignments())
         .thenCompose(found -> assign(partition, new LoadAssignments(load.place(), found)));
+  }
+
+  /** Any node can do this, since the stream may be gone. */
+  CompletableFuture<Searched> search(Search search) {
+    StreamInfo stream = search.place().stream().info();
+    if (stream.policy() == null) {
+      throw Refusal.invalid("Only a stream with a policy is searched.");
+    }
+    StreamRules rules = partitions.rules(stream.id(), List.of(), stream.policy());
+    Workers bulk = node.env().threads().bulk();
+    return cipher
+        .decrypt(search.place(), search.events())
+        .thenComposeAsync(
+            bytes ->
+                new ChunkInspection(keys, bulk, rules, bytes, Integer.MAX_VALUE)
+                    .hasMisplacedValues(),
+            bulk)
+        .thenApply(Searched::new);
   }
 
   CompletableFuture<Nothing> assign(LoadAssignments load) {

@@ -64,7 +64,7 @@ final class Revoker {
                   ? CompletableFuture.completedFuture(catalogue)
                   : Futures.all(steps).thenCompose(_ -> Catalogue.read(ledger));
             })
-        .thenCompose(copies::unlistRevoked);
+        .thenCompose(copies::unlistSettled);
   }
 
   private void sweepIfDue(Loop loop) {

@@ -4,6 +4,7 @@ import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.PolicyAttached;
+import io.shredlog.backup.server.BackupFact.Sound;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
@@ -38,7 +39,22 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
         due.addAll(due(stream, held));
       }
     }
+    catalogue.all(Begun.class).forEach(backup -> due.addAll(shownSound(backup)));
     return due;
+  }
+
+  /** What the searches of the streams themselves have shown of a backup. */
+  private List<Sound> shownSound(Begun backup) {
+    var sound = new ArrayList<Sound>();
+    for (Held held : backup.held()) {
+      StreamInfo stream = StreamInfo.withId(rows, held.streamId());
+      if (stream != null
+          && catalogue.awaitsSearch(backup.backup(), held, rows)
+          && MisplacedValues.areBackupsSound(rows, stream)) {
+        sound.add(new Sound(backup.backup(), held.streamId()));
+      }
+    }
+    return sound;
   }
 
   /** What it lacks for a stream that has those copies. */

@@ -5,6 +5,7 @@ import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -95,6 +96,7 @@ final class Takeover {
               writtenOff.forEach(copy -> inherit(copy, tx));
               request.copies().forEach(copy -> inherit(copy, tx));
               inherit(unknownPlaintext(), tx);
+              Recipients.inherit(tx, request.recipients());
             })
         .thenCompose(_ -> copies.settle())
         .thenCompose(_ -> ledger.takeOver())

@@ -1,5 +1,6 @@
 package io.shredlog.migration.audit;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -18,15 +19,15 @@ import io.shredlog.partitions.View;
 import io.shredlog.raft.GroupId;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
-import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Misplacement;
 import io.shredlog.sealing.Opening;
-import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Looks, for a while, through the events of one partition that were sealed before an amendment or
@@ -52,8 +53,12 @@ public final class MisplacedSearch {
     }
   }
 
-  /** What was found. If nothing was and it is not done, ask again for the rest. */
-  public record Answer(boolean found, boolean done, long next, long endOffset) {}
+  /**
+   * What was found. If nothing was and it is not done, ask again for the rest.
+   *
+   * @param whole whether the partition has never deleted or lost an event
+   */
+  public record Answer(boolean found, boolean done, long next, long endOffset, boolean whole) {}
 
   /** Asks a partition's leader. */
   public static final Method<Query, Answer> ASK =
@@ -73,7 +78,7 @@ public final class MisplacedSearch {
   private final EventBatch opened = new EventBatch();
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
-  private final SealPlan plan = new SealPlan();
+  private final Misplacement misplacement;
   private final boolean everything;
   private final long end;
   private long next;
@@ -99,6 +104,11 @@ public final class MisplacedSearch {
     }
     policy = newest;
     everything = query.everything();
+    List<Policy> versions =
+        state.versionsOf(policy.generation()).stream()
+            .map(one -> Policy.parse(one.text()))
+            .toList();
+    misplacement = new Misplacement(versions, everything);
     end = Math.min(query.endOffset(), state.endOffset());
     next =
         policy.generation() > state.generation()
@@ -129,7 +139,12 @@ public final class MisplacedSearch {
                 found || next >= end || node.env().clock().nanos() - deadline > 0
                     ? Repeat.STOP
                     : step().thenApply(_ -> true))
-        .thenApply(_ -> new Answer(found, found || next >= end, next, end));
+        .thenApply(_ -> new Answer(found, found || next >= end, next, end, isWhole()));
+  }
+
+  private boolean isWhole() {
+    PartitionState now = partition.state();
+    return now.startOffset() == 0 && now.expiredOffset() == 0 && now.endOffset() < LostOffsets.SKIP;
   }
 
   private CompletableFuture<Void> step() {
@@ -187,22 +202,9 @@ public final class MisplacedSearch {
   }
 
   private void judge() {
-    plan.scan(partition.rules(policy), opened, Form.MASKED, new KeyBatch());
-    MissingSchemas.requireNone(plan);
-    found =
-        IntStream.range(0, opened.count()).anyMatch(event -> plan.lacksAnOwner(event, opening))
-            || (everything && plan.guessedKeysBothWays())
-            || hasValuesInTheClear();
+    boolean any = misplacement.isIn(partition.rules(policy), opening, opened);
+    MissingSchemas.requireNone(misplacement.plan());
+    found = any;
     next = page.endOffset();
-  }
-
-  /** Whether anything personal would be left if everyone were erased. */
-  private boolean hasValuesInTheClear() {
-    var nobody = new KeyBatch();
-    opening.collect(page.events(), nobody);
-    IntStream.range(0, nobody.size()).forEach(entry -> nobody.setErased(entry, Long.MAX_VALUE));
-    opening.open(true, opened.clear());
-    plan.scan(partition.rules(policy), opened, Form.MASKED, new KeyBatch());
-    return IntStream.range(0, opened.count()).anyMatch(plan::hasValues);
   }
 }

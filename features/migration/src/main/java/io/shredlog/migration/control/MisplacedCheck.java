@@ -41,6 +41,8 @@ public final class MisplacedCheck {
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
+  private record Result(boolean found, boolean whole) {}
+
   private final NodeContext node;
   private final Loop loop;
   private final Set<String> busy = new HashSet<>();
@@ -133,7 +135,8 @@ public final class MisplacedCheck {
                           isInherited(image, stream),
                           0,
                           Long.MAX_VALUE),
-                      0)
+                      0,
+                      true)
                   .thenCompose(
                       found -> node.metadata().update(tx -> record(tx, stream, version, found)))
                   .thenRunAsync(
@@ -148,35 +151,42 @@ public final class MisplacedCheck {
   }
 
   /** A partition that is added meanwhile has only what the amended policy sealed. */
-  private CompletableFuture<Boolean> search(
-      StreamInfo stream, MisplacedSearch.Query query, int partition) {
+  private CompletableFuture<Result> search(
+      StreamInfo stream, MisplacedSearch.Query query, int partition, boolean wholeSoFar) {
     return node.leaders()
         .call(query.group(), MisplacedSearch.ASK, query, PER_TRY, LIMIT)
         .thenComposeAsync(
             answer -> {
               int following = answer.done() ? partition + 1 : partition;
+              boolean whole = wholeSoFar && answer.whole();
               if (answer.found() || following == stream.partitions()) {
-                return CompletableFuture.completedFuture(answer.found());
+                return CompletableFuture.completedFuture(new Result(answer.found(), whole));
               }
               return search(
                   stream,
                   answer.done()
                       ? query.at(stream.group(following), 0, Long.MAX_VALUE)
                       : query.at(query.group(), answer.next(), answer.endOffset()),
-                  following);
+                  following,
+                  whole);
             },
             loop);
   }
 
-  private static void record(Transaction tx, StreamInfo stream, int version, boolean found) {
+  private static void record(Transaction tx, StreamInfo stream, int version, Result result) {
     if (StreamInfo.withId(tx, stream.id()) == null
         || OrderedPolicy.versionOf(tx, stream) != version) {
       return;
     }
+    boolean found = result.found;
+    MisplacedValues before = tx.get(MisplacedValues.TABLE, stream.id());
+    boolean inherited = before != null && before.inherited();
+    boolean coversBackups =
+        before != null && before.coversBackups() && (!inherited || (result.whole && !found));
     tx.put(
         MisplacedValues.TABLE,
         stream.id(),
-        new MisplacedValues(version, found && isInherited(tx, stream)));
+        new MisplacedValues(version, found && inherited, coversBackups));
     MisplacedValues.endWait(tx, stream.id());
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());

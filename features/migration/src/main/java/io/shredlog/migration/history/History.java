@@ -13,6 +13,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Workers;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
@@ -251,6 +252,12 @@ public final class History implements PartitionHistory {
     // Other partitions may have moved the reach on under versions that this one lacks.
     AttachedPolicy next = ordered.policy();
     return new Scrubs(next.afterScrubs(Math.min(floor, next.scrubbedThrough())), floor);
+  }
+
+  @Override
+  public boolean mayBeMissealed() {
+    MisplacedValues row = node.metadata().image().get(MisplacedValues.TABLE, streamId());
+    return row != null && row.inherited();
   }
 
   @Override

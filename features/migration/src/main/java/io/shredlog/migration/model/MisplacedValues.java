@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param searchedVersion the policy version for which the stream has been searched
  * @param inherited whether a release before 0.3.0 may have sealed some of its events, and they have
  *     not been found sound
+ * @param coversBackups whether the stream has every event that its backups have, sealed as they are
+ *     there, so that they are sound if it is
  */
-public record MisplacedValues(int searchedVersion, boolean inherited) {
+public record MisplacedValues(int searchedVersion, boolean inherited, boolean coversBackups) {
   /** By stream id. */
   public static final Table<MisplacedValues> TABLE =
       new Table<>("misplaced-values", MisplacedValues.class);
@@ -49,15 +51,16 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
     }
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
-        inherit(tx, stream);
+        // A backup in mid-migration has history that was sealed on the way out.
+        inherit(tx, stream, !stream.migrating());
       }
     }
-    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false));
+    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false));
   }
 
   /** Has the whole stream searched, and erasures wait for that. */
-  public static void inherit(Transaction tx, StreamInfo stream) {
-    tx.put(TABLE, stream.id(), new MisplacedValues(0, true));
+  public static void inherit(Transaction tx, StreamInfo stream, boolean coversBackups) {
+    tx.put(TABLE, stream.id(), new MisplacedValues(0, true, coversBackups));
     String id = UNSEARCHED + "-" + stream.id();
     String description =
         "events of %s that an earlier release sealed, until the cluster has searched them"
@@ -73,6 +76,12 @@ public record MisplacedValues(int searchedVersion, boolean inherited) {
   public static boolean isSound(Rows rows, StreamInfo stream) {
     MisplacedValues row = rows.get(TABLE, stream.id());
     return knowsInheritance(rows) && (row == null || !row.inherited);
+  }
+
+  /** Whether the stream's search has shown the same of its backups, in its present generation. */
+  public static boolean areBackupsSound(Rows rows, StreamInfo stream) {
+    MisplacedValues row = rows.get(TABLE, stream.id());
+    return row != null && !row.inherited && row.coversBackups;
   }
 
   /** The stream's copy, if it is listed. */

@@ -1,0 +1,101 @@
+package io.shredlog.formats;
+
+import static io.shredlog.formats.FramedStream.event;
+import static io.shredlog.formats.FramedStream.framed;
+import static io.shredlog.sealing.schema.Schema.Format.AVRO;
+import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ErasedBranches;
+import io.shredlog.sealing.Form;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What release 0.2.0 sealed otherwise than this one does is mended, or is found. */
+class EarlierReleaseTest {
+  private static final String ORDERS =
+      "version: 2\nentities:\n  Order: {people: [{id: $.user, owns: [$]}]}\n";
+  private static final String UNION =
+      """
+      [{"type":"record","name":"Order","fields":[{"name":"user","type":"long"},{"name":"street","type":"string"}]},
+       {"type":"record","name":"Ping","fields":[{"name":"at","type":"long"}]}]""";
+  private static final Event ORDER = event(framed(1, HexFormat.of().parseHex("00020278")));
+
+  private final FramedStream typed =
+      new FramedStream(ORDERS + "  Ping: {clear: [$]}\ntype: schema").with(1, AVRO, UNION);
+
+  /** A policy that takes no type from the schema still stores the shortest branch. */
+  private static Event orderWithTheShortestBranch() {
+    return new FramedStream(ORDERS).with(1, AVRO, UNION).seal(ORDER);
+  }
+
+  @Test
+  void anErasedValueOfAUnionGetsItsBranchBack() {
+    List<Event> due = typed.erase("1").mask(List.of(ORDER), Form.PRODUCED);
+    var opened = EventBatch.of(List.of(typed.open(orderWithTheShortestBranch())));
+    var mended = new EventBatch();
+
+    assertThat(ErasedBranches.mend(typed.rules, opened, _ -> "Order", mended)).isTrue();
+
+    assertThat(mended.events()).isEqualTo(due);
+    assertThat(ErasedBranches.mend(typed.rules, mended, _ -> "Order", new EventBatch())).isFalse();
+  }
+
+  @Test
+  @KnownBug("sealing-13")
+  void soItDoesWhereThereIsNoSchema() {
+    List<Event> due = typed.erase("1").mask(List.of(ORDER), Form.PRODUCED);
+
+    assertThat(typed.open(List.of(orderWithTheShortestBranch()))).isEqualTo(due);
+  }
+
+  @Test
+  void pathsThatShowWhichChoiceOfAOneofWasSetAreFound() {
+    FramedStream stream =
+        new FramedStream(
+                "{version: 2, entities: {r: {clear: [$.id], people: [{id: $.id, owns: [$]}]}}}")
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message R { int32 id = 1; oneof o { int32 aa = 2; int32 bb = 3; } int32 cc = 4; }");
+    Event sealed = stream.seal(event(framed(1, HexFormat.of().parseHex("00081120631001"))));
+    assertThat(stream.isMisplaced(sealed)).isFalse();
+    assertThat(stream.erase("17").isMisplaced(sealed)).isFalse();
+
+    // With the key gone, nothing checks the header.
+    byte[] header = sealed.headers().getLast().value();
+    int first = new String(header, ISO_8859_1).indexOf("$.aa\b$.bb\b$.cc");
+    System.arraycopy("$.bb\b$.cc\b$.aa".getBytes(ISO_8859_1), 0, header, first, 14);
+
+    assertThat(stream.isMisplaced(sealed)).isTrue();
+  }
+
+  @Test
+  void anEventThatMayHideSomeoneAndLacksTheQuarantineKeyIsFound() {
+    String buyers =
+        "version: 2\nunattributed: quarantine\nentities:\n  order:\n    clear: [$.total, $.buyer]\n    people:\n    - {id: $.buyer, owns: [$]}\n";
+    String sellers =
+        buyers.replace("[$]", "[$.name]") + "    - {id: $.seller.id, owns: [$.seller]}\n";
+    Event damaged =
+        Event.of(0, null, "{\"total\":1,\"total\":1,\"buyer\":17,\"seller\":{\"name\":\"Bea\"}}");
+    var today = new FramedStream(sellers);
+
+    assertThat(today.isMisplaced(new FramedStream(buyers).seal(damaged))).isTrue();
+    assertThat(today.isMisplaced(today.seal(damaged))).isFalse();
+  }
+
+  @Test
+  void soIsOneWhoseValuesWentToAnotherPersonAndWouldNowBeRefused() {
+    String buyers =
+        "version: 2\nentities:\n  order:\n    people:\n    - {id: $.buyer, owns: [$.name]}\n";
+    Event order = Event.of(0, null, "{\"buyer\":17,\"seller\":{\"name\":\"Bea\"}}");
+    var today = new FramedStream(buyers + "    - {id: $.seller.id, owns: [$.seller]}\n");
+
+    assertThat(today.isMisplaced(new FramedStream(buyers).seal(order))).isTrue();
+  }
+}

@@ -1,0 +1,109 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Judges stored events by today's reading of their policy: whether any has something personal that
+ * its owner's erasure would not reach. Reusable, and used by one thread at a time.
+ */
+public final class Misplacement {
+  private final SealPlan plan = new SealPlan();
+  private final boolean ofAnyRelease;
+  private final boolean amended;
+
+  // Whether an earlier version kept, under everyone named, some of what the newest refuses.
+  private final boolean keptMore;
+
+  /**
+   * @param versions those of the policy that may have sealed the events, oldest first
+   * @param ofAnyRelease whether a release before 0.3.0 may have
+   */
+  public Misplacement(List<Policy> versions, boolean ofAnyRelease) {
+    this.ofAnyRelease = ofAnyRelease;
+    amended = versions.size() > 1;
+    Policy newest = versions.getLast();
+    keptMore =
+        versions.stream()
+            .filter(Policy::quarantines)
+            .anyMatch(one -> !newest.quarantines() || one.version() < newest.version());
+  }
+
+  /** The last scan. Nothing can be told of an event whose schema it lacked. */
+  public SealPlan plan() {
+    return plan;
+  }
+
+  /**
+   * Whether any of some events is sealed wrongly. It uses up both arguments.
+   *
+   * @param stored has collected the events, and opened them into the batch
+   */
+  public boolean isIn(StreamRules rules, Opening stored, EventBatch opened) {
+    plan.scan(rules, opened, Form.MASKED, new KeyBatch());
+    if (!plan.unknownSchemas().isEmpty()
+        || (ofAnyRelease && plan.guessedKeysBothWays())
+        || IntStream.range(0, opened.count()).anyMatch(event -> lacksAKey(event, stored))) {
+      return true;
+    }
+    var nobody = new KeyBatch();
+    stored.collect(stored.events(), nobody);
+    IntStream.range(0, nobody.size()).forEach(entry -> nobody.setErased(entry, Long.MAX_VALUE));
+    if (ofAnyRelease && IntStream.range(0, opened.count()).anyMatch(stored::isBinary)) {
+      // The stored form has a place for each field, whether or not its owner lives.
+      plan.scan(rules, stored.events(), Form.MASKED, new KeyBatch());
+      if (IntStream.range(0, opened.count()).anyMatch(event -> showsFieldOrder(event, stored))) {
+        return true;
+      }
+    }
+    stored.open(true, opened.clear());
+    plan.scan(rules, opened, Form.MASKED, new KeyBatch());
+    return IntStream.range(0, opened.count()).anyMatch(plan::hasValues);
+  }
+
+  private boolean lacksAKey(int event, Opening stored) {
+    if (Opening.isQuarantined(stored.events(), event)) {
+      // It holds erasures up as it is, and is masked for as long as its amendment is known of.
+      return ofAnyRelease && !amended && plan.lacksAnOwner(event, stored);
+    }
+    boolean unattributed =
+        ofAnyRelease && (plan.isUnderQuarantineKey(event) || (plan.isRefused(event) && !keptMore));
+    return plan.lacksAnOwner(event, stored) || (unattributed && plan.hasValues(event));
+  }
+
+  /**
+   * Whether one owner's fields of a Protobuf message are listed in the order that they came in, as
+   * release 0.2.0 listed them. That order tells which choice of a oneof was set.
+   */
+  private boolean showsFieldOrder(int event, Opening stored) {
+    record Group(PersonalSpans.Kind kind, int message, int owner, int envelope) {}
+    if (!stored.isBinary(event)) {
+      return false;
+    }
+    PersonalSpans due = plan.holesOf(event);
+    var byPath = new HashMap<ByteBuffer, Integer>();
+    for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {
+      if (due.isBinaryPart(hole) && due.note(hole).message() >= 0) {
+        byPath.put(ByteBuffer.wrap(due.note(hole).path()), hole);
+      }
+    }
+    stored.unseal(event, false);
+    var lastNumbers = new HashMap<Group, Integer>();
+    for (int hole = 0; hole < stored.holes.size(); hole++) {
+      Integer same = byPath.get(stored.path(hole));
+      if (same != null) {
+        PersonalSpans.Note note = due.note(same);
+        var group =
+            new Group(due.kind(same), note.message(), due.owner(same), stored.holes.owner(hole));
+        Integer last = lastNumbers.put(group, note.number());
+        if (last != null && last > note.number()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,134 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.api.Manifest.Assigned;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.StoredBatch;
+import io.shredlog.partitions.StoredEvents;
+import io.shredlog.partitions.StoredPage;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.EventBatch;
+import io.shredlog.schemas.MissingSchemas;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Misplacement;
+import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.UnopenableException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Opens one chunk of sealed events, for what a backup from before 0.3.0 does not say of them. It
+ * answers one question.
+ */
+final class ChunkInspection {
+  private static final int PAGE_BYTES = 384 << 10;
+
+  private final Keys keys;
+  private final Workers workers;
+  private final StreamRules rules;
+  private final StoredEvents source;
+  private final EventBatch sealed = new EventBatch();
+  private final EventBatch opened = new EventBatch();
+  private final KeyBatch people = new KeyBatch();
+  private final Opening opening = new Opening();
+  private final SealPlan plan = new SealPlan();
+  private final SortedMap<Long, List<KeyId>> assigned = new TreeMap<>();
+  private boolean misplaced;
+
+  /** The batches are the chunk's, decrypted. */
+  ChunkInspection(
+      Keys keys, Workers workers, StreamRules rules, byte[] batches, int largestEventBytes) {
+    this.keys = keys;
+    this.workers = workers;
+    this.rules = rules.assigning(StreamRules.Assigned.NONE);
+    List<StoredBatch> split =
+        BatchHeader.split(ByteBuffer.wrap(batches)).stream()
+            .map(batch -> new StoredBatch(batch, Form.SEALED))
+            .toList();
+    source =
+        new StoredEvents(
+            new StoredPage(split, Long.MAX_VALUE), 0, Long.MAX_VALUE, largestEventBytes);
+  }
+
+  /** The events that were assigned: each is under the key of someone whom it does not name. */
+  CompletableFuture<List<Assigned>> assignments() {
+    return eachPage(() -> {})
+        .thenApply(
+            _ ->
+                assigned.entrySet().stream()
+                    .map(
+                        one ->
+                            new Assigned(
+                                one.getKey(), one.getValue().stream().map(KeyId::hex).toList()))
+                    .toList());
+  }
+
+  /** Whether any event has something that its owner's erasure would not reach. */
+  CompletableFuture<Boolean> hasMisplacedValues() {
+    var judge = new Misplacement(List.of(rules.policy()), true);
+    StreamRules withOwners = rules.assigning(offset -> assigned.getOrDefault(offset, List.of()));
+    return eachPage(
+            () -> {
+              MissingSchemas.requireNone(plan);
+              misplaced = judge.isIn(withOwners, opening, opened);
+            })
+        .thenApply(_ -> misplaced);
+  }
+
+  private CompletableFuture<?> eachPage(Runnable then) {
+    return Repeat.on(workers, () -> source.hasMore() && !misplaced ? step(then) : Repeat.STOP);
+  }
+
+  private CompletableFuture<Boolean> step(Runnable then) {
+    source.decode(sealed.clear(), PAGE_BYTES);
+    return inspect(then);
+  }
+
+  private CompletableFuture<Boolean> inspect(Runnable then) {
+    return Futures.done()
+        .thenCompose(
+            _ -> {
+              opening.collect(sealed, people.clear());
+              return keys.resolve(people, Keys.Need.FIND, Keys.Urgency.BULK);
+            })
+        .thenComposeAsync(_ -> keys.open(opening, people, true, opened, workers), workers)
+        .thenRun(this::findAssigned)
+        .thenRun(then)
+        .thenApply(_ -> true)
+        .whenComplete((_, _) -> people.clear())
+        .exceptionallyComposeAsync(error -> goRound(error, then), workers);
+  }
+
+  /** Nobody can read an event that does not open, and it must not hold the others up. */
+  private CompletableFuture<Boolean> goRound(Throwable error, Runnable then) {
+    if (!(Futures.cause(error) instanceof UnopenableException broken)) {
+      return CompletableFuture.failedFuture(error);
+    }
+    var rest = sealed.events().stream().filter(event -> event.offset() != broken.offset()).toList();
+    if (rest.size() == sealed.count()) {
+      return CompletableFuture.failedFuture(error);
+    }
+    sealed.clear();
+    rest.forEach(sealed::add);
+    return inspect(then);
+  }
+
+  private void findAssigned() {
+    plan.scan(rules, opened, Form.MASKED, new KeyBatch());
+    for (int event = 0; event < opened.count(); event++) {
+      List<KeyId> owners = plan.unnamedOwners(event, opening);
+      if (!owners.isEmpty()) {
+        assigned.put(opened.offset(event), owners);
+      }
+    }
+  }
+}
