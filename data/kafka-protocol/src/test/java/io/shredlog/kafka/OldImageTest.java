@@ -84,7 +84,8 @@ class OldImageTest {
     assertThat(node.metadata().image().get(StreamInfo.TABLE, "orders")).isNull();
 
     Api<?> api = new MetadataApi(node, cluster.services(4)).apis().getFirst();
-    var all = MetadataRequest.Builder.allTopics().build(VERSION);
+    // In the version of kafkajs, since any other client is hung up on while no leader is known.
+    var all = MetadataRequest.Builder.allTopics().build((short) 6);
     Reply reply = world.await(send(api, all, new Peer(InetAddress.getLoopbackAddress(), null, "")));
 
     assertThat(((MetadataResponseData) ((Reply.Plain) reply).message()).topics())
@@ -120,7 +121,7 @@ class OldImageTest {
 
   private static <Q extends AbstractRequest> CompletableFuture<Reply> send(
       Api<Q> api, AbstractRequest body, Peer peer) {
-    var header = new RequestHeader(body.apiKey(), VERSION, "test", 1);
+    var header = new RequestHeader(body.apiKey(), body.version(), "test", 1);
     return api.handler().apply(new Request<>(header, api.type().cast(body), peer));
   }
 

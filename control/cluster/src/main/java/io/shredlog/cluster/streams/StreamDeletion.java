@@ -72,7 +72,7 @@ record StreamDeletion(
     var closing = new Closing(stream.id(), env.entropy().hex(16));
     return metadata
         .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
-        .thenCompose(_ -> metadata.awaitEnforced())
+        .thenCompose(_ -> metadata.awaitEnforced().exceptionally(StreamDeletion::notBegun))
         .thenCompose(_ -> guard.check(stream, overrideHolds))
         .thenCompose(
             _ -> recordsOffsets() ? finalOffset.of(stream) : CompletableFuture.completedFuture(0L))
@@ -82,6 +82,12 @@ record StreamDeletion(
                 Errand.regardless(() -> metadata.update(closing::lift))
                     .handle((_, _) -> Futures.cause(error))
                     .thenCompose(CompletableFuture::failedFuture));
+  }
+
+  /** That failure would say that the change is made, which only the mark is. */
+  private static Void notBegun(Throwable unconfirmed) {
+    throw Refusal.unavailable(
+        "The stream is not deleted: a log node may still take appends, and too few keepers answer. Try again.");
   }
 
   private boolean recordsOffsets() {

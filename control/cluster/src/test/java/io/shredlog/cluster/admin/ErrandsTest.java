@@ -16,6 +16,7 @@ import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,14 @@ class ErrandsTest {
     assertThat(stream()).isNotNull();
     world.await(delete());
     assertThat(stream()).isNull();
+  }
+
+  @Test
+  void aDeletionThatCannotStopEveryNodesAppendsSaysThatNothingWasDeleted() {
+    Stream.of(3, 101, 102).map(NodeId::new).forEach(world.network()::isolate);
+
+    assertThatThrownBy(() -> world.await(delete())).hasMessageContaining("is not deleted");
+    assertThat(stream()).isNotNull();
   }
 
   @Test
