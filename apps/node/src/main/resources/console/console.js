@@ -5,7 +5,7 @@ import { Refusal, Silence, abandonCalls, call } from "./api.js";
 import { consumers } from "./consumers.js";
 import { erasures, forgetErasures, pages } from "./erasures.js";
 import { findings, migration } from "./migration.js";
-import { nodes, showHealth } from "./nodes.js";
+import { lastDown, nodes, showHealth } from "./nodes.js";
 import { byId, clock, element, patch, stream } from "./view.js";
 
 const REFRESH_MS = 2000;
@@ -20,6 +20,8 @@ function newSession() {
     /** @type {Identity | undefined} */
     identity: undefined,
     heardAt: Date.now(),
+    /** A hidden page asks nothing, so only the time since it was last shown counts as silence. */
+    shownAt: Date.now(),
     greeting: false,
     listing: false,
     noStream: "Loading…",
@@ -103,10 +105,10 @@ function empty(...names) {
 }
 
 function showStaleness() {
-  const { identity, heardAt, drawnAt } = session;
+  const { identity, heardAt, shownAt, drawnAt } = session;
   const old = (/** @type {number} */ at) => Date.now() - at > STALE_MS;
-  const silent = identity !== undefined && old(heardAt);
-  const links = (identity?.others ?? []).flatMap(({ name, host, port }) => {
+  const silent = identity !== undefined && !document.hidden && old(Math.max(heardAt, shownAt));
+  const links = (identity?.others ?? []).filter(({ name }) => !lastDown.has(name)).flatMap(({ name, host, port }) => {
     const href = `${location.protocol}//${host.includes(":") ? `[${host}]` : host}:${port}/`;
     return [" ", Object.assign(element("a", "", name), { href })];
   });
@@ -169,6 +171,7 @@ function forget() {
   abandonCalls();
   session = newSession();
   forgetAlarms();
+  lastDown.clear();
   forgetErasures();
   document.body.classList.remove("in");
   empty(...Object.keys(PANELS));
@@ -215,7 +218,10 @@ for (const panel of ["alarms", "consumers", "nodes"]) {
     }
   };
 }
-document.onvisibilitychange = refresh;
+document.onvisibilitychange = () => {
+  session.shownAt = Date.now();
+  refresh();
+};
 setInterval(refresh, REFRESH_MS);
 empty(...Object.keys(PANELS));
 refresh();

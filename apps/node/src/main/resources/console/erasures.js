@@ -13,12 +13,12 @@ function button(label, key, action) {
   return made;
 }
 
-/** @param {any} request */
-function receiptButton(request) {
+/** @param {any} request @param {boolean} repeat whether it asked for people whom other requests had erased */
+function receiptButton(request, repeat) {
   const interim = request.state !== "erased";
-  return button(interim ? "Interim receipt" : "Receipt", request.first_position, async () => {
+  return button(interim ? "Interim receipt" : "Receipt", `${request.first_position} ${repeat && request.ref}`, async () => {
     const token = sessionStorage.token;
-    const wanted = { after: request.first_position - 1, through: request.last_position, interim };
+    const wanted = repeat ? { ref: request.ref, interim } : { after: request.first_position - 1, through: request.last_position, interim };
     const { text, signed } = await call("erasure/receipts", wanted).then(
       (issued) => ({ text: JSON.stringify(issued.receipts[0], null, 2), signed: true }),
       (error) => ({ text: error.message, signed: false }),
@@ -30,7 +30,7 @@ function receiptButton(request) {
     URL.revokeObjectURL(link.href);
     link.hidden = !signed;
     link.href = URL.createObjectURL(new Blob([`${text}\n`], { type: "application/json" }));
-    link.download = `receipt-${request.first_position}${interim ? "-interim" : ""}.json`;
+    link.download = `receipt-${request.first_position}${repeat ? "-repeat" : ""}${interim ? "-interim" : ""}.json`;
   });
 }
 
@@ -42,15 +42,15 @@ export function forgetErasures() {
   /** @type {HTMLDialogElement} */ (document.getElementById("receipt")).close();
 }
 
-/** @param {{request: any, waiting_for: string[]}} match */
-function row({ request, waiting_for }) {
+/** @param {{request: any, waiting_for: string[], repeat?: boolean}} match */
+function row({ request, waiting_for, repeat = false }) {
   return [
     request.ref ?? "-",
-    count(request.people),
+    count(request.people) + (repeat ? ", asked for before" : ""),
     request.accepted_at.replace("T", " ").slice(0, 19),
     element("td", `kind ${request.state === "erased" ? "good" : "warn"}`, request.state),
-    request.state === "accepted" ? "" : receiptButton(request),
-    waiting_for.slice(0, 3).join("; ") + (waiting_for.length > 3 ? "; and more" : ""),
+    request.state === "accepted" ? "" : receiptButton(request, repeat),
+    element("td", "", ...waiting_for.map((reason) => element("div", "", reason))),
   ];
 }
 
@@ -65,10 +65,15 @@ async function person(id) {
     error instanceof Refusal && error.status === 400 ? null : Promise.reject(error),
   );
   const found = shown?.people[0];
-  if (!found || found.state === "none") {
-    return { note: found?.held ? "The person with this id is under a legal hold, and nobody has asked to erase them." : "", matches: [] };
+  if (!found || (found.state === "none" && !found.held)) return { note: "", matches: [] };
+  if (found.state === "none" || found.state === "held") {
+    const holds = (await call("hold/show", { ids: [id] })).refs.join(", ");
+    const note =
+      found.state === "held"
+        ? `The erasure of the person with this id is held, and waits for the release of a legal hold: ${holds}.`
+        : `The person with this id is under a legal hold, and nobody has asked to erase them. Held by: ${holds}.`;
+    return { note, matches: [] };
   }
-  if (found.state === "held") return { note: "The erasure of the person with this id is held, and waits for the release of a legal hold.", matches: [] };
   const { erasures } = await call("erasure/search", { before: found.position + 1 });
   return { note: `The erasure of the person with this id is at ${found.state}. Its request comes first.`, matches: erasures.slice(0, 1) };
 }
@@ -84,7 +89,8 @@ export async function erasures(redraw) {
     throw error;
   });
   const others = page.erasures.filter((/** @type {any} */ match) => match.request.first_position !== own.matches[0]?.request.first_position);
-  const rows = [...own.matches.map(row), ...page.held.map(heldRow), ...others.map(row)];
+  const repeats = page.repeats.map((/** @type {any} */ match) => row({ ...match, repeat: true }));
+  const rows = [...own.matches.map(row), ...page.held.map(heldRow), ...repeats, ...others.map(row)];
   const turn = (/** @type {() => unknown} */ change) => () => {
     change();
     redraw();

@@ -6,6 +6,9 @@ const MOST_TILES = 2000;
 /** @type {Record<string, string>} */
 const STYLES = { up: "good", down: "bad", unknown: "quiet" };
 
+/** The nodes that were down when the cluster last said. @type {Set<string>} */
+export const lastDown = new Set();
+
 /** What the state of the groups means for users, each as a style and a sentence.
  * @param {{nodes: any[], groups: any[]}} status @returns {Record<string, string[]>} */
 function effects({ nodes, groups }) {
@@ -51,6 +54,10 @@ export async function nodes() {
   const status = await call("cluster/status");
   const having = (/** @type {string} */ state) => status.nodes.filter((node) => node.state === state).length;
   const all = status.nodes.length;
+  for (const { name, state } of status.nodes) {
+    if (state === "down") lastDown.add(name);
+    else if (state === "up") lastDown.delete(name);
+  }
   const summary =
     having("unknown") === all
       ? `The state of all ${all} nodes is unknown`

@@ -1,5 +1,9 @@
 package io.shredlog.erasureapi;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.PlaintextCopy;
@@ -49,15 +53,35 @@ final class Copies {
 
   /** All that keeps a position from erased, in words. */
   static List<String> waitingFor(Rows rows, Progress progress, long position) {
+    return waitingFor(rows, progress, position, PlaintextCopy::id);
+  }
+
+  /** The same, with one line for all the disks that hold a stream. */
+  static List<String> waitingForInBrief(Rows rows, Progress progress, long position) {
+    return waitingFor(
+        rows,
+        progress,
+        position,
+        copy -> copy.kind().equals(PlaintextCopy.DISK) ? "disks of " + copy.streamId() : copy.id());
+  }
+
+  private static List<String> waitingFor(Rows rows, Progress progress, long position, Function<PlaintextCopy, String> line) {
     if (position <= progress.erased()) {
       return List.of();
     }
     var reasons = new ArrayList<>(progress.waitingFor());
-    List<PlaintextCopy> copies =
-        all(rows, progress).stream().filter(copy -> copy.holdsUp(position)).toList();
-    copies.stream().limit(MOST_REASONS).forEach(copy -> reasons.add(reason(rows, copy)));
-    if (copies.size() > MOST_REASONS) {
-      reasons.add((copies.size() - MOST_REASONS) + " more copies; see `shredlog copy list`");
+    Collection<List<PlaintextCopy>> lines =
+        all(rows, progress).stream()
+            .filter(copy -> copy.holdsUp(position))
+            .collect(Collectors.groupingBy(line, LinkedHashMap::new, Collectors.toList()))
+            .values();
+    lines.stream()
+        .limit(MOST_REASONS)
+        .map(alike -> reason(rows, alike.getFirst()) + (alike.size() > 1 ? ", and on " + (alike.size() - 1) + " more" : ""))
+        .forEach(reasons::add);
+    int more = lines.stream().skip(MOST_REASONS).mapToInt(List::size).sum();
+    if (more > 0) {
+      reasons.add(more + " more copies; see `shredlog copy list`");
     }
     return reasons.isEmpty()
         ? List.of("the controller, to confirm that no plaintext is left")

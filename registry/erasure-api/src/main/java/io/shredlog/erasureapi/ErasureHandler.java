@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -53,8 +54,20 @@ public final class ErasureHandler {
     node.admin().serve(ErasureRoutes.WAIT, (_, request) -> await(request));
     node.admin().serve(ErasureRoutes.SHOW, (_, request) -> show(request.ids()));
     node.admin().serve(ErasureRoutes.LIST, (_, request) -> list(request));
+    var holds = new LegalHolds(node);
+    node.admin()
+        .serve(ErasureRoutes.HOLD_SHOW, (_, request) -> people.name(request.ids()).thenCombine(holds.latest(), ErasureHandler::holdsOn));
     var search = new ErasureSearch(node, ledger);
     node.admin().serve(ErasureSearch.SEARCH, (_, query) -> search.search(query));
+  }
+
+  private static ErasureRoutes.HoldRefs holdsOn(Named named, LegalHolds.Held held) {
+    return new ErasureRoutes.HoldRefs(
+        named.ids().toList().stream()
+            .flatMap(id -> held.people().getOrDefault(id, List.of()).stream())
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   private CompletableFuture<Accepted> erase(String principal, ErasureRoutes.Erase request) {

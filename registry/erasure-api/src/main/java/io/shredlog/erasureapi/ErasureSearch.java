@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -46,8 +47,10 @@ public final class ErasureSearch {
    * Ask again before {@code next}, if it is there, even if this page is empty.
    *
    * @param held on the first page only
+   * @param repeats likewise, and only for a text: the newest 20 references that asked for people
+   *     whom other requests had erased already
    */
-  public record Matches(List<Held> held, List<Match> erasures, @Nullable Long next) {}
+  public record Matches(List<Held> held, List<Match> erasures, @Nullable Long next, List<Match> repeats) {}
 
   public record Match(ErasureRoutes.Request request, List<String> waitingFor) {}
 
@@ -74,8 +77,22 @@ public final class ErasureSearch {
         .thenCompose(now -> scan(text, Math.min(before, now.end() + 1), 0, new ArrayList<>()))
         .thenCompose(
             page ->
-                Futures.all(page.stories().stream().map(this::match).toList())
-                    .thenCombine(held, (found, kept) -> new Matches(kept, found, page.next())));
+                matches(page.stories())
+                    .thenCombine(
+                        repeats(query.before() == null ? text : ""),
+                        (found, again) -> new Matches(held.resultNow(), found, page.next(), again)));
+  }
+
+  private CompletableFuture<List<Match>> repeats(String text) {
+    return text.isEmpty() || !ledger.knowsPeople()
+        ? CompletableFuture.completedFuture(List.of())
+        : ledger
+            .call(LedgerQueries.REPEATS, new LedgerCalls.Named(ledger.cluster(), text))
+            .thenCompose(reply -> matches(reply.stories()));
+  }
+
+  private CompletableFuture<List<Match>> matches(List<Erasures.Story> stories) {
+    return Futures.all(stories.stream().map(this::match).toList());
   }
 
   private CompletableFuture<Page> scan(
@@ -110,7 +127,7 @@ public final class ErasureSearch {
     return ledger
         .call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(last, ErasureState.ACCEPTED))
         .thenApply(
-            now -> new Match(request, Copies.waitingFor(node.metadata().image(), now, last)));
+            now -> new Match(request, Copies.waitingForInBrief(node.metadata().image(), now, last)));
   }
 
   private CompletableFuture<List<Held>> held(String text) {

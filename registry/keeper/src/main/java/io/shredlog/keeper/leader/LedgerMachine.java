@@ -53,6 +53,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerQueries.HOLD_SUMMARY, LedgerRpcHandler::holdSummary);
     serve(LedgerQueries.VERSION, LedgerRpcHandler::version);
     serve(LedgerQueries.REFERENCE, LedgerRpcHandler::reference);
+    serve(LedgerQueries.REPEATS, LedgerRpcHandler::repeats);
     serve(LedgerQueries.SECRETS, LedgerRpcHandler::secrets);
     serve(LedgerQueries.STATUS, LedgerRpcHandler::status);
     setup

@@ -254,6 +254,10 @@ final class LedgerRpcHandler {
                 holds.keepsAnyOf(ref.name()), state.erasures().repeated(ref.name())));
   }
 
+  CompletableFuture<LedgerQueries.Stories> repeats(LedgerCalls.Named text) {
+    return confirmed(() -> new LedgerQueries.Stories(state.erasures().repeatsLike(text.name()), null));
+  }
+
   CompletableFuture<LedgerCalls.Notes> notes(LedgerCalls.Named prefix) {
     return confirmed(() -> new LedgerCalls.Notes(state.notes(prefix.name())));
   }

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.Objects;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Holds.Asker;
@@ -243,6 +244,13 @@ public final class Erasures {
             repeat.atMillis(),
             new Context(null, unsealed));
     return new Repeated(storyOf(run), KeyIds.of(ids));
+  }
+
+  /** The same for the newest few references that contain a text, which is in lower case. */
+  public List<Story> repeatsLike(String text) {
+    return repeats.newestLike(text).stream()
+        .map(ref -> Objects.requireNonNull(repeated(ref)).story())
+        .toList();
   }
 
   private Story storyOf(Run run) {

@@ -37,6 +37,11 @@ public final class LedgerQueries {
       Method.of("ledger.version", CONTROL, Nothing.class, Long.class);
   public static final Method<LedgerCalls.Named, Reference> REFERENCE =
       Method.of("ledger.reference", LIVE, LedgerCalls.Named.class, Reference.class);
+
+  /** The newest references that contain a text, and asked again for people who had tombstones. */
+  public static final Method<LedgerCalls.Named, Stories> REPEATS =
+      Method.of("ledger.repeats", LIVE, LedgerCalls.Named.class, Stories.class);
+
   public static final Method<LedgerCalls.Named, Names> SECRETS =
       Method.of("ledger.secrets", LIVE, LedgerCalls.Named.class, Names.class);
   public static final Method<Nothing, Status> STATUS =

@@ -1,5 +1,8 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.Map;
+import java.util.Locale;
+import java.util.Comparator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Repeats {
   private static final int REF_BYTES = 300;
   private static final int POSITION_BYTES = 64;
+  private static final int MOST_FOUND = 20;
 
   /** Who last added to a reference, and when. The positions rise. */
   record Repeat(String ref, String principal, long atMillis, long[] positions) {
@@ -51,6 +55,16 @@ final class Repeats {
   @Nullable Repeat get(String ref) {
     Entry entry = byRef.get(ref);
     return entry == null ? null : repeatOf(ref, entry);
+  }
+
+  /** The newest few references that contain a text, which is in lower case. */
+  List<String> newestLike(String text) {
+    return byRef.entrySet().stream()
+        .filter(entry -> entry.getKey().toLowerCase(Locale.ROOT).contains(text))
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().atMillis))
+        .limit(MOST_FOUND)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<Repeat> all() {

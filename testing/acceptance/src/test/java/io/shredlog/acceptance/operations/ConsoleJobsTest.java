@@ -10,7 +10,6 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,13 +146,42 @@ class ConsoleJobsTest {
 
   @Test
   @Order(3)
-  @KnownBug("console-7")
   void aHeldPersonWhoIsFoundByTheirIdIsShownWithTheHold() {
     signInAs(officer);
     type("erasures-filter", "canary-held");
     browser.awaitText("erasures", "this id is held");
 
     assertThat(browser.text("erasures")).contains(HOLD);
+  }
+
+  @Test
+  @Order(3)
+  void aSecondRequestForSomeoneErasedOrHeldIsFoundWithItsReceipt() {
+    erase("AGAIN-erased", List.of("canary-2"), "erased");
+    erase("AGAIN-waiting", List.of("canary-held"), "accepted");
+    signInAs(officer);
+    type("erasures-filter", "again");
+    browser.awaitText("erasures", "AGAIN-erased1, asked for before");
+    assertThat(browser.text("erasures")).contains("AGAIN-waiting1-held");
+
+    press("Receipt");
+    browser.awaitText("receipt-text", "AGAIN-erased");
+    press("Close");
+  }
+
+  @Test
+  @Order(3)
+  void aTabThatIsShownAgainDoesNotCallAHealthyNodeSilent() {
+    signInAs(officer);
+    String show =
+        """
+        Object.defineProperty(document, 'hidden', {value: arguments[0], configurable: true});
+        document.dispatchEvent(new Event('visibilitychange'));
+        return document.getElementById('stale').textContent""";
+    browser.driver.executeScript(show, true);
+    Time.sleep(Duration.ofSeconds(8));
+
+    assertThat((String) browser.driver.executeScript(show, false)).isEmpty();
   }
 
   @Test
@@ -214,11 +242,15 @@ class ConsoleJobsTest {
   @Test
   @Order(6)
   void anUnfinishedRequestSaysWhatItWaitsForAndThePageFitsAPhone() throws IOException {
+    cluster.shredlog().run("stream", "create", "other", "--partitions", 1, "--plaintext");
+    produce("other", "a\n");
     erase("TICKET-late", List.of("u5"), "key-destroyed");
     signInAs(admin);
     type("erasures-filter", "late");
     browser.awaitText("erasures", "key-destroyedInterim receipt");
-    assertThat(browser.text("erasures")).containsPattern("Interim receiptstream 'events' on disk");
+    assertThat(browser.text("erasures")).containsPattern("Interim receiptstream '\\w+' on disk")
+        .containsPattern("stream 'events' on disk[^']*and on 2 more")
+        .containsPattern("stream 'other' on disk[^']*and on 2 more");
 
     Map<String, Object> phone =
         Map.of("width", 360, "height", 2000, "deviceScaleFactor", 1, "mobile", true);
@@ -290,6 +322,14 @@ class ConsoleJobsTest {
     browser.awaitText("alarms", "node-down");
     browser.awaitText("alarms", "erasure-blocked");
     browser.screenshot("console-node-down");
+    cluster.nodes().getFirst().freeze();
+    try {
+      browser.awaitText("stale", "has not answered since");
+      assertThat(browser.text("stale")).contains("node-2").doesNotContain("node-3");
+    } finally {
+      cluster.nodes().getFirst().thaw();
+    }
+    browser.awaitText("effects", "Appends go on, with fewer copies.");
 
     assertThat(get(url() + "/v1/alarms", officer))
         .contains("erasure-blocked")
