@@ -8,6 +8,7 @@ import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.SchemaId;
+import io.shredlog.sealing.schema.VastDocuments;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,11 @@ final class Attribution {
    * No amendment need be able to attribute those.
    */
   boolean lacksOnlyIds;
+
+  /**
+   * Whether the last event had so many values that it was read {@linkplain VastDocuments alone}.
+   */
+  boolean wasVast;
 
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
@@ -105,6 +111,22 @@ final class Attribution {
    */
   void attribute(EventBatch events, int event, Form form, PersonalSpans holes) {
     int first = holes.size();
+    wasVast = false;
+    try {
+      attribute(events, event, form, holes, first);
+    } catch (VastDocuments.OutOfTurn _) {
+      release();
+      wasVast =
+          VastDocuments.inTurn(
+              () -> {
+                attribute(events, event, form, holes, first);
+                release();
+                return true;
+              });
+    }
+  }
+
+  private void attribute(EventBatch events, int event, Form form, PersonalSpans holes, int first) {
     for (boolean again = true; again; ) {
       holes.truncate(first);
       find(events, event, form, holes);

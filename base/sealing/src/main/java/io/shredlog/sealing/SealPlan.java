@@ -45,6 +45,11 @@ public final class SealPlan {
   // A hole's tag, its place, and its length in its envelope.
   private static final int LEAST_BYTES_A_HOLE = 3;
 
+  // An erased JSON value's path repeats the names above it, and is about this long at most. What
+  // that adds to an event counts once it is several times the event's size.
+  private static final int BYTES_A_MASKED_HOLE = 150;
+  private static final int USUAL_MASKED_GROWTH = 8;
+
   // Someone who is named and owns nothing adds no output, but takes memory here.
   private static final int WEIGHT_AN_IDLE_ROW = 8;
 
@@ -95,6 +100,10 @@ public final class SealPlan {
   private Outcome goneOutcome = Outcome.ERASED;
   private long growthBytes;
   private long idleRows;
+
+  // What else a window pays for, though sealing adds nothing for it: paths, and vast documents.
+  private long burdenBytes;
+  private boolean readsWindows;
   private long mostGrowthBytes = Long.MAX_VALUE;
   private long mostWeightBytes = Long.MAX_VALUE;
   private long cutAt;
@@ -108,7 +117,9 @@ public final class SealPlan {
    * thousands, so its scans drop the events past a limit: go on from {@link #endOffset}.
    */
   public static SealPlan forWindows() {
-    return new SealPlan().within(WINDOW_GROWTH_BYTES, Long.MAX_VALUE);
+    var plan = new SealPlan().within(WINDOW_GROWTH_BYTES, Long.MAX_VALUE);
+    plan.readsWindows = true;
+    return plan;
   }
 
   /**
@@ -189,11 +200,12 @@ public final class SealPlan {
     ownerOfUnnamed.clear();
     growthBytes = 0;
     idleRows = 0;
+    burdenBytes = 0;
     cutAt = Long.MAX_VALUE;
     paired.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
-      if (growthBytes > mostGrowthBytes || weightBytes() > mostWeightBytes) {
+      if (growthBytes + burdenBytes > mostGrowthBytes || weightBytes() > mostWeightBytes) {
         cutAt = events.offset(event);
         events.keep(Long.MIN_VALUE, cutAt);
         break;
@@ -280,11 +292,23 @@ public final class SealPlan {
     }
     growthBytes +=
         found.pathBytes() + (long) LEAST_BYTES_A_HOLE * (holes.size() - firstHole(event));
+    if (readsWindows) {
+      burdenBytes += burdenOf(found, event);
+    }
     // The schema may have come by the time that the holes were found again.
     if (found.unknownSchema == null && !hasRoomForHoles(found, event)) {
       holes.truncate(firstHole(event));
       holesDropped.set(event);
     }
+  }
+
+  private long burdenOf(Attribution found, int event) {
+    if (found.wasVast) {
+      return WINDOW_GROWTH_BYTES;
+    }
+    long jsonHoles = found.pathBytes() > 0 ? 0 : holes.size() - firstHole(event);
+    return Math.max(
+        0, BYTES_A_MASKED_HOLE * jsonHoles - (long) USUAL_MASKED_GROWTH * events.bodyLength(event));
   }
 
   private void assign(Attribution found, int event, List<KeyId> owners) {

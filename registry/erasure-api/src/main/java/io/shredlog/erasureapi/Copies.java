@@ -1,9 +1,5 @@
 package io.shredlog.erasureapi;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.PlaintextCopy;
@@ -11,7 +7,11 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the list of plaintext copies, which stand between key-destroyed and erased. */
@@ -65,7 +65,8 @@ final class Copies {
         copy -> copy.kind().equals(PlaintextCopy.DISK) ? "disks of " + copy.streamId() : copy.id());
   }
 
-  private static List<String> waitingFor(Rows rows, Progress progress, long position, Function<PlaintextCopy, String> line) {
+  private static List<String> waitingFor(
+      Rows rows, Progress progress, long position, Function<PlaintextCopy, String> line) {
     if (position <= progress.erased()) {
       return List.of();
     }
@@ -77,7 +78,10 @@ final class Copies {
             .values();
     lines.stream()
         .limit(MOST_REASONS)
-        .map(alike -> reason(rows, alike.getFirst()) + (alike.size() > 1 ? ", and on " + (alike.size() - 1) + " more" : ""))
+        .map(
+            alike ->
+                reason(rows, alike.getFirst())
+                    + (alike.size() > 1 ? ", and on " + (alike.size() - 1) + " more" : ""))
         .forEach(reasons::add);
     int more = lines.stream().skip(MOST_REASONS).mapToInt(List::size).sum();
     if (more > 0) {

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.LegalHolds;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -12,6 +11,7 @@ import io.shredlog.erasureapi.ErasureRoutes.Reached;
 import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -56,7 +56,10 @@ public final class ErasureHandler {
     node.admin().serve(ErasureRoutes.LIST, (_, request) -> list(request));
     var holds = new LegalHolds(node);
     node.admin()
-        .serve(ErasureRoutes.HOLD_SHOW, (_, request) -> people.name(request.ids()).thenCombine(holds.latest(), ErasureHandler::holdsOn));
+        .serve(
+            ErasureRoutes.HOLD_SHOW,
+            (_, request) ->
+                people.name(request.ids()).thenCombine(holds.latest(), ErasureHandler::holdsOn));
     var search = new ErasureSearch(node, ledger);
     node.admin().serve(ErasureSearch.SEARCH, (_, query) -> search.search(query));
   }

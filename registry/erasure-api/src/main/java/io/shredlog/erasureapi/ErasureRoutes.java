@@ -39,7 +39,8 @@ public final class ErasureRoutes {
   public static final Route<Ids, Shown> SHOW =
       Route.query("erasure/show", "Show people's erasures.", Grant.ERASE, Ids.class, Shown.class);
   public static final Route<Ids, HoldRefs> HOLD_SHOW =
-      Route.query("hold/show", "Name the legal holds on people.", Grant.ERASE, Ids.class, HoldRefs.class);
+      Route.query(
+          "hold/show", "Name the legal holds on people.", Grant.ERASE, Ids.class, HoldRefs.class);
   public static final Route<Page, Listed> LIST =
       Route.query("erasure/list", "List erasure requests.", Grant.ERASE, Page.class, Listed.class);
   public static final Route<AddHold, HoldsChanged> HOLD_ADD =

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.Route;
@@ -10,6 +9,7 @@ import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.HoldSummary;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +50,8 @@ public final class ErasureSearch {
    * @param repeats likewise, and only for a text: the newest 20 references that asked for people
    *     whom other requests had erased already
    */
-  public record Matches(List<Held> held, List<Match> erasures, @Nullable Long next, List<Match> repeats) {}
+  public record Matches(
+      List<Held> held, List<Match> erasures, @Nullable Long next, List<Match> repeats) {}
 
   public record Match(ErasureRoutes.Request request, List<String> waitingFor) {}
 
@@ -80,7 +81,8 @@ public final class ErasureSearch {
                 matches(page.stories())
                     .thenCombine(
                         repeats(query.before() == null ? text : ""),
-                        (found, again) -> new Matches(held.resultNow(), found, page.next(), again)));
+                        (found, again) ->
+                            new Matches(held.resultNow(), found, page.next(), again)));
   }
 
   private CompletableFuture<List<Match>> repeats(String text) {
@@ -127,7 +129,8 @@ public final class ErasureSearch {
     return ledger
         .call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(last, ErasureState.ACCEPTED))
         .thenApply(
-            now -> new Match(request, Copies.waitingForInBrief(node.metadata().image(), now, last)));
+            now ->
+                new Match(request, Copies.waitingForInBrief(node.metadata().image(), now, last)));
   }
 
   private CompletableFuture<List<Held>> held(String text) {

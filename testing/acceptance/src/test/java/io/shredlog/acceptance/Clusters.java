@@ -1,6 +1,10 @@
 package io.shredlog.acceptance;
 
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -20,5 +24,17 @@ public final class Clusters {
   /** Three nodes and four keepers, unless the options for {@code local start} say otherwise. */
   public static LocalCluster start(String... options) {
     return LocalCluster.start(LAUNCHER, List.of(), options);
+  }
+
+  /** Starts its nodes again with this {@code memory_mb}. */
+  public static void restartWithMemory(LocalCluster cluster, int megabytes) throws IOException {
+    Server.killTogether(cluster.nodes());
+    for (Server node : cluster.nodes()) {
+      Path config = cluster.folder().resolve("config/" + node.name() + ".yaml");
+      Folders.write(
+          config,
+          Files.readString(config).replaceFirst("memory_mb: \\d+", "memory_mb: " + megabytes));
+    }
+    cluster.restart();
   }
 }

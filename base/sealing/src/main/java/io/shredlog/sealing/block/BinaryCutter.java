@@ -4,6 +4,7 @@ import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.JsonTape.Result;
 import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.Payload;
+import io.shredlog.sealing.schema.VastDocuments;
 import io.shredlog.sealing.schema.Wire;
 import java.util.Arrays;
 
@@ -42,13 +43,23 @@ final class BinaryCutter {
    */
   boolean cut(Payload value, byte[] bytes, int start, int end, Section section) {
     if (!guess(bytes, start, end, section)) {
-      if (value.scan(bytes, false) != Result.VALID) {
+      if (!decodes(value, bytes)) {
         return false;
       }
       read(value.binaryTape(), start, end, section);
     }
     deal(bytes, section);
     return true;
+  }
+
+  /** Little of a vast value would be cut, so it is left whole. */
+  private static boolean decodes(Payload value, byte[] bytes) {
+    try {
+      return value.scan(bytes, false) == Result.VALID;
+    } catch (VastDocuments.OutOfTurn _) {
+      value.release();
+      return false;
+    }
   }
 
   private void begin(int start) {

@@ -134,6 +134,7 @@ public final class BinaryTape implements Tape {
     if (count == JsonTape.MOST_VALUES) {
       throw new Scanner.Stop(JsonTape.Result.TOO_COMPLEX);
     }
+    VastDocuments.requireTurn(count);
     rows = Arrays.copyOf(rows, Math.min(2 * count, JsonTape.MOST_VALUES) * COLUMNS);
     outline = Arrays.copyOf(outline, rows.length / COLUMNS);
   }

@@ -24,7 +24,9 @@ public final class FramedJson {
     PLAIN,
     DECODED,
     UNKNOWN_SCHEMA,
-    MALFORMED
+    MALFORMED,
+    /** It is sound, but its names repeat so often that its JSON would be vast. */
+    TOO_LONG
   }
 
   /**
@@ -42,9 +44,14 @@ public final class FramedJson {
           new String(Framing.KEY_HEADER, StandardCharsets.UTF_8),
           new String(Framing.VALUE_HEADER, StandardCharsets.UTF_8));
 
+  // The JSON may have this many characters, and so many more for each byte.
+  private static final int FREE_CHARS = 2 << 20;
+  private static final int CHARS_A_BYTE = 8;
+
   private final Payload key;
   private final Payload value;
   private final Bytes text = new Bytes();
+  private long mostChars;
 
   public FramedJson(Schemas schemas) {
     key = new Payload(schemas, true);
@@ -67,27 +74,43 @@ public final class FramedJson {
     if (payload.encoding() == Payload.Encoding.UNKNOWN_SCHEMA) {
       return new View(Status.UNKNOWN_SCHEMA, payload.schemaId(), "", new byte[0]);
     }
-    View view =
-        payload.scan(events.bytes(), false) == Result.VALID
-            ? new View(
-                Status.DECODED, payload.schemaId(), payload.typeName(), json(payload, events))
-            : new View(Status.MALFORMED, payload.schemaId(), "", new byte[0]);
-    payload.release();
-    return view;
+    try {
+      return decode(payload, events);
+    } catch (VastDocuments.OutOfTurn _) {
+      return VastDocuments.inTurn(() -> decode(payload, events));
+    }
   }
 
-  private byte[] json(Payload payload, EventBatch events) {
+  private View decode(Payload payload, EventBatch events) {
+    try {
+      if (payload.scan(events.bytes(), false) != Result.VALID) {
+        return new View(Status.MALFORMED, payload.schemaId(), "", new byte[0]);
+      }
+      byte[] json = json(payload, events);
+      return json == null
+          ? new View(Status.TOO_LONG, payload.schemaId(), payload.typeName(), new byte[0])
+          : new View(Status.DECODED, payload.schemaId(), payload.typeName(), json);
+    } finally {
+      payload.release();
+    }
+  }
+
+  private byte @Nullable [] json(Payload payload, EventBatch events) {
     if (payload.isJson()) {
       return Arrays.copyOfRange(
           events.bytes(), payload.start(), payload.start() + payload.length());
     }
     var json = new StringBuilder();
+    mostChars = FREE_CHARS + (long) CHARS_A_BYTE * payload.length();
     write(payload.binaryTape(), List.of(0), json);
-    return json.toString().getBytes(StandardCharsets.UTF_8);
+    return json.length() > mostChars ? null : json.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   /** Protobuf may give one field in several parts: containers merge, and the last scalar wins. */
   private void write(BinaryTape tape, List<Integer> parts, StringBuilder json) {
+    if (json.length() > mostChars) {
+      return;
+    }
     int last = parts.getLast();
     Kind kind = tape.field(last).kind;
     if (kind == Kind.LIST) {
@@ -121,8 +144,10 @@ public final class FramedJson {
     json.append('{');
     members.forEach(
         (name, same) -> {
-          JsonText.quote(name, json.append(endsWith(json, '{') ? "" : ","));
-          write(tape, same, json.append(':'));
+          if (json.length() <= mostChars) {
+            JsonText.quote(name, json.append(endsWith(json, '{') ? "" : ","));
+            write(tape, same, json.append(':'));
+          }
         });
     json.append('}');
   }

@@ -129,11 +129,17 @@ final class PartitionSearch {
           isMasked = true;
         }
         found.add(text.of(partition.id(), masked.event(event), plan.type(event)));
-        foundBytes += BYTES_PER_FIND + masked.bodyLength(event);
+        foundBytes += BYTES_PER_FIND + masked.bodyLength(event) + decodedChars(found.getLast());
       } else if (hasLostValues(events, event)) {
         lost++;
       }
     }
+  }
+
+  /** What a schema decodes may be far longer than its bytes. */
+  private static long decodedChars(Exported event) {
+    return (event.keySchema() == null ? 0L : String.valueOf(event.key()).length())
+        + (event.valueSchema() == null ? 0 : String.valueOf(event.value()).length());
   }
 
   private boolean names(int event) {

@@ -255,7 +255,8 @@ final class LedgerRpcHandler {
   }
 
   CompletableFuture<LedgerQueries.Stories> repeats(LedgerCalls.Named text) {
-    return confirmed(() -> new LedgerQueries.Stories(state.erasures().repeatsLike(text.name()), null));
+    return confirmed(
+        () -> new LedgerQueries.Stories(state.erasures().repeatsLike(text.name()), null));
   }
 
   CompletableFuture<LedgerCalls.Notes> notes(LedgerCalls.Named prefix) {

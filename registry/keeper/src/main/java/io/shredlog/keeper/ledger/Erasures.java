@@ -1,6 +1,5 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.Objects;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Holds.Asker;
@@ -11,6 +10,7 @@ import io.shredlog.sealing.KeyIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.Map;
-import java.util.Locale;
-import java.util.Comparator;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.Folders;
-import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +45,7 @@ class CrowdedBatchTest {
       shredlog.run("stream", "create", STREAM, "--partitions", 1, "--plaintext");
       var connection = new Connection(cluster.bootstrap(), STREAM);
       appendOneBatch(connection);
-      restartWithLittleMemory(cluster);
+      Clusters.restartWithMemory(cluster, 512);
 
       assertThat(shredlog.json("policy", "check", STREAM, "--policy", policy).get("events").asInt())
           .isEqualTo(EVENTS);
@@ -77,16 +75,6 @@ class CrowdedBatchTest {
           .singleElement()
           .satisfies(metric -> assertThat(metric.getValue().metricValue()).isEqualTo(1.0 * EVENTS));
     }
-  }
-
-  private static void restartWithLittleMemory(LocalCluster cluster) throws IOException {
-    Server.killTogether(cluster.nodes());
-    for (Server node : cluster.nodes()) {
-      Path config = cluster.folder().resolve("config/" + node.name() + ".yaml");
-      Folders.write(
-          config, Files.readString(config).replaceFirst("memory_mb: \\d+", "memory_mb: 512"));
-    }
-    cluster.restart();
   }
 
   private static void assertReadsWhole(Connection connection) {

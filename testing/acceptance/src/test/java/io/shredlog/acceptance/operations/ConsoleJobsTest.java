@@ -248,7 +248,8 @@ class ConsoleJobsTest {
     signInAs(admin);
     type("erasures-filter", "late");
     browser.awaitText("erasures", "key-destroyedInterim receipt");
-    assertThat(browser.text("erasures")).containsPattern("Interim receiptstream '\\w+' on disk")
+    assertThat(browser.text("erasures"))
+        .containsPattern("Interim receiptstream '\\w+' on disk")
         .containsPattern("stream 'events' on disk[^']*and on 2 more")
         .containsPattern("stream 'other' on disk[^']*and on 2 more");
 
