@@ -8,6 +8,10 @@
 
 **Still open.** The two refusals remain unexplained.
 
+**Tried.** A secure cluster with 600 users lost all power eight times, with its unsynced writes and names taken back or torn. Before every other cut a user had just been added. Of 5,308 logins that were answered across those restarts, none was refused, and no node logged a failed one.
+
+The code of that run was read again. Its saved image was synced, and so was its folder. A node counted as current only once it had applied the controller's image. A user who is a minute old is therefore in every image, and the known race needs one who is not. What remains is an exception inside the exchange, which is now logged, or a fault in the client.
+
 **Test.** None: there is no known way to make it happen.
 
 **Cost.** A line in the log for each failed login.

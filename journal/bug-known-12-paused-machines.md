@@ -23,4 +23,11 @@ Confirming each partition's leadership was weighed instead. It costs a round for
 
 **Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that hears none of its witnesses sends no events until it has been so for 5 s. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
 
+| records a second, with every key cached | asking in each call | trusting the clock |
+|---|---|---|
+| One record a call, as in the deserializer | 115 | 232,000 |
+| 500 a call | 62,000 | 747,000 |
+
+That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
+
 **What is left.** A node is misled if the witness that answers first was paused with it, and its clock stopped too. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.
