@@ -4,6 +4,7 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.keeper.keyring.PageId;
@@ -12,6 +13,7 @@ import io.shredlog.keeper.ledger.Root;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,8 @@ public final class ShareFile {
 
   private final Disk disk;
   private Contents contents = new Contents(null, List.of());
+  private String digest = "";
+  private boolean damaged;
 
   public ShareFile(Disk disk) {
     this.disk = disk;
@@ -46,7 +50,10 @@ public final class ShareFile {
       overwriteAfter(PATH + ".tmp", () -> disk.delete(PATH + ".tmp"));
     }
     try {
-      contents = FORMAT.read(disk, PATH).orElse(contents);
+      if (disk.exists(PATH)) {
+        contents = withBytes(bytes -> FORMAT.decode(PATH, bytes));
+        digest = withBytes(Sha256::hex);
+      }
     } catch (StoredFormat.DamagedException e) {
       LOG.error("{} is damaged. The other keepers will give this one a new share.", PATH);
     }
@@ -91,6 +98,45 @@ public final class ShareFile {
     return contents.held.stream().anyMatch(held -> held.root.equals(root));
   }
 
+  /** Reads the file back, and writes it again from memory if it has not kept the shares. */
+  synchronized void mend() {
+    boolean was = damaged;
+    damaged = !contents.held.isEmpty() && !isIntact();
+    if (damaged) {
+      if (!was) {
+        LOG.warn("{} is damaged or gone, and is written again. Check the disk.", PATH);
+      }
+      write(contents);
+    }
+  }
+
+  /** Whether a restart would lose the shares, as far as is known. */
+  synchronized boolean isDamaged() {
+    return damaged;
+  }
+
+  // By digest, since decoding would leave copies of the shares in memory.
+  private boolean isIntact() {
+    try {
+      disk.evict(PATH);
+      return disk.exists(PATH) && digest.equals(withBytes(Sha256::hex));
+    } catch (StoredFormat.DamagedException _) {
+      return false;
+    }
+  }
+
+  private <T> T withBytes(Function<byte[], T> use) {
+    try (DiskFile file = disk.open(PATH)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      try {
+        file.readStored(PATH, 0, ByteBuffer.wrap(bytes));
+        return use.apply(bytes);
+      } finally {
+        Crypto.wipe(bytes);
+      }
+    }
+  }
+
   /** A copy of the share of a root, if there is one. */
   public synchronized @Nullable Share shareOf(Root root) {
     return contents.held.stream()
@@ -120,6 +166,8 @@ public final class ShareFile {
         () -> {
           disk.replace(PATH, bytes);
           contents = next;
+          digest = Sha256.hex(bytes);
+          damaged = false;
         });
     Crypto.wipe(bytes);
   }

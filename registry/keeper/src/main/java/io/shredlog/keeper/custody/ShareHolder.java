@@ -33,6 +33,7 @@ public final class ShareHolder {
   private static final int MOST_JOBS_WAITING = 8;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SWEEP_CHECK_EVERY = Duration.ofSeconds(2);
+  private static final Duration READ_BACK_EVERY = Duration.ofSeconds(5);
   private static final Duration PATROL_EVERY = Duration.ofHours(1);
 
   private final Env env;
@@ -69,6 +70,7 @@ public final class ShareHolder {
     env.threads()
         .controlLoop()
         .every(SWEEP_CHECK_EVERY, () -> enqueue(() -> disk.run(this::sweep)));
+    env.threads().controlLoop().every(READ_BACK_EVERY, () -> enqueue(() -> disk.run(vault::mend)));
     env.threads().controlLoop().every(PATROL_EVERY, () -> env.threads().bulk().run(pages::patrol));
   }
 
@@ -120,7 +122,7 @@ public final class ShareHolder {
     boolean holdsRoot = false;
     if (root != null) {
       vault.settle(root);
-      holdsRoot = vault.holds(root) && pages.seemsWhole(root.top());
+      holdsRoot = vault.holds(root) && !vault.isDamaged() && pages.seemsWhole(root.top());
     }
     holdsLatest = holdsRoot;
     return new Settled(
