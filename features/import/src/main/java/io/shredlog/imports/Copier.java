@@ -8,6 +8,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Copier implements ImportTask {
   private static final int BATCH_BYTES = 192 << 10;
+
+  /** Batches that had to be made smaller double again after so many loads. */
+  private static final int LOADS_BEFORE_GROWING = 256;
+
   private static final int IN_FLIGHT_BYTES = 8 << 20;
   private static final int IN_FLIGHT_LOADS = 256;
   private static final long FAR_BEHIND = 10_000;
@@ -48,6 +53,8 @@ final class Copier implements ImportTask {
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final Set<Integer> emptyLogs = new HashSet<>();
   private long flightBytes;
+  private int batchBytes = BATCH_BYTES;
+  private int loadsAtThisSize;
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
@@ -162,7 +169,7 @@ final class Copier implements ImportTask {
 
   private boolean fits(EventBatch events, int event, long from) {
     return writer.openBytes() == 0
-        || (writer.openBytes() + events.bodyLength(event) <= BATCH_BYTES
+        || (writer.openBytes() + events.bodyLength(event) <= batchBytes
             && events.offset(event) - from < Integer.MAX_VALUE);
   }
 
@@ -185,13 +192,30 @@ final class Copier implements ImportTask {
       Flight flight = flights.removeFirst();
       flightBytes -= flight.bytes();
       Appender.Result result = source.await(flight.result());
+      if (result.outcome() == Outcome.TOO_LARGE && hasSeveralEvents(flight.load())) {
+        resize(Math.max(1, flight.bytes() / 4));
+        throw Refusal.unavailable(
+            "Sealed, a batch was too large. It is copied again in smaller ones.");
+      }
       if (result.outcome() == Outcome.INVALID_RECORD || result.outcome() == Outcome.TOO_LARGE) {
         throw refused(flight.load(), result);
       }
       if (result.outcome() != Outcome.OK) {
         throw Refusal.unavailable("The log takes no events for now: " + result.message());
       }
+      if (++loadsAtThisSize == LOADS_BEFORE_GROWING) {
+        resize(Math.min(BATCH_BYTES, 2 * batchBytes));
+      }
     }
+  }
+
+  private void resize(int bytes) {
+    batchBytes = bytes;
+    loadsAtThisSize = 0;
+  }
+
+  private static boolean hasSeveralEvents(Appender.Load load) {
+    return BatchHeader.count(load.batches().getFirst().duplicate().rewind()) > 1;
   }
 
   private static ImportStopped refused(Appender.Load load, Appender.Result result) {

@@ -80,7 +80,7 @@ final class SwellingEvents {
         samples.add(new Sample("json-names", person, json(20_000 / part, 20_000 / part), true));
         samples.add(new Sample("avro-paths", person, avro(1, 30_000 / part), true));
         samples.add(new Sample("avro-nulls", person, avro(2, 100_000 / part), true));
-        samples.add(new Sample("protobuf-unset", person, protobuf(3), true));
+        samples.add(tiny(person));
         samples.add(new Sample("protobuf-values", person, protobuf(4900 / part), true));
       }
       samples.add(new Sample("json-leaves", person, json(1, 260_000), false));
@@ -90,6 +90,11 @@ final class SwellingEvents {
     }
     Collections.shuffle(samples, random);
     return samples;
+  }
+
+  /** Seventeen bytes, which seal to 70 KB. */
+  static Sample tiny(String person) {
+    return new Sample("protobuf-unset", person, protobuf(3), true);
   }
 
   private static byte[] json(int nameLength, int leaves) {

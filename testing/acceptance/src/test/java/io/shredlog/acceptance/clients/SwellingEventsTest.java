@@ -11,10 +11,12 @@ import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,10 +28,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 
 /** {@link SwellingEvents} on every path, through nodes with a heap of 512 MB. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SwellingEventsTest extends Importing {
   private static final int PARTITIONS = 4;
   private static final String KEPT = "kept";
@@ -37,13 +44,31 @@ class SwellingEventsTest extends Importing {
   private static final List<Sample> ALL = SwellingEvents.of(new Random(28), List.of(KEPT, ERASED));
   private static final List<Sample> ALLOWED = ALL.stream().filter(Sample::allowed).toList();
 
+  private static Path rules;
+
+  @BeforeAll
+  static void prepare() throws IOException {
+    Clusters.restartWithMemory(cluster, 1024);
+    rules = Folders.write(cluster.scratch().resolve("swelling.yaml"), SwellingEvents.POLICY);
+    addSchemas();
+  }
+
   @Test
+  @Order(2)
+  void anImportCutsItsBatchesUntilTheyFitWhenSealed() throws Exception {
+    List<Sample> many = Collections.nCopies(1000 * PARTITIONS, SwellingEvents.tiny("other"));
+    create("wide", PARTITIONS);
+    append(kafka.account("").bootstrap(), "wide", many);
+
+    importTopic("wide", "--policy", rules);
+
+    assertServed("wide", many);
+  }
+
+  @Test
+  @Order(1)
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
   void eachIsServedOrClearlyRefusedAndNoNodeStops() throws Exception {
-    Clusters.restartWithMemory(cluster, 1024);
-    Path rules = Folders.write(cluster.scratch().resolve("swelling.yaml"), SwellingEvents.POLICY);
-    addSchemas();
-
     shredlog.run("stream", "create", "live", "--partitions", PARTITIONS, "--policy", rules);
     append(cluster.bootstrap(), "live", ALLOWED);
     for (Sample sample : ALL.stream().filter(one -> !one.allowed()).toList()) {
