@@ -28,6 +28,8 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
   public static final String PROFILE = "shredlog.profile";
   public static final String DELEGATE = "shredlog.value.deserializer";
   public static final String PATIENCE = "shredlog.patience.ms";
+
+  /** Off by default: see {@link ReaderSettings#trustingTheClock}. */
   public static final String TRUST_CLOCK = "shredlog.trust.clock";
 
   private static final ConfigDef SETTINGS =

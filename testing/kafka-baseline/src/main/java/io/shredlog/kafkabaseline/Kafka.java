@@ -32,6 +32,9 @@ final class Kafka {
   /** Creates a topic and waits until every partition has a leader that answers. */
   static void create(String topic) throws Exception {
     var config = new HashMap<>(Map.of("min.insync.replicas", "2"));
+    // Syncing every batch gains no speed: it makes the peer as durable as Shredlog, at a cost that
+    // wasn't measured alone. It is off as in Kafka, for topics that only hold the input. Turn it on
+    // for those whose appends are compared. See journal/a-fair-peer.md.
     if (Boolean.getBoolean("fsync")) config.put("flush.messages", "1");
     try (var admin = Admin.create(SERVERS);
         var consumer = consumer("probe")) {

@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  * the same code with that left out. The run script starts the servers and passes system properties.
  */
 public final class Main {
+  /**
+   * Has the clients seal and open, which gains the peer its erasure, at a cost that wasn't measured
+   * alone. It is off because Shredlog's servers do that work. Turn it on against Kafka. See {@code
+   * journal/a-fair-peer.md}.
+   */
   private static final boolean ENCRYPT = Boolean.getBoolean("encrypt");
   private static final Path WORK = Path.of(System.getenv("WORK"));
   private static final long EVENTS = Long.getLong("events", 0);
