@@ -27,9 +27,9 @@ public final class SystemThreads implements Threads {
   /**
    * Makes bulk threads nice instead of idle, since other nodes can fill the cores at any moment and
    * keep an idle thread from its safepoint. With seven servers on four cores, the longest such wait
-   * was 35 and 60 ms in two runs, against 73 and 261. It is off because idle threads take a fifth off
-   * the median append where a node has its machine. Turn it on where nodes share cores, as {@code
-   * local start} does. See {@code journal/leaving-room-for-appends.md}.
+   * was 35 and 60 ms in two runs, against 73 and 261. It is off because idle threads take a fifth
+   * off the median append where a node has its machine. Turn it on where nodes share cores, as
+   * {@code local start} does. See {@code journal/leaving-room-for-appends.md}.
    */
   private static final String SHARES_MACHINE = "shredlog.shares-machine";
 

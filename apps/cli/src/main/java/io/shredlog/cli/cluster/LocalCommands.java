@@ -42,8 +42,10 @@ final class LocalCommands {
         description = "The first of the 100 ports that it may use; by default 9092.")
     int port = 9092;
 
-    // This gains protection and no speed. It is off because a local cluster listens on loopback only,
-    // and on two crowded cores TLS doubles the main job's time. Turn it on to try users and grants, or
+    // This gains protection and no speed. It is off because a local cluster listens on loopback
+    // only,
+    // and on two crowded cores TLS doubles the main job's time. Turn it on to try users and grants,
+    // or
     // where others can log in to the machine. See journal/real-machines.md.
     @Option(names = "--secure", description = "Use TLS, passwords and grants.")
     boolean secure;
