@@ -19,6 +19,11 @@ public interface RestoreGuard {
     return false;
   }
 
+  /** Whether a drill may not know whose some of a stream's quarantined events are. */
+  default boolean withholdsQuarantine(String streamId) {
+    return false;
+  }
+
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
 

@@ -12,6 +12,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
@@ -22,12 +23,17 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a drill and a takeover make of things that their backup doesn't have. */
 class SinceTheBackupTest {
   private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
+
+  private static final String AMENDED = QUARANTINING.replace("id: $.id", "id: [$.id, $.city]");
 
   private final MemoryStore store = new MemoryStore();
 
@@ -97,13 +103,55 @@ class SinceTheBackupTest {
     owner.backUp(store);
     Site drill = owner.attached().restore(store);
 
+    assertThat(drill.read()).map(Event::valueText).contains("about ben");
+
     assignToBen(owner);
     owner.erase("ben", ErasureState.KEY_DESTROYED);
+    owner.sleep(Duration.ofSeconds(2));
 
     assertThat(drill.read()).hasSize(2).map(Event::valueText).doesNotContain("about ben");
     var search = new QuarantineRoutes.Search(STREAM, null);
     assertThatThrownBy(() -> drill.call(QuarantineRoutes.LIST, search))
         .hasMessageContaining("is a drill");
+  }
+
+  @Test
+  void aDrillOpensWhatAnAmendmentAttributesOnlyOnceItHasThat() {
+    Site owner = Site.owner(8, QUARANTINING).visit("ada");
+    for (String id : List.of("ben", "cat")) {
+      String event = "{\"type\":\"visit\",\"city\":\"%s\",\"name\":\"%<S\"}".formatted(id);
+      assertThat(owner.tryAppend(List.of(event))).isEqualTo(Outcome.OK);
+    }
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, AMENDED));
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    owner.sleep(Duration.ofSeconds(2));
+
+    assertThat(drill.names()).containsExactly("ADA", "null", "null");
+    drill.restore(store).sleep(Duration.ofSeconds(2));
+    assertThat(drill.names()).containsExactly("ADA", "null", "CAT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeoverKeepsWhatALongerRetentionDoes(boolean onTheDrill) {
+    Site owner = Site.owner(9, POLICY).visit("ada");
+    retain(owner, 30_000);
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    retain(onTheDrill ? drill : owner, 0);
+    owner.sleep(Duration.ofSeconds(60));
+    owner.loseLogNodes();
+
+    drill.restoreAndTakeOver(store).sleep(Duration.ofSeconds(90));
+
+    assertThat(drill.fetch(drill.leader(), 0).batches()).hasSize(1);
+  }
+
+  private static void retain(Site site, long millis) {
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, millis, null, null, null));
   }
 
   @Test
@@ -118,8 +166,7 @@ class SinceTheBackupTest {
     owner.backUp(store);
     checkDestruction(owner);
 
-    String amended = QUARANTINING.replace("id: $.id", "id: [$.id, $.city]");
-    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, amended));
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, AMENDED));
     assertThatThrownBy(() -> checkDestruction(owner)).hasMessageContaining("backup create");
   }
 

@@ -12,7 +12,6 @@ import io.shredlog.env.Workers;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
@@ -149,11 +148,10 @@ public final class LendingHandler {
   private KeyReply reply(
       String principal, KeyBatch batch, ErasureGuard ticket, boolean askFirstKeys) {
     var quarantines = new Quarantines(node, keys);
-    // A drill doesn't hear whose a quarantined event turns out to be.
-    boolean drill = Restoring.find(node.metadata().image()) != null;
     for (StreamInfo stream : node.metadata().image().all(StreamInfo.TABLE)) {
       // Its key may have been listed only a moment ago.
-      if (drill || !node.access().allows(principal, Grant.QUARANTINE, stream.name())) {
+      if (node.streams().restoreGuard().withholdsQuarantine(stream.id())
+          || !node.access().allows(principal, Grant.QUARANTINE, stream.name())) {
         withhold(quarantines.currentKey(stream.id()), batch);
       }
     }

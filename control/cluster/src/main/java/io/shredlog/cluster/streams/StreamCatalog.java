@@ -174,7 +174,6 @@ public final class StreamCatalog implements Streams {
 
   private StreamInfo altered(Rows rows, Alteration change) {
     StreamInfo.requireUsers(change.name());
-    restoreGuard.requireChangeable(rows);
     StreamInfo before = StreamInfo.require(rows, change.name());
     int partitions = Objects.requireNonNullElse(change.partitions(), before.partitions());
     if (partitions < before.partitions()) {
@@ -197,6 +196,12 @@ public final class StreamCatalog implements Streams {
             settings);
     StreamLimits.require(
         rows, after.partitions(), after.retentionMillis(), after.retentionBytes(), settings);
+    // A drill may keep more, or its takeover could delete at once what it has restored.
+    if (partitions != before.partitions()
+        || !settings.equals(before.topicSettings())
+        || StreamLimits.keepsLess(before, after)) {
+      restoreGuard.requireChangeable(rows);
+    }
     return after;
   }
 

@@ -200,8 +200,7 @@ final class PartitionGatherer {
 
   private View view(PartitionState state) {
     int generation = Math.max(route.generation(), state.oldestGeneration());
-    // A drill doesn't hear whose a quarantined event turns out to be, so it can't mask one.
-    boolean quarantine = route.quarantine() && (generation == 0 || !feed.isInDrill());
+    boolean quarantine = route.quarantine() && (generation == 0 || !feed.withholdsQuarantine());
     return new View(generation, !route.stored(), quarantine, types);
   }
 

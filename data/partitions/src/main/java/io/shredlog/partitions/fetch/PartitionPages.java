@@ -3,7 +3,6 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
@@ -78,8 +77,8 @@ final class PartitionPages {
     sweep();
   }
 
-  boolean isInDrill() {
-    return Restoring.find(path.node.metadata().image()) != null;
+  boolean withholdsQuarantine() {
+    return path.node.streams().restoreGuard().withholdsQuarantine(partition.streamId());
   }
 
   void sweep() {

@@ -169,6 +169,11 @@ public final class Quarantines {
     return Objects.requireNonNullElse(rows.get(ASSIGNMENTS, streamId), 0L);
   }
 
+  /** The version in which any stream's {@link #assignments} last rose. */
+  public static long versionOfAssignments(Image image) {
+    return image.versionOf(ASSIGNMENTS);
+  }
+
   /** The keys of {@link #noteAssignment}, destroyed or not. */
   public static List<KeyId> assignedFrom(Rows rows) {
     return rows.all(ASSIGNED_FROM).stream().map(KeyId::fromHex).toList();

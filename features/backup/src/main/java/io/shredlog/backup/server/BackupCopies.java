@@ -15,6 +15,7 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +114,10 @@ final class BackupCopies {
         () -> {
           Image image = node.metadata().image();
           long version =
-              Math.max(image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE));
+              Math.max(
+                  Math.max(
+                      image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE)),
+                  Quarantines.versionOfAssignments(image));
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
             loop.when(

@@ -144,8 +144,38 @@ sealed interface BackupFact {
     }
   }
 
-  /** A digest of the policy, and the number of assignments, by which a backup has a stream. */
-  record Attributed(String backup, String streamId, String digest) implements BackupFact {
+  /** Events of a stream have been assigned out of quarantine since a backup began. */
+  record AssignedSince(String backup, String streamId) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "assigned-since/" + backup + "/" + streamId;
+    }
+  }
+
+  /** The latest retention of a stream that some backup has. A limit of 0 is none. */
+  record Retained(String streamId, long millis, long bytes) implements BackupFact {
+    /** The stream with whichever limits keep more: its own, or these. */
+    StreamInfo lengthening(StreamInfo stream) {
+      return stream.altered(
+          stream.partitions(),
+          longer(millis, stream.retentionMillis()),
+          longer(bytes, stream.retentionBytes()),
+          stream.topicSettings());
+    }
+
+    private static long longer(long one, long other) {
+      return one == 0 || other == 0 ? 0 : Math.max(one, other);
+    }
+
+    @Override
+    public String name() {
+      return SINCE_0_3 + "retained/" + streamId;
+    }
+  }
+
+  /** The policy, and the number of assignments, by which a backup has a stream. */
+  record Attributed(String backup, String streamId, String policySha256, long assignments)
+      implements BackupFact {
     @Override
     public String name() {
       return SINCE_0_3 + "attributed/" + backup + "/" + streamId;

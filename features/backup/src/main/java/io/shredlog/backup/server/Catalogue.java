@@ -226,7 +226,7 @@ final class Catalogue {
   }
 
   /** By stream id, the newest text of the policies that still fit what a backup has sealed. */
-  private SortedMap<String, String> amendedPolicies(Begun backup) {
+  SortedMap<String, String> amendedPolicies(Begun backup) {
     var amended = new TreeMap<String, String>();
     backup.held().stream()
         .filter(held -> laterPolicy(held).isEmpty())

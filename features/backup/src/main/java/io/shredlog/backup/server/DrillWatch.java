@@ -11,6 +11,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,25 @@ final class DrillWatch implements RestoreGuard {
           "A node of this drill can't ask the keepers about new policies, so it serves nothing."
               + " Check its network to them.");
 
-  /** By stream id, the policies that had come since the backup. */
-  private record Look(long askedAtNanos, Map<String, String> policies) {}
+  /**
+   * What had come since the backup, by stream id.
+   *
+   * @param unassigned the streams in which no event had been assigned out of quarantine
+   */
+  private record Look(
+      long askedAtNanos,
+      Map<String, String> policies,
+      Map<String, String> amendments,
+      Set<String> unassigned) {
+    static Look at(long nanos, Catalogue catalogue, String backup) {
+      BackupFact.Begun begun = catalogue.require(backup);
+      return new Look(
+          nanos,
+          catalogue.laterPolicies(begun),
+          catalogue.amendedPolicies(begun),
+          QuarantineInBackups.unassignedSince(catalogue, backup));
+    }
+  }
 
   private final NodeContext node;
   private final Keys keys;
@@ -72,6 +90,21 @@ final class DrillWatch implements RestoreGuard {
         || nanos() - look.askedAtNanos > TRUSTED_FOR.toNanos()
         || !keys.leased()
         || lacksAny(rows, look.policies);
+  }
+
+  @Override
+  public boolean withholdsQuarantine(String streamId) {
+    Rows rows = node.metadata().image();
+    if (Restoring.find(rows) == null) {
+      return false;
+    }
+    Look look = last;
+    StreamInfo stream = StreamInfo.withId(rows, streamId);
+    if (look == null || stream == null || !look.unassigned.contains(streamId)) {
+      return true;
+    }
+    String amended = look.amendments.get(streamId);
+    return amended != null && !amended.equals(stream.policy());
   }
 
   @Override
@@ -127,8 +160,8 @@ final class DrillWatch implements RestoreGuard {
       looking = true;
       loop.when(
           Catalogue.read(keys.tables().ledger())
-              .thenApply(catalogue -> catalogue.laterPolicies(catalogue.require(drill.backup()))),
-          policies -> saw(new Look(now, policies)),
+              .thenApply(catalogue -> Look.at(now, catalogue, drill.backup())),
+          this::saw,
           _ -> looking = false);
     }
   }

@@ -3,6 +3,7 @@ package io.shredlog.backup.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupInfo.State;
+import io.shredlog.backup.server.BackupFact.AssignedSince;
 import io.shredlog.backup.server.BackupFact.Attributed;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
@@ -13,11 +14,15 @@ import io.shredlog.env.Sha256;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A backup keeps under the quarantine key whatever named nobody when it was taken. A later policy
- * or assignment may give those events to living people, whom that key's destruction would take out.
+ * or assignment may give those events to living people, whom that key's destruction would take out,
+ * and whom a drill would serve after their erasure.
  */
 final class QuarantineInBackups {
   private QuarantineInBackups() {}
@@ -54,7 +59,29 @@ final class QuarantineInBackups {
   }
 
   private static Attributed factOf(String backup, Rows rows, StreamInfo stream) {
-    String by = Quarantines.assignments(rows, stream.id()) + " " + stream.policy();
-    return new Attributed(backup, stream.id(), Sha256.hex(by.getBytes(UTF_8)));
+    byte[] policy = Objects.requireNonNullElse(stream.policy(), "").getBytes(UTF_8);
+    return new Attributed(
+        backup, stream.id(), Sha256.hex(policy), Quarantines.assignments(rows, stream.id()));
+  }
+
+  /** What the ledger has yet to note of assignments. */
+  static List<AssignedSince> due(Catalogue catalogue, Rows rows) {
+    return catalogue.all(Attributed.class).stream()
+        .filter(then -> then.assignments() != Quarantines.assignments(rows, then.streamId()))
+        .map(then -> new AssignedSince(then.backup(), then.streamId()))
+        .filter(fact -> !catalogue.has(fact))
+        .toList();
+  }
+
+  /**
+   * The ids of the streams in which a drill of a backup knows of every assignment. Releases before
+   * 0.3.0 counted none.
+   */
+  static Set<String> unassignedSince(Catalogue catalogue, String backup) {
+    return catalogue.all(Attributed.class).stream()
+        .filter(then -> then.backup().equals(backup))
+        .map(Attributed::streamId)
+        .filter(id -> !catalogue.has(new AssignedSince(backup, id)))
+        .collect(Collectors.toSet());
   }
 }

@@ -37,9 +37,15 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       List<Held> held = copies.get(stream.id());
       if (held != null) {
         due.addAll(due(stream, held));
+        var retained =
+            new BackupFact.Retained(stream.id(), stream.retentionMillis(), stream.retentionBytes());
+        if (!catalogue.has(retained)) {
+          due.add(retained);
+        }
       }
     }
     catalogue.all(Begun.class).forEach(backup -> due.addAll(shownSound(backup)));
+    due.addAll(QuarantineInBackups.due(catalogue, rows));
     return due;
   }
 

@@ -206,6 +206,12 @@ final class Takeover {
         Restoring.TABLE,
         Restoring.KEY,
         new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()));
+    for (BackupFact.Retained later : catalogue.all(BackupFact.Retained.class)) {
+      StreamInfo stream = StreamInfo.withId(tx, later.streamId());
+      if (stream != null) {
+        tx.put(StreamInfo.TABLE, stream.name(), later.lengthening(stream));
+      }
+    }
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));

@@ -171,7 +171,7 @@ public final class QuarantineReview {
               Releases.require(rows, Release.V0_2, "Reviewing quarantined events");
               if (Restoring.find(rows) != null) {
                 throw Refusal.conflict(
-                    "This cluster is a drill, which opens no quarantined event. Use the cluster that owns the keepers.");
+                    "This cluster is a drill. Review quarantined events on the cluster that owns the keepers.");
               }
               StreamInfo stream = StreamInfo.require(rows, name);
               Migration migration = Migration.find(rows, stream.id());
