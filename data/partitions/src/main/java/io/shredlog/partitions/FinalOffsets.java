@@ -22,14 +22,7 @@ final class FinalOffsets {
   private FinalOffsets() {}
 
   static void serve(NodeContext node, Partitions partitions) {
-    node.env()
-        .rpc()
-        .serve(
-            ASK,
-            (_, group) -> {
-              Partition led = partitions.requireLed(group);
-              return led.commands().settle().thenApply(_ -> led.state().endOffset());
-            });
+    node.env().rpc().serve(ASK, (_, group) -> partitions.requireLed(group).commands().nextOffset());
   }
 
   /** It never fails, since a stream that has lost a partition must still be deleted. */

@@ -25,6 +25,9 @@ public interface PartitionCommands {
   /** Completes once every batch that has been given offsets is applied here. */
   CompletableFuture<Void> settle();
 
+  /** The same, and gives the offset that the next event would get, past any that were lost. */
+  CompletableFuture<Long> nextOffset();
+
   /** Gives the bytes to {@link PartitionHistory#apply} on every replica, in log order. */
   CompletableFuture<Void> note(byte[] note);
 

@@ -7,6 +7,9 @@ import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.records.BatchHeader;
@@ -137,6 +140,31 @@ class SkippingTest {
       assertThat(valuesFrom(log, offset)).containsExactly("first", "second", "third");
     }
     assertThat(log.replica(log.leader()).state().startOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void anEmptyStreamThatWasMadeAgainAlreadyStartsWhereItsFirstEventWillBe() {
+    var log = LogWorld.plaintext(8);
+    log.append("old", "older");
+    makeAgain(log);
+
+    Partitions leader = log.partitions(log.leader());
+    assertThat(log.world.await(leader.earliestFor("reader", ORDERS)).offset()).isEqualTo(2);
+    assertThat(log.fetch("reader", 0).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.fetch("reader", 2).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.fetch("reader", 3).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void theOffsetsThatAStreamHadYetToSkipCountAsUsed() {
+    var log = LogWorld.plaintext(9);
+    Metadata metadata = log.cluster.context(1).metadata();
+    log.world.await(
+        metadata.update(tx -> LostOffsets.mark(tx, StreamInfo.require(tx, "orders").id())));
+    makeAgain(log);
+    log.append("first");
+
+    assertThat(log.read("reader", 30)).map(e -> e.offset()).containsExactly(LostOffsets.SKIP);
   }
 
   @Test

@@ -502,6 +502,10 @@ public final class LocalPartition implements Partition {
               host.holds,
               host.layout.segmentBytes());
       sequencer = leader;
+      // A position that a client takes from the empty log must stay in range.
+      if (!awaitsLoad()) {
+        replica().loop().execute(leader::beginIfEmpty);
+      }
       host.onEvents.run();
     }
 

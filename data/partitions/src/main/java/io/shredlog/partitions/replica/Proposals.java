@@ -58,6 +58,11 @@ final class Proposals implements PartitionCommands {
   }
 
   @Override
+  public CompletableFuture<Long> nextOffset() {
+    return partition.replica().loop().compose(() -> partition.sequencer().nextOffset());
+  }
+
+  @Override
   public CompletableFuture<Void> note(byte[] note) {
     return propose(new Control.Note(note)).thenAccept(_ -> {});
   }

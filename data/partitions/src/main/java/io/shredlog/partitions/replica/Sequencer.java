@@ -107,7 +107,8 @@ final class Sequencer {
     Applied applied = machine.applied();
     long end = applied.state().endOffset();
     return offset > end
-        && (applied.hasClientEvents() || (end == 0 && !awaitsLoad.getAsBoolean()))
+        && (applied.hasClientEvents()
+            || (end == machine.firstOffset() && !awaitsLoad.getAsBoolean()))
         && !applied.recoveredBy(term);
   }
 
@@ -298,9 +299,7 @@ final class Sequencer {
   }
 
   private CompletableFuture<Result> write(EventsEntry entry, @Nullable ProducerWindow before) {
-    if (draft.endOffset() == 0) {
-      beginAt(usedByName.getAsLong());
-    }
+    beginIfEmpty();
     // A consumer that had read further in the lost log would skip events at the offsets that it
     // passed. The gap waits for an event to follow it, as some clients never get past one that
     // doesn't.
@@ -332,7 +331,8 @@ final class Sequencer {
   }
 
   /** Passes over the offsets at which consumers of a deleted stream may still stand. */
-  private void beginAt(long offset) {
+  void beginIfEmpty() {
+    long offset = draft.endOffset() == 0 ? usedByName.getAsLong() : 0;
     if (offset > 0) {
       propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
       propose(new Control.Begin(offset));
@@ -357,6 +357,12 @@ final class Sequencer {
   /** See {@link Proposals#settle}. */
   CompletableFuture<Void> settle() {
     return lastProposal.thenAccept(_ -> {});
+  }
+
+  /** See {@link Proposals#nextOffset}. */
+  CompletableFuture<Long> nextOffset() {
+    long next = draft.endOffset() + skipsOwed() * LostOffsets.SKIP;
+    return settle().thenApply(_ -> next);
   }
 
   /** Proposes a command, and gives the state just after it. */
