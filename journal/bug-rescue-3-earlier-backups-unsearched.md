@@ -6,7 +6,7 @@
 
 **Cause.** Only the live stream was searched. A backup may have history that was sealed on the way out, or events that have since been deleted. A restored stream was not searched either.
 
-**Fix.** A backup now notes whether each stream was known to be sound. If not, it and its drills are listed as copies until it has been searched, which `backup verify` does for a whole destination. The stream's own search stands for its backups if it was in no migration at the switch and has never deleted or lost an event.
+**Fix.** A backup now notes whether each stream was known to be sound. If not, it and its drills are listed as copies until it has been searched, which `backup verify` does for a whole destination. The stream's own search stands for its backups if it has been in no migration since they began ([legacy-3](bug-legacy-3-backup-from-mid-migration.md)) and has never deleted or lost an event.
 A stream that is restored from such a backup is searched. Any stream that awaits its search, or has a find, is masked by its policy as it is read.
 
 **Not taken.** Counting every earlier backup as plaintext would have had the cluster revoke them all at the next backup, sound or not.

@@ -162,6 +162,19 @@ class EarlierBackupsTest {
   }
 
   @Test
+  void butNotForOneFromTheMiddleOfAMigrationThatEndedBeforeTheSwitch() {
+    Site owner = Site.owner(11, null).visit("ada");
+    owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
+    String during = backUpBeforeTheSearch(owner, false);
+    owner.migrate(Site.POLICY, Step.BACKFILL, Step.RETIRE);
+
+    backUpBeforeTheSearch(owner, false);
+
+    owner.eraseAndSeeHeld("ada");
+    assertThat(search(owner).due()).containsExactly(during);
+  }
+
+  @Test
   void aTakeoverKnowsWhoWasGivenPersonalData() {
     Site owner = Site.owner(10, null).visit("ada");
     for (String name : List.of("archive", "crm")) {

@@ -56,7 +56,7 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       StreamInfo stream = StreamInfo.withId(rows, held.streamId());
       if (stream != null
           && catalogue.awaitsSearch(backup.backup(), held, rows)
-          && MisplacedValues.areBackupsSound(rows, stream)) {
+          && MisplacedValues.isBackupSound(rows, stream, backup.createdAtMillis())) {
         sound.add(new Sound(backup.backup(), held.streamId()));
       }
     }

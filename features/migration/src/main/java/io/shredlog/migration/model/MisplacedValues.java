@@ -78,10 +78,19 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
     return knowsInheritance(rows) && (row == null || !row.inherited);
   }
 
-  /** Whether the stream's search has shown the same of its backups, in its present generation. */
-  public static boolean areBackupsSound(Rows rows, StreamInfo stream) {
+  /**
+   * Whether the stream's search has shown the same of a backup of its present generation. One from
+   * before its migration ended has history that was sealed on the way out, perhaps by another
+   * release.
+   */
+  public static boolean isBackupSound(Rows rows, StreamInfo stream, long begunAtMillis) {
     MisplacedValues row = rows.get(TABLE, stream.id());
-    return row != null && !row.inherited && row.coversBackups;
+    Migration migration = Migration.find(rows, stream.id());
+    return row != null
+        && !row.inherited
+        && row.coversBackups
+        && (migration == null
+            || migration.journal().stream().allMatch(step -> step.epochMillis() < begunAtMillis));
   }
 
   /** The stream's copy, if it is listed. */
