@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -24,11 +25,20 @@ import java.util.stream.IntStream;
  * has closed its end, nor gives out the socket.
  */
 public final class OwnSockets {
+  /**
+   * A connection.
+   *
+   * @param unanswered how long it had been since this end had sent anything, or had accepted it
+   * @param closed a quick test of whether either end has closed it
+   */
+  public record Found(Duration unanswered, BooleanSupplier closed) {}
+
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
   private static final int TCP_ESTABLISHED = 1;
+  private static final int LAST_DATA_SENT = 44;
   private static final int ADDRESS_BYTES = 28;
   private static final String TABLE_SIZE = "FDSize:";
   private static final Linker.Option BRIEF = Linker.Option.critical(true);
@@ -44,19 +54,18 @@ public final class OwnSockets {
 
   private OwnSockets() {}
 
-  /**
-   * Finds a connection, and gives a quick test of whether either end has closed it. On a system
-   * that can't tell, none has.
-   */
-  public static BooleanSupplier whetherClosed(InetSocketAddress local, InetSocketAddress remote) {
+  /** Finds a connection. On a system that can't tell, it is open and has just been used. */
+  public static Found find(InetSocketAddress local, InetSocketAddress remote) {
     int descriptors = Libc.LINUX ? descriptors() : 0;
     if (descriptors == 0) {
-      return () -> false;
+      return new Found(Duration.ZERO, () -> false);
     }
     // A connection that was reset has no peer, and so is not found.
     int found =
         IntStream.range(0, descriptors).filter(fd -> joins(fd, local, remote)).findAny().orElse(-1);
-    return () -> !joins(found, local, remote) || isClosing(found);
+    return new Found(
+        Duration.ofMillis(Integer.toUnsignedLong(infoOf(found).getInt(LAST_DATA_SENT))),
+        () -> !joins(found, local, remote) || infoOf(found).get(0) > TCP_ESTABLISHED);
   }
 
   private static int descriptors() {
@@ -102,15 +111,16 @@ public final class OwnSockets {
     }
   }
 
-  private static boolean isClosing(int fd) {
-    byte[] state = new byte[1];
+  /** The start of its {@code tcp_info}, whose first byte is the state; or zeros. */
+  private static ByteBuffer infoOf(int fd) {
+    byte[] state = new byte[LAST_DATA_SENT + Integer.BYTES];
     MemorySegment length = MemorySegment.ofArray(new int[] {state.length});
     try {
-      int failed =
+      int _ =
           (int)
               GETSOCKOPT.invokeExact(
                   fd, IPPROTO_TCP, TCP_INFO, MemorySegment.ofArray(state), length);
-      return failed == 0 && state[0] != TCP_ESTABLISHED;
+      return ByteBuffer.wrap(state).order(ByteOrder.nativeOrder());
     } catch (Throwable e) {
       throw new LinkageError("getsockopt", e);
     }

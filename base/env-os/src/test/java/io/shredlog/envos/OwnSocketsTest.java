@@ -39,8 +39,9 @@ class OwnSocketsTest {
   }
 
   private static BooleanSupplier whetherClosed(Socket socket) {
-    return OwnSockets.whetherClosed(
-        (InetSocketAddress) socket.getLocalSocketAddress(),
-        (InetSocketAddress) socket.getRemoteSocketAddress());
+    return OwnSockets.find(
+            (InetSocketAddress) socket.getLocalSocketAddress(),
+            (InetSocketAddress) socket.getRemoteSocketAddress())
+        .closed();
   }
 }

@@ -8,7 +8,6 @@ import io.shredlog.cluster.admin.Errands;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +101,7 @@ public final class ApiHandler implements HttpHandler {
       throws IOException {
     admit(exchange, route);
     var answered = new AtomicBoolean();
-    Runnable requireWanted = route.changes() ? errands.watch(senderOf(exchange, answered)) : null;
+    long arrivedNanos = context.env().clock().nanos();
     Q request = bodies.read(exchange, principal, route);
     if (route.grant() == Grant.OPEN || route.grant() == Grant.EXPORT) {
       partitions.confirmAwake().join();
@@ -111,7 +109,10 @@ public final class ApiHandler implements HttpHandler {
     boolean granted = admit(exchange, route);
     Supplier<CompletableFuture<R>> work =
         () -> AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
-    var reply = requireWanted == null ? work.get() : Errand.run(requireWanted, work);
+    var reply =
+        route.changes()
+            ? errands.run(senderOf(exchange, arrivedNanos, answered), work)
+            : work.get();
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
     Object whole =
         context
@@ -127,10 +128,14 @@ public final class ApiHandler implements HttpHandler {
   }
 
   /** One who has been told that the request timed out has stopped waiting too. */
-  private static Errands.Sender senderOf(HttpExchange exchange, AtomicBoolean answered) {
-    BooleanSupplier closed =
-        OwnSockets.whetherClosed(exchange.getLocalAddress(), exchange.getRemoteAddress());
-    return new Errands.Sender(Duration.ZERO, () -> answered.get() || closed.getAsBoolean());
+  private Errands.Sender senderOf(
+      HttpExchange exchange, long arrivedNanos, AtomicBoolean answered) {
+    var socket = OwnSockets.find(exchange.getLocalAddress(), exchange.getRemoteAddress());
+    boolean wasSilent = socket.unanswered().compareTo(Errands.LONGEST_SILENCE) > 0;
+    return new Errands.Sender(
+        Duration.ofNanos(context.env().clock().nanos() - arrivedNanos),
+        wasSilent ? Errands.CLOSING_WAIT : Duration.ZERO,
+        () -> answered.get() || socket.closed().getAsBoolean());
   }
 
   /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */

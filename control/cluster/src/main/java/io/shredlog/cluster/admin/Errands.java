@@ -4,6 +4,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Errand;
+import io.shredlog.env.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,17 +25,32 @@ public final class Errands {
   private static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
 
   /**
+   * A request that ends a longer silence may be one that a closed socket has been sending again.
+   */
+  public static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
+
+  /** TCP closes only a round trip after such a request. This leaves time to lose that twice. */
+  public static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
+
+  /**
    * Where a request has come from.
    *
    * @param waited how long ago the node may first have had its bytes
+   * @param doubt what is left of the {@link #CLOSING_WAIT}, if its connection has been silent
    * @param gone whether its connection has closed; for any thread
    */
-  public record Sender(Duration waited, BooleanSupplier gone) {
+  public record Sender(Duration waited, Duration doubt, BooleanSupplier gone) {
     /** The node itself. */
     public static final Sender LOCAL = new Sender(Duration.ZERO, () -> false);
+
+    /** One whose connection has been in use. */
+    public Sender(Duration waited, BooleanSupplier gone) {
+      this(waited, Duration.ZERO, gone);
+    }
   }
 
   private final Clock clock;
+  private final Loop loop;
   private final Metadata metadata;
   private long lookedAtNanos;
   private long wokeAtNanos;
@@ -43,6 +59,7 @@ public final class Errands {
 
   public Errands(NodeContext node) {
     clock = node.env().clock();
+    loop = node.env().threads().sharedLoop();
     metadata = node.metadata();
     lookedAtNanos = clock.nanos();
     wokeAtNanos = lookedAtNanos - Duration.ofDays(1).toNanos();
@@ -51,8 +68,8 @@ public final class Errands {
     node.env().threads().controlLoop().every(LOOK_EVERY, this::look);
   }
 
-  /** Notes that a request has arrived. What it gives refuses once the sender may have given up. */
-  public Runnable watch(Sender sender) {
+  /** Gives what refuses once the sender may have given up. */
+  private Runnable watch(Sender sender) {
     long arrivedNanos = clock.nanos() - sender.waited().toNanos();
     return () -> {
       if (sender.gone().getAsBoolean()) {
@@ -62,9 +79,12 @@ public final class Errands {
     };
   }
 
-  /** Does the work of a request that has arrived whole, or throws if it is too late for that. */
+  /** Does the work of a request that has arrived whole, or refuses if it is too late for that. */
   public <T> CompletableFuture<T> run(Sender sender, Supplier<CompletableFuture<T>> work) {
-    return Errand.run(watch(sender), work);
+    Runnable requireWanted = watch(sender);
+    return sender.doubt().isPositive()
+        ? loop.sleep(sender.doubt()).thenCompose(_ -> Errand.run(requireWanted, work))
+        : Errand.run(requireWanted, work);
   }
 
   private synchronized void requirePresentSince(long arrivedNanos) {

@@ -9,10 +9,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
 import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
+import io.shredlog.envos.OwnSockets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -79,6 +81,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long quietSinceNanos = connectedAtNanos;
   // No request that is here has waited, behind others or half read, since before this.
   private long busySinceNanos = connectedAtNanos;
+  private long lastReadNanos = connectedAtNanos;
+  private long doubtedUntilNanos = connectedAtNanos;
   private @Nullable Future<?> watch;
   private @Nullable Object seatedAs;
 
@@ -127,8 +131,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!frames.awaitingClient()) {
       quietSinceNanos = System.nanoTime();
     }
+    long now = System.nanoTime();
+    if (now - lastReadNanos > Errands.LONGEST_SILENCE.toNanos()) {
+      doubtedUntilNanos = now + Errands.CLOSING_WAIT.toNanos();
+    }
+    lastReadNanos = now;
     if (turns.isEmpty() && frames.hungry() && !frames.awaitingClient()) {
-      busySinceNanos = System.nanoTime();
+      busySinceNanos = now;
     }
     frames.add((ByteBuf) bytes);
     advance();
@@ -282,12 +291,27 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     last.startedNanos = IntakeLoop.requestBegins();
-    var waited = Duration.ofNanos(System.nanoTime() - busySinceNanos);
-    last.reply = last.call.start().apply(new Errands.Sender(waited, () -> !channel.isActive()));
+    last.reply = last.call.start().apply(sender());
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
     }
     return true;
+  }
+
+  private Errands.Sender sender() {
+    long now = System.nanoTime();
+    var doubt = Duration.ofNanos(doubtedUntilNanos - now);
+    return new Errands.Sender(
+        Duration.ofNanos(now - busySinceNanos),
+        doubt,
+        () -> !channel.isActive() || (doubt.isPositive() && hasClosedUnread()));
+  }
+
+  /** While requests are backed up nothing is read, not even the connection's end. */
+  private boolean hasClosedUnread() {
+    return !channel.config().isAutoRead()
+        && channel instanceof SocketChannel socket
+        && OwnSockets.find(socket.localAddress(), socket.remoteAddress()).closed().getAsBoolean();
   }
 
   private boolean answerFirst() {

@@ -64,6 +64,35 @@ class LateRequestsTest extends SharedCluster {
     }
   }
 
+  /** That is how a closed socket's last request comes when its own network has been cut. */
+  @Test
+  void deletionsThatEndALongSilenceAreNotCarriedOutIfTheirConnectionsThenClose() throws Exception {
+    create("quiet");
+    var deletion =
+        new DeleteTopicsRequestData().setTopicNames(List.of("quiet")).setTimeoutMs(60_000);
+    try (var wire = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "late");
+        var http = new Socket(first.getHost(), first.getPort())) {
+      Time.sleep(Duration.ofSeconds(9));
+      wire.send(wire.encode(deletion, 4));
+      askToDelete(http, "quiet");
+      Time.sleep(Duration.ofMillis(300));
+    }
+
+    Time.sleep(Duration.ofSeconds(4));
+    assertThat(cluster.shredlog().json("stream", "list").toString()).contains("quiet");
+  }
+
+  @Test
+  void aDeletionThatEndsALongSilenceIsCarriedOutIfItsSenderWaits() throws Exception {
+    create("wanted");
+    try (var http = new Socket(first.getHost(), first.getPort())) {
+      Time.sleep(Duration.ofSeconds(9));
+      askToDelete(http, "wanted");
+
+      assertThat(status(http)).contains("200");
+    }
+  }
+
   private static void askToDelete(Socket http, String stream) throws IOException {
     String body = "{\"name\": \"" + stream + "\"}";
     String request =

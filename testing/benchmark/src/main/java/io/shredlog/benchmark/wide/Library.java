@@ -19,7 +19,10 @@ final class Library {
             "value.deserializer",
             PACKAGE + "OpeningDeserializer",
             "shredlog.profile",
-            profile.toString());
+            profile.toString(),
+            // Otherwise the step would only time a round trip for each record.
+            "shredlog.trust.clock",
+            true);
     topic.read(new Reading(CONSUMER, _ -> true, settings, records -> records));
   }
 
