@@ -19,9 +19,14 @@ public interface RestoreGuard {
     return false;
   }
 
-  /** Whether a drill may not know whose some of a stream's quarantined events are. */
+  /** Whether a restored cluster may not know whose some of a stream's quarantined events are. */
   default boolean withholdsQuarantine(String streamId) {
     return false;
+  }
+
+  /** Tells later restores of the assignments out of quarantine that their backups lack. */
+  default CompletableFuture<?> noteAssignments() {
+    return Futures.done();
   }
 
   /** Refuses to alter or delete what a takeover would take for the backup. */

@@ -155,6 +155,39 @@ class SinceTheBackupTest {
   }
 
   @Test
+  void noTakeoverServesAnErasedPersonWhoseAssignmentItLost() {
+    Site owner = quarantining(10);
+    owner.backUp(store);
+    assignToBen(owner);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(heir.read()).hasSize(2).map(Event::valueText).doesNotContain("about ben");
+
+    heir.backUp(store);
+    heir.loseLogNodes();
+    Site next = heir.attached().restoreAndTakeOver(store);
+    assertThat(next.read()).hasSize(2).map(Event::valueText).doesNotContain("about ben");
+  }
+
+  @Test
+  void aTakeoverThatLostNoAssignmentServesQuarantinedEventsAndCountsItsOwnApart() {
+    Site owner = quarantining(11);
+    owner.tryAppend(List.of("about cat"));
+    assignToBen(owner);
+    owner.backUp(store);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(heir.read()).map(Event::valueText).contains("about ben", "about cat");
+
+    heir.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("cat")));
+
+    assertThatThrownBy(() -> checkDestruction(heir)).hasMessageContaining("backup create");
+  }
+
+  @Test
   void theQuarantineKeyStaysUntilSomeBackupHasWhatWasSinceAttributed() {
     Site owner = quarantining(6);
     checkDestruction(owner);

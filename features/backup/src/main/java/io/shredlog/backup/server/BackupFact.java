@@ -174,7 +174,7 @@ sealed interface BackupFact {
   }
 
   /** The policy, and the number of assignments, by which a backup has a stream. */
-  record Attributed(String backup, String streamId, String policySha256, long assignments)
+  record Attributed(String backup, String streamId, String digest, long assignments)
       implements BackupFact {
     @Override
     public String name() {

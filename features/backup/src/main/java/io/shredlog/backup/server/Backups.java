@@ -218,7 +218,11 @@ final class Backups {
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
     var begun = new Begun(id, now, request.destination(), identity.epoch(), held);
     return Catalogue.write(ledger, due)
-        .thenCompose(_ -> Catalogue.write(ledger, QuarantineInBackups.factsOf(id, image, streams)))
+        .thenCompose(
+            _ ->
+                Catalogue.write(
+                    ledger,
+                    QuarantineInBackups.factsOf(id, node.settings().clusterId(), image, streams)))
         .thenCompose(_ -> Catalogue.write(ledger, begun))
         .thenCompose(_ -> copies.review())
         .thenCompose(

@@ -7,9 +7,11 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +98,7 @@ final class DrillWatch implements RestoreGuard {
   public boolean withholdsQuarantine(String streamId) {
     Rows rows = node.metadata().image();
     if (Restoring.find(rows) == null) {
-      return false;
+      return QuarantineInBackups.isWithheld(rows, streamId);
     }
     Look look = last;
     StreamInfo stream = StreamInfo.withId(rows, streamId);
@@ -125,7 +127,22 @@ final class DrillWatch implements RestoreGuard {
   @Override
   public CompletableFuture<Void> requireBackupWithoutQuarantine(Rows rows, StreamInfo stream) {
     return Catalogue.read(keys.tables().ledger())
-        .thenAccept(catalogue -> QuarantineInBackups.requireCurrent(catalogue, rows, stream));
+        .thenAccept(
+            catalogue ->
+                QuarantineInBackups.requireCurrent(
+                    catalogue, node.settings().clusterId(), rows, stream));
+  }
+
+  @Override
+  public CompletableFuture<?> noteAssignments() {
+    Ledger ledger = keys.tables().ledger();
+    return Catalogue.read(ledger)
+        .thenCompose(
+            catalogue ->
+                Catalogue.write(
+                    ledger,
+                    List.<BackupFact>copyOf(
+                        QuarantineInBackups.due(catalogue, node.metadata().image()))));
   }
 
   /** Whether a stream is not masked by its policy among those. */

@@ -7,14 +7,16 @@ import io.shredlog.backup.server.BackupFact.AssignedSince;
 import io.shredlog.backup.server.BackupFact.Attributed;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,18 +27,40 @@ import java.util.stream.Collectors;
  * and whom a drill would serve after their erasure.
  */
 final class QuarantineInBackups {
+  /**
+   * Quarantine keys, by the ids of their copies, under which an event was assigned in history that
+   * a takeover lost. Its owner may have been erased, so nothing under such a key is served.
+   */
+  private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
+
   private QuarantineInBackups() {}
 
+  /** A takeover's step, once it has listed the old cluster's copies. */
+  static void withholdAssigned(Transaction tx, Catalogue catalogue, String backup) {
+    Set<String> whole = unassignedSince(catalogue, backup);
+    Quarantines.listed(tx).stream()
+        .filter(copy -> !whole.contains(copy.streamId()))
+        .forEach(copy -> tx.put(WITHHELD, copy.id(), copy.id()));
+  }
+
+  /** Whether the stream has such a key that is not yet destroyed. */
+  static boolean isWithheld(Rows rows, String streamId) {
+    return rows.all(WITHHELD).stream()
+        .map(id -> rows.get(PlaintextCopy.TABLE, id))
+        .anyMatch(copy -> copy != null && streamId.equals(copy.streamId()));
+  }
+
   /** What to note of a backup that begins now. */
-  static List<BackupFact> factsOf(String backup, Rows rows, List<StreamInfo> streams) {
+  static List<BackupFact> factsOf(
+      String backup, String cluster, Rows rows, List<StreamInfo> streams) {
     return streams.stream()
         .filter(stream -> stream.policy() != null)
-        .<BackupFact>map(stream -> factOf(backup, rows, stream))
+        .<BackupFact>map(stream -> factOf(backup, cluster, rows, stream))
         .toList();
   }
 
   /** Refuses unless the stream has no backup, or one that loses no more than the stream does. */
-  static void requireCurrent(Catalogue catalogue, Rows rows, StreamInfo stream) {
+  static void requireCurrent(Catalogue catalogue, String cluster, Rows rows, StreamInfo stream) {
     List<String> outdated = new ArrayList<>();
     for (Begun backup : catalogue.all(Begun.class)) {
       Optional<Held> held =
@@ -45,7 +69,7 @@ final class QuarantineInBackups {
               .filter(one -> one.generation() > 0 && !catalogue.unreadable(backup, one))
               .findAny();
       if (held.isPresent() && catalogue.state(backup) == State.COMPLETE) {
-        if (catalogue.has(factOf(backup.backup(), rows, stream))) {
+        if (catalogue.has(factOf(backup.backup(), cluster, rows, stream))) {
           return;
         }
         outdated.add(backup.backup());
@@ -58,8 +82,9 @@ final class QuarantineInBackups {
     }
   }
 
-  private static Attributed factOf(String backup, Rows rows, StreamInfo stream) {
-    byte[] policy = Objects.requireNonNullElse(stream.policy(), "").getBytes(UTF_8);
+  /** Each cluster counts its own assignments, so the digest has its id. */
+  private static Attributed factOf(String backup, String cluster, Rows rows, StreamInfo stream) {
+    byte[] policy = (cluster + " " + stream.policy()).getBytes(UTF_8);
     return new Attributed(
         backup, stream.id(), Sha256.hex(policy), Quarantines.assignments(rows, stream.id()));
   }
@@ -67,7 +92,10 @@ final class QuarantineInBackups {
   /** What the ledger has yet to note of assignments. */
   static List<AssignedSince> due(Catalogue catalogue, Rows rows) {
     return catalogue.all(Attributed.class).stream()
-        .filter(then -> then.assignments() != Quarantines.assignments(rows, then.streamId()))
+        .filter(
+            then ->
+                then.assignments() != Quarantines.assignments(rows, then.streamId())
+                    || isWithheld(rows, then.streamId()))
         .map(then -> new AssignedSince(then.backup(), then.streamId()))
         .filter(fact -> !catalogue.has(fact))
         .toList();

@@ -215,6 +215,7 @@ final class Takeover {
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
+    QuarantineInBackups.withholdAssigned(tx, catalogue, drill.backup());
     UsedOffsets.addForEveryName(tx, era * LostOffsets.SKIP);
     return streams.stream().filter(StreamInfo::migrating).toList();
   }

@@ -151,6 +151,7 @@ public final class QuarantineReview {
               Quarantines.noteAssignment(tx, quarantineKeys);
               Quarantines.countAssignment(tx, stream.id());
             })
+        .thenCompose(_ -> node.streams().restoreGuard().noteAssignments())
         .thenCompose(_ -> node.metadata().awaitSpread())
         .handle(
             (_, error) -> {
