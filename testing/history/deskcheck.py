@@ -11,7 +11,7 @@ OFFICERS = re.compile("eras|hold |quarantine (assign|destroy)|(copy|keeper) writ
 QUARANTINED = ("stray", "odd", "torn")
 Event = collections.namedtuple("Event", "sent stream partition kind people flaw")
 # A broken rule, with the kind of case, that an open bug explains. It still counts as broken.
-KNOWN = {("B1 follower-missed", ""): "kafka-3"}
+KNOWN = {}
 
 
 class Op:

@@ -3,7 +3,9 @@ package io.shredlog.partitions;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.raft.GroupId;
@@ -28,15 +30,21 @@ final class FinalOffsets {
   /** It never fails, since a stream that has lost a partition must still be deleted. */
   static CompletableFuture<Long> of(NodeContext node, StreamInfo stream) {
     return Futures.all(stream.groups().stream().map(group -> ask(node, group)).toList())
-        .thenApply(FinalOffsets::bound);
+        .thenApply(ends -> bound(ends, node.metadata().image(), stream));
   }
 
   private static CompletableFuture<Long> ask(NodeContext node, GroupId group) {
     return node.leaders().call(group, ASK, group, PER_TRY, LIMIT).exceptionally(_ -> UNKNOWN);
   }
 
-  private static long bound(List<Long> ends) {
+  /** A silent partition may have skipped several times past wherever it began. */
+  private static long bound(List<Long> ends, Rows rows, StreamInfo stream) {
     long furthest = ends.stream().reduce(0L, Math::max);
-    return ends.contains(UNKNOWN) ? furthest + LostOffsets.SLACK * LostOffsets.SKIP : furthest;
+    if (!ends.contains(UNKNOWN)) {
+      return furthest;
+    }
+    long skips = LostOffsets.skipsFrom(rows, stream.id(), 0) + LostOffsets.SLACK;
+    long began = UsedOffsets.firstIn(rows, stream.name(), stream.id());
+    return Math.max(furthest, began) + skips * LostOffsets.SKIP;
   }
 }

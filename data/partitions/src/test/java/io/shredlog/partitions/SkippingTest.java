@@ -168,6 +168,21 @@ class SkippingTest {
   }
 
   @Test
+  void eachDeletionThatNoPartitionAnswersGoesFurther() {
+    var log = LogWorld.plaintext(10);
+    log.world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("log.final-offset") ? null : Duration.ZERO);
+    makeAgain(log);
+    log.append("old");
+    long used = log.replica(log.leader()).state().endOffset();
+    makeAgain(log);
+    log.append("first", "second");
+
+    assertThat(valuesFrom(log, used)).containsExactly("first", "second");
+  }
+
+  @Test
   void aLifeWithNoEventsBetweenTwoOthersForgetsNoOffsets() {
     var log = LogWorld.plaintext(5);
     log.append("old");

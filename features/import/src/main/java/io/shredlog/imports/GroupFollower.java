@@ -144,7 +144,9 @@ final class GroupFollower implements ImportTask {
     // After promotion the topic may go, and its positions with it, so none is withdrawn.
     Set<String> withdrawable =
         row.finalOffsets() == null
-            ? Set.copyOf(source.await(book.copiedHere(row.stream())))
+            ? source.await(book.copiedHere(row.stream())).stream()
+                .filter(group -> !moved.joined().has(group))
+                .collect(Collectors.toSet())
             : Set.of();
     Set<String> groups = new HashSet<>(wanted);
     groups.addAll(withdrawable);

@@ -6,18 +6,30 @@ import io.shredlog.cluster.Transaction;
 import java.util.Collection;
 import java.util.List;
 
-/**
- * The groups that have committed on an imported stream here. Their own offsets say so too, but an
- * operator may delete those, and the source's old ones must not come back then.
- */
-record MovedGroups(Metadata metadata, Import row) {
-  private record Moved(String group) {}
+/** The groups that have moved to an imported stream here, by one of two signs. */
+record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
+  record Moved(String group) {}
 
-  /** By stream id and group. */
-  private static final Table<Moved> TABLE = new Table<>("import-moves", Moved.class);
+  /** Both are by stream id and group. */
+  private static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
+
+  private static final Table<Moved> JOINED = new Table<>("import-joins", Moved.class);
+
+  /**
+   * Those that have committed here. Their own offsets say so too, but an operator may delete those,
+   * and the source's old ones must not come back then.
+   */
+  static MovedGroups committed(Metadata metadata, Import row) {
+    return new MovedGroups(metadata, row, COMMITTED);
+  }
+
+  /** Those that have joined for it here. Some clients commit nothing until an event comes. */
+  MovedGroups joined() {
+    return new MovedGroups(metadata, row, JOINED);
+  }
 
   boolean has(String group) {
-    return metadata.image().get(TABLE, keyOf(row, group)) != null;
+    return metadata.image().get(table, keyOf(row, group)) != null;
   }
 
   /** Returns at once. If it fails, the next call names the same groups. */
@@ -27,15 +39,17 @@ record MovedGroups(Metadata metadata, Import row) {
       metadata.update(
           tx -> {
             if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-              news.forEach(group -> tx.put(TABLE, keyOf(row, group), new Moved(group)));
+              news.forEach(group -> tx.put(table, keyOf(row, group), new Moved(group)));
             }
           });
     }
   }
 
   static void forget(Transaction tx, Import row) {
-    tx.withPrefix(TABLE, keyOf(row, ""))
-        .forEach(moved -> tx.delete(TABLE, keyOf(row, moved.group)));
+    for (Table<Moved> table : List.of(COMMITTED, JOINED)) {
+      tx.withPrefix(table, keyOf(row, ""))
+          .forEach(moved -> tx.delete(table, keyOf(row, moved.group)));
+    }
   }
 
   private static String keyOf(Import row, String group) {

@@ -72,7 +72,7 @@ final class Positions implements GroupGate.Voucher {
   public CompletableFuture<Boolean> vouches(String group, String stream) {
     Image image = node.metadata().image();
     Import row = Import.of(image, stream);
-    if (row == null || new MovedGroups(node.metadata(), row).has(group)) {
+    if (row == null || MovedGroups.committed(node.metadata(), row).has(group)) {
       return completedFuture(true);
     }
     return book.movedAmong(Set.of(group), stream)
@@ -82,6 +82,14 @@ final class Positions implements GroupGate.Voucher {
                     ? pass(stream, List.of(group)).thenApply(pass -> judge(row, group, pass))
                     : completedFuture(true))
         .exceptionally(_ -> row.groups().accepts(group));
+  }
+
+  @Override
+  public void joins(String group, String stream) {
+    Import row = Import.of(node.metadata().image(), stream);
+    if (row != null && row.finalOffsets() == null) {
+      MovedGroups.committed(node.metadata(), row).joined().note(List.of(group));
+    }
   }
 
   private boolean judge(Import row, String group, Pass pass) {

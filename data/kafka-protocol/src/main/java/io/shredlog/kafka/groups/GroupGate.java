@@ -22,6 +22,9 @@ public record GroupGate(
     /** Whether a consumer may resume from what the group now has here on the stream. */
     CompletableFuture<Boolean> vouches(String group, String stream);
 
+    /** Notes that the group now reads the stream here, so the source may forget its position. */
+    void joins(String group, String stream);
+
     /** Does what it can for every group and stream. */
     CompletableFuture<?> refreshAll();
   }
@@ -60,6 +63,16 @@ public record GroupGate(
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
               }
             });
+  }
+
+  /** The same, for a member that is about to join. */
+  CompletableFuture<Void> admit(Request<?> request, String group, List<String> topics) {
+    return awaitPositions(request, group, topics)
+        .thenRun(
+            () ->
+                topics.stream()
+                    .filter(topic -> guard.maySee(request, topic))
+                    .forEach(topic -> voucher.joins(group, topic)));
   }
 
   /**

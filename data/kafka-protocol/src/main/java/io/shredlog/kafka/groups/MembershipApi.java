@@ -123,7 +123,7 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            gate.awaitPositions(request, data.groupId(), topicsOf(data))
+            gate.admit(request, data.groupId(), topicsOf(data))
                 .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
   }
@@ -186,7 +186,7 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            gate.awaitPositions(
+            gate.admit(
                     request,
                     data.groupId(),
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)

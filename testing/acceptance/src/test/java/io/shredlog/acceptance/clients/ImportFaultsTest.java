@@ -293,6 +293,28 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
+  void aGroupThatHasJoinedHereKeepsItsPositionWhenTheSourceForgetsIt() throws Exception {
+    TopicPartition partition = create("tidied", 1);
+    write(kafka.account("w"), "tidied", 0, 10);
+    commitAtSource("quiet", partition, 10);
+    commitAtSource("witness", partition, 5);
+    importTopic("tidied");
+    awaitCaughtUp("tidied");
+    try (var consumer = Account.on(cluster, "quiet").consumer("enable.auto.commit=false")) {
+      consumer.subscribe(List.of("tidied"));
+      Program.await(
+          () -> consumer.poll(A_WHILE).isEmpty() && !consumer.assignment().isEmpty(),
+          () -> "its partition");
+    }
+
+    source.deleteConsumerGroups(List.of("quiet", "witness")).all().get();
+
+    Program.await(
+        () -> !offsetsForAnUnnamedClient("witness", "tidied").contains(5L), () -> "a withdrawal");
+    assertThat(committedHere("quiet", partition)).isEqualTo(10);
+  }
+
+  @Test
   void aClientThatMightResetIsNotGivenAPositionThatTheImportHasNotReached() throws Exception {
     TopicPartition partition = create("ahead", 1);
     write(kafka.account("w"), "ahead", 0, 10);
