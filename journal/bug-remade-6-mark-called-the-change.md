@@ -8,6 +8,6 @@
 
 **Fix.** It says that the stream is not deleted.
 
-**Test.** `ErrandsTest.aDeletionThatCannotStopEveryNodesAppendsSaysThatNothingWasDeleted`.
+**Test.** `ErrandsTest.aDeletionThatCannotStopEveryNodesAppendsSaysThatNothingWasDeleted`. The finder's script gives no verdict now, since it counts a refusal as a failed set-up.
 
 **Cost.** With a log node and the keepers out of reach, no stream can be deleted.
