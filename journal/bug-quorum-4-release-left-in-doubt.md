@@ -6,10 +6,10 @@
 
 **Cause.** The fix for [ledger-2](bug-ledger-2-old-holds-of-two-spellings.md) left the hold on her case-blind id, since `17` might have been a spelling of it. Nothing looked at it again.
 
-**Fix.** The ledger says whom a release has left in doubt. The node keeps their ids in a note, under a secret of its own, and asks for their release again after each later release or hold (`DeferredReleases`). That lifts only holds from before 0.3.0. The secret is then destroyed.
+**Fix.** The ledger says whom a release has left in doubt. The node keeps their ids in a note, under a secret of its own, and the controller's leader asks for their release again when the holds have changed (`DeferredReleases`). That lifts only holds from before 0.3.0. The secret is then destroyed.
 
 Marking the hold in the ledger, and lifting it there, was weighed. Her tombstone would then have had the notice of 17's release, and consumers would never have been told her id.
 
 **Test.** `HeldPeopleTest.aReleaseThatWasLeftInDoubtIsFinishedOnceTheDoubtEnds`.
 
-**Cost.** One more query for each hold and release, and a new kind of note.
+**Cost.** A query every 5 s, and a new kind of note.

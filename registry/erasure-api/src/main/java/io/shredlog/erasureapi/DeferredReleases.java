@@ -1,16 +1,21 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Crypto;
+import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Standing;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 record DeferredReleases(Env env, LedgerClient ledger, People people, PeopleCommands commands) {
   private static final String PREFIX = "deferred-release/";
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
+  private static final int LOOKS_PER_FULL_SWEEP = 12;
   private static final int MOST_NOTE_BYTES = 512 << 10;
   private static final byte[] UNBOUND = new byte[0];
   private static final StoredFormat<Deferred> FORMAT =
@@ -56,19 +63,70 @@ record DeferredReleases(Env env, LedgerClient ledger, People people, PeopleComma
         .thenCompose(deferred -> ledger.note(name, FORMAT.encode(deferred)));
   }
 
-  /** Asks for them all again, as other holds have changed. */
-  CompletableFuture<Void> retry() {
-    if (!ledger.knowsPeople()) {
+  /** Has the controller's leader ask for them all again whenever the holds may have changed. */
+  static void watch(NodeContext node, LedgerClient ledger) {
+    var people = new People(node, ledger);
+    var commands = new PeopleCommands(ledger, people, new Notices(node, ledger));
+    var releases = new DeferredReleases(node.env(), ledger, people, commands);
+    Loop loop = node.env().threads().sharedLoop();
+    node.metadata().whileLeading(loop, () -> loop.every(LOOK_EVERY, new Sweep(node, releases)));
+  }
+
+  /** One at a time. A note may be written after its release, so none rests for long. */
+  private static final class Sweep implements Runnable {
+    private final NodeContext node;
+    private final DeferredReleases releases;
+    private CompletableFuture<?> running = Futures.done();
+    private volatile long sweptVersion = -1;
+    private int looks;
+
+    Sweep(NodeContext node, DeferredReleases releases) {
+      this.node = node;
+      this.releases = releases;
+    }
+
+    @Override
+    public void run() {
+      if (running.isDone() && releases.ledger.knowsPeople()) {
+        boolean anyway = ++looks % LOOKS_PER_FULL_SWEEP == 0;
+        running =
+            releases
+                .ledger
+                .call(LedgerQueries.VERSION, Nothing.NOTHING)
+                .thenCompose(now -> anyway || now != sweptVersion ? sweep(now) : Futures.done());
+      }
+    }
+
+    /** Each of its own releases adds one to the version. */
+    private CompletableFuture<Void> sweep(long version) {
+      return releases
+          .ledger
+          .notes(PREFIX)
+          .thenCompose(
+              notes -> {
+                var retried = releases.retry(notes);
+                node.alarms().watch("finish releases of holds", retried);
+                return retried.thenRun(() -> sweptVersion = version + notes.size());
+              });
+    }
+  }
+
+  /** A drill only reads its owner's notes. */
+  private CompletableFuture<Void> retry(Map<String, byte[]> notes) {
+    if (notes.isEmpty()) {
       return Futures.done();
     }
     return ledger
-        .notes(PREFIX)
+        .identity()
         .thenCompose(
-            notes ->
-                Repeat.forEach(
-                    env.threads().live(),
-                    List.copyOf(notes.entrySet()),
-                    note -> retry(note.getKey(), FORMAT.decode(note.getKey(), note.getValue()))));
+            identity ->
+                !identity.owner()
+                    ? Futures.done()
+                    : Repeat.forEach(
+                        env.threads().live(),
+                        List.copyOf(notes.entrySet()),
+                        note ->
+                            retry(note.getKey(), FORMAT.decode(note.getKey(), note.getValue()))));
   }
 
   private CompletableFuture<Void> retry(String name, Deferred deferred) {
@@ -101,7 +159,7 @@ record DeferredReleases(Env env, LedgerClient ledger, People people, PeopleComma
 
   /** Nobody waits for this. If it fails, the next retry does it. */
   private CompletableFuture<Void> forget(String name) {
-    Errand.apart(() -> ledger.destroySecret(name).thenCompose(_ -> ledger.note(name, new byte[0])));
+    var _ = ledger.destroySecret(name).thenCompose(_ -> ledger.note(name, new byte[0]));
     return Futures.done();
   }
 }

@@ -23,6 +23,8 @@ public final class ErasureService {
 
   /** All that a controller needs if it serves no routes. */
   public static void watch(NodeContext node) {
-    ErasureWatcher.install(node, new LedgerClient(node));
+    var ledger = new LedgerClient(node);
+    ErasureWatcher.install(node, ledger);
+    DeferredReleases.watch(node, ledger);
   }
 }

@@ -57,8 +57,6 @@ public final class HoldHandler {
 
   /** A deletion may be under way, or a partition about to expire events, by older holds. */
   private CompletableFuture<Void> bringIntoForce() {
-    // A hold that is placed again says whose it is, which may end a doubt.
-    var _ = deferred.retry();
     return node.metadata()
         .update(new HoldStamp(node.env().entropy().hex(16))::put)
         .thenCompose(
@@ -100,19 +98,9 @@ public final class HoldHandler {
         .thenCompose(named -> commands.release(named, request.ref(), request.asOf()))
         .thenCompose(
             done ->
-                Futures.afterCommit(Errand.regardless(() -> settleDoubts(request, done)))
+                Futures.afterCommit(
+                        Errand.regardless(() -> deferred.keep(request.ids(), request.ref(), done)))
                     .thenApply(_ -> released(done)));
-  }
-
-  /** The parts of a long list are in doubt until the last, so only that one retries the others. */
-  private CompletableFuture<Void> settleDoubts(
-      ErasureRoutes.ReleaseHold request, PeopleCommands.Done done) {
-    boolean moreToCome =
-        request.ids().size() == ErasureRoutes.MOST_RELEASED
-            && !done.with(Standing.IN_DOUBT).isEmpty();
-    return deferred
-        .keep(request.ids(), request.ref(), done)
-        .thenCompose(_ -> moreToCome ? Futures.done() : deferred.retry());
   }
 
   private static HoldsChanged released(PeopleCommands.Done done) {

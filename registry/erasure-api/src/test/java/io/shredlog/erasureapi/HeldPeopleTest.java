@@ -272,19 +272,22 @@ class HeldPeopleTest {
 
     if (byPlacingAgain) {
       hold("case-1", "17");
+      registry.cluster.machine(1).kill();
+      registry.cluster.startAll();
     } else {
       release("case-1", "17");
     }
 
     registry.until("she is erased", () -> registry.stateOf("Ada") == ERASED);
     assertThat(registry.living()).isEmpty();
-    var stories = ledger.call(LedgerQueries.STORIES, new LedgerQueries.After(0, 10, true));
+    var running = new LedgerClient(registry.cluster.context(1));
+    var stories = running.call(LedgerQueries.STORIES, new LedgerQueries.After(0, 10, true));
     var notice = registry.world.await(stories).stories().getLast().run().context().notice();
-    var notices = new Notices(registry.cluster.context(1), ledger);
+    var notices = new Notices(registry.cluster.context(1), running);
     assertThat(registry.world.await(notices.read(notice))).containsExactly("Ada");
     registry.until(
         "her id is kept no longer",
-        () -> registry.world.await(ledger.notes("deferred-release/")).isEmpty());
+        () -> registry.world.await(running.notes("deferred-release/")).isEmpty());
   }
 
   @Test

@@ -80,6 +80,9 @@ class LateRequestsTest extends SharedCluster {
 
     Time.sleep(Duration.ofSeconds(4));
     assertThat(cluster.shredlog().json("stream", "list").toString()).contains("quiet");
+    assertThat(cluster.shredlog().run("audit", "list", "--operation", "stream delete").out())
+        .as("neither was begun")
+        .doesNotContain("quiet");
   }
 
   @Test
