@@ -6,8 +6,8 @@
 
 **Cause.** Fetches waited for the ordered policy, and appends only for the marker. The gap lasted until the next tick, 250 ms at most.
 
-**Fix.** A partition that seals refuses appends, retriably, while it lacks the ordered policy.
+**Fix.** A recovered partition that seals refuses its first appends, retriably, while it lacks the ordered policy. At first every partition did, which was [remade-7](bug-remade-7-amendment-refused-appends.md).
 
-**Test.** `CatchUpTest.itSealsNothingByAPolicyThatItKnowsToBeReplaced`.
+**Test.** `CatchUpTest.onlyAfterARecoveryDoAppendsWaitForTheOrderedPolicy`.
 
-**Cost.** At each amendment, or second migration, producers may retry once.
+**Cost.** After a recovery, producers may retry once more.

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A partition that is behind the controller's stage, as after a recovery from old disks. Here the
@@ -143,9 +145,13 @@ class CatchUpTest {
         .isEqualTo(Orders.without(events));
   }
 
-  @Test
-  void itSealsNothingByAPolicyThatItKnowsToBeReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAfterARecoveryDoAppendsWaitForTheOrderedPolicy(boolean recovered) {
     quayside.readers(Orders.POLICY).writers();
+    if (recovered) {
+      quayside.recover(0);
+    }
     int leader = quayside.leader(0);
     var partition = (LocalPartition) quayside.partitions(leader).hosted().getFirst();
     var node = quayside.cluster.context(leader);
@@ -163,7 +169,7 @@ class CatchUpTest {
     quayside.amend(Orders.POLICY + "# amended\n");
     quayside.append(0, Orders.history(600, 610, 50));
 
-    assertThat(tookAppendsBehind).containsOnly(false);
+    assertThat(tookAppendsBehind).containsOnly(!recovered);
   }
 
   @Test

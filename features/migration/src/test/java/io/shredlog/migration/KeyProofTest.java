@@ -17,7 +17,6 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
-import io.shredlog.partitions.PartitionId;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
@@ -118,7 +117,7 @@ class KeyProofTest {
     migrate();
     regrow("7", row -> row.putLong(Long.BYTES, 12345));
     for (int partition = 0; partition < 2; partition++) {
-      recover(partition);
+      quayside.recover(partition);
     }
     quayside.world.await(
         quayside
@@ -137,17 +136,6 @@ class KeyProofTest {
         () -> quayside.disksShowing(Orders.SECRET).isEmpty());
     assertTrue(Orders.without(quayside.read("app", 0, 0)).toString().contains(Orders.secretOf(7)));
     quayside.awaitStatus(status -> status.state() == State.DONE);
-  }
-
-  private void recover(int partition) {
-    var id = new PartitionId(STREAM, partition);
-    int survivor = quayside.leader(partition);
-    var replica = quayside.partitions(survivor).find(id).orElseThrow().replica();
-    LOG_NODES.stream().filter(node -> node != survivor).forEach(n -> quayside.machine(n).kill());
-    quayside.world.runFor(Duration.ofSeconds(10));
-    quayside.world.await(replica.recoverAlone());
-    quayside.cluster.startAll();
-    quayside.world.runFor(Duration.ofSeconds(30));
   }
 
   private void migrate() {

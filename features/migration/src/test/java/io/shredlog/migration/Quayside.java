@@ -402,4 +402,16 @@ final class Quayside {
         .filter(p -> p.endsWith(".range"))
         .toList();
   }
+
+  /** Has a partition go on from its leader's replica alone, as an operator would. */
+  void recover(int partition) {
+    int survivor = leader(partition);
+    var replica =
+        partitions(survivor).find(new PartitionId(STREAM, partition)).orElseThrow().replica();
+    LOG_NODES.stream().filter(node -> node != survivor).forEach(node -> machine(node).kill());
+    world.runFor(Duration.ofSeconds(10));
+    world.await(replica.recoverAlone());
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(30));
+  }
 }

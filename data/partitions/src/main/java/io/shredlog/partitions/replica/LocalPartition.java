@@ -245,6 +245,14 @@ public final class LocalPartition implements Partition {
     return leads() && replica().hasLeaderLease() && !lacksPolicy();
   }
 
+  /**
+   * Only a recovery takes back an amendment that has completed. One that is under way allows for
+   * the events that come before it is attached.
+   */
+  private boolean isJustRecovered() {
+    return machine.applied().recoveredBy(replica().status().term());
+  }
+
   private boolean lacksPolicy() {
     AttachedPolicy policy = state().policy();
     return (policy == null ? 0 : policy.version()) < history().orderedVersion();
@@ -255,12 +263,12 @@ public final class LocalPartition implements Partition {
     return !host.node.metadata().isInformed();
   }
 
-  /** Whether the stream is known to seal in a generation, or by a policy, that this log lacks. */
+  /** Whether this log lacks a generation in which the stream seals, or has lost its policy. */
   public boolean sealsOutOfDate() {
     StreamInfo stream = host.stream(id.stream());
     int oldest = stream == null ? 0 : stream.oldestGeneration();
     return state().generation() < Math.max(oldest, history().sealedEverywhere())
-        || (state().generation() > 0 && lacksPolicy());
+        || (state().generation() > 0 && isJustRecovered() && lacksPolicy());
   }
 
   /** On the leader, the policy that the next batch must be sealed by, if any. */
