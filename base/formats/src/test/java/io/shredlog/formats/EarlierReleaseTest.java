@@ -98,4 +98,40 @@ class EarlierReleaseTest {
 
     assertThat(today.isMisplaced(new FramedStream(buyers).seal(order))).isTrue();
   }
+
+  @Test
+  void anEventThatCanNoLongerBeDecodedKeepsItsLivingPeoplesValues() {
+    Event sealed = sale();
+    FramedStream today = sales(true).erase("1");
+    assertThat(today.flaw(today.open(sealed))).isNotNull();
+
+    assertThat(today.openAndMask(sealed)).isEqualTo(today.open(sealed));
+  }
+
+  @Test
+  @KnownBug("legacy-4")
+  void andSoItDoesWhenItIsMigratedAgain() {
+    FramedStream today = sales(true).erase("1");
+    List<Event> opened = List.of(today.open(sale()));
+
+    assertThat(today.open(today.seal(opened, Form.MASKED))).isEqualTo(opened);
+  }
+
+  /** With the map first, a nested message's index may mean either of the two. */
+  private static FramedStream sales(boolean mapFirst) {
+    String policy =
+        "{version: 2, unattributed: quarantine, entities: {order: {clear: [key, $.seller], people: [{id: key, owns: [$.a]}, {id: $.seller, owns: [$.b]}]}}}";
+    String nested =
+        "message Placed %1$s message Paid %1$s"
+            .formatted("{ string a = 1; string seller = 2; string b = 3; }");
+    String map = " map<string, string> tags = 1; ";
+    String members = mapFirst ? map + nested : nested + map;
+    return new FramedStream(policy)
+        .with(1, PROTOBUF, "syntax = \"proto3\"; message Order { " + members + " }");
+  }
+
+  private static Event sale() {
+    byte[] value = framed(1, HexFormat.of().parseHex("040002" + "0a0141" + "120132" + "1a0142"));
+    return sales(false).seal(new Event(0, 0, new byte[] {'1'}, value, List.of()));
+  }
 }

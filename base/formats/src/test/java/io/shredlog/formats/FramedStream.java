@@ -148,6 +148,14 @@ final class FramedStream {
     return masked.events();
   }
 
+  /** As a stream that an earlier release may have sealed wrongly serves it. */
+  Event openAndMask(Event sealed) {
+    var masked = new EventBatch();
+    scan(List.of(open(sealed)), Form.MASKED).trustWhatWasDecoded(opening);
+    plan.mask(masked);
+    return masked.event(0);
+  }
+
   Event open(Event sealed) {
     return open(List.of(sealed)).getFirst();
   }

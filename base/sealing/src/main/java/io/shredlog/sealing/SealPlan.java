@@ -70,6 +70,7 @@ public final class SealPlan {
   private final BitSet nameless = new BitSet();
   private final BitSet damaged = new BitSet();
   private final BitSet lacksSchema = new BitSet();
+  private final BitSet leftAsStored = new BitSet();
 
   // In these, the last of the people is the quarantine key, and it alone has the values with no id.
   private final BitSet partlyQuarantined = new BitSet();
@@ -194,6 +195,7 @@ public final class SealPlan {
     nameless.clear();
     damaged.clear();
     lacksSchema.clear();
+    leftAsStored.clear();
     assigned.clear();
     partlyQuarantined.clear();
     aliases.clear();
@@ -691,6 +693,19 @@ public final class SealPlan {
     return lacksSchema.get(event) ? List.of() : unnamed;
   }
 
+  /**
+   * Has {@link #mask} pass over the events that can't be decoded now, and were sealed field by
+   * field under this very policy. Their keys know better whose each value is.
+   *
+   * @param stored has collected the same events as they are stored
+   */
+  public void trustWhatWasDecoded(Opening stored) {
+    findings.stream()
+        .filter(
+            one -> one.reason() == Finding.Reason.MALFORMED_BINARY && stored.isBinary(one.event()))
+        .forEach(one -> leftAsStored.set(one.event()));
+  }
+
   /** Whether the event has anything personal left in it that is not empty. */
   public boolean hasValues(int event) {
     visit(event);
@@ -734,7 +749,10 @@ public final class SealPlan {
   private int mask(EventBatch out, boolean refusedToo) {
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
-      boolean masks = anyErased(event, false) && (refusedToo || !refused.get(event));
+      boolean masks =
+          anyErased(event, false)
+              && !leftAsStored.get(event)
+              && (refusedToo || !refused.get(event));
       if (!masks && !hasHeaderToRename(event)) {
         out.add(events, event);
         continue;

@@ -16,12 +16,14 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
@@ -35,11 +37,16 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.schemas.SchemaRoutes;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.schema.Schema;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -411,6 +418,54 @@ class UnknownSchemaTest {
           .toList();
     } catch (Refusal _) {
       return List.of();
+    }
+  }
+
+  @Test
+  void anErasedValueOfAUnionThatAnEarlierReleaseSealedKeepsItsTypeWhileItsStreamIsSearched() {
+    String orders = "version: 2\nentities:\n  order: {people: [{id: $.user, owns: [$]}]}\n";
+    String union =
+        """
+        [{"type":"record","name":"order","fields":[{"name":"user","type":"long"},{"name":"street","type":"string"}]},
+         {"type":"record","name":"refund","fields":[{"name":"at","type":"long"}]}]""";
+    String typed = orders + "  refund: {clear: [$]}\ntype: schema\n";
+    var quayside =
+        new Quayside(18, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, typed, 0, 0));
+    quayside.call(
+        SchemaRoutes.ADD, new Definition(1, null, Schema.Format.AVRO, union, null, null, null));
+    quayside.erase(ErasureState.ERASED, "1");
+    quayside.world.runFor(ofSeconds(3));
+    // A policy that takes no type from the schema still stores the shortest branch.
+    var rules = quayside.partitions(1).rules("", List.of(), orders);
+    var people = new KeyBatch();
+    var plan = new SealPlan();
+    var sealed = new EventBatch();
+    byte[] value = HexFormat.of().parseHex("0000000001" + "00020278");
+    plan.scan(
+        rules,
+        EventBatch.of(List.of(new Event(0, 0, null, value, List.of()))),
+        Form.PRODUCED,
+        people);
+    quayside.world.await(
+        quayside.keys.get(new NodeId(1)).resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
+    plan.seal(new SplittableRandom(1), sealed);
+    quayside.load(0, 0, 1, sealed.events(), true);
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(tx -> MisplacedValues.inherit(tx, StreamInfo.require(tx, STREAM), false)));
+
+    for (Reads reads : List.of(Reads.OPEN, Reads.SEALED)) {
+      quayside.call(
+          ConsumerRoutes.SET,
+          new ConsumerRoutes.Declaration(reads.name(), STREAM, reads, List.of("order"), null));
+      assertThat(quayside.read(reads.name(), 0, 0)).hasSize(1);
     }
   }
 }

@@ -42,8 +42,9 @@ final class PageMaker {
    * An attached policy that is newer than the batches.
    *
    * @param sealedBy the one that sealed them, if they are sealed
+   * @param onlyReadAnew whether the policy says nothing new, and only this release's reading may
    */
-  record Newer(StreamRules rules, @Nullable StreamRules sealedBy) {}
+  record Newer(StreamRules rules, @Nullable StreamRules sealedBy, boolean onlyReadAnew) {}
 
   /**
    * One page to make.
@@ -62,6 +63,10 @@ final class PageMaker {
       Workers workers) {
     @Nullable StreamRules mask() {
       return newer == null ? null : newer.rules();
+    }
+
+    boolean isOnlyReadAnew() {
+      return newer != null && newer.onlyReadAnew();
     }
   }
 
@@ -125,7 +130,7 @@ final class PageMaker {
       if (newer == null) {
         return finish(this::storedType, null);
       }
-      var resealing = new Resealing(keys, entropy, order, newer, page.events());
+      var resealing = new Resealing(keys, entropy, order, newer, storedTypes, page.events());
       return resealing
           .run(page.spare())
           .thenCompose(
@@ -211,6 +216,9 @@ final class PageMaker {
       return finish(_ -> Policy.UNKNOWN_TYPE, null);
     }
     plan.scan(rules, page.events(), plaintext, people.clear());
+    if (form == Form.SEALED && order.isOnlyReadAnew()) {
+      plan.trustWhatWasDecoded(opening);
+    }
     endOffset = plan.endOffset(endOffset);
     UnaryOperator<ErasureGuard> guard =
         serving ? UnknownSchemaTicket.guarding(plan, keys) : UnaryOperator.identity();

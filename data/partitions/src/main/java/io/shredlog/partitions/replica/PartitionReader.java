@@ -205,17 +205,19 @@ public final class PartitionReader {
   private PageMaker.@Nullable Newer newerThanStored(PartitionState state, View view, long offset) {
     AttachedPolicy newest = state.policy();
     int sealedIn = Math.max(view.generation(), state.generationAt(offset));
-    if (newest == null
-        || view.masking() == View.Masking.NONE
-        || sealedIn > state.generation()
-        || (newest.generation() == sealedIn
-            && !amendedAt(state, sealedIn, offset).changesReads()
-            && !partition.history().mayBeMissealed())) {
+    if (newest == null || view.masking() == View.Masking.NONE || sealedIn > state.generation()) {
+      return null;
+    }
+    boolean same =
+        newest.generation() == sealedIn && !amendedAt(state, sealedIn, offset).changesReads();
+    if (same && !partition.history().mayBeMissealed()) {
       return null;
     }
     List<AttachedPolicy> sealers = sealers(state, sealedIn, offset);
     return new PageMaker.Newer(
-        partition.rules(newest), sealers.isEmpty() ? null : partition.rules(sealers.getFirst()));
+        partition.rules(newest),
+        sealers.isEmpty() ? null : partition.rules(sealers.getFirst()),
+        same);
   }
 
   /** See {@link StoredTypes}. */

@@ -25,8 +25,9 @@ final class Resealing {
   private final RandomGenerator entropy;
   private final PageMaker.Order order;
   private final StreamRules rules;
+  private final StoredTypes storedTypes;
   private final EventBatch stored;
-  private final EventBatch opened = new EventBatch();
+  private EventBatch opened = new EventBatch();
   private final EventBatch changed = new EventBatch();
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
@@ -39,11 +40,13 @@ final class Resealing {
       RandomGenerator entropy,
       PageMaker.Order order,
       StreamRules rules,
+      StoredTypes storedTypes,
       EventBatch stored) {
     this.keys = keys;
     this.entropy = entropy;
     this.order = order;
     this.rules = rules;
+    this.storedTypes = storedTypes;
     this.stored = stored;
   }
 
@@ -72,8 +75,15 @@ final class Resealing {
   }
 
   private CompletableFuture<ErasureGuard> resealErased(EventBatch out) {
+    var mended = new EventBatch();
+    if (storedTypes.mendBranches(opened, opening::type, mended)) {
+      opened = mended;
+    }
     plan.within(SealPlan.WINDOW_GROWTH_BYTES, Long.MAX_VALUE)
         .scan(rules, opened, Form.MASKED, people.clear());
+    if (order.isOnlyReadAnew()) {
+      plan.trustWhatWasDecoded(opening);
+    }
     endOffset = plan.endOffset(Long.MAX_VALUE);
     stored.keep(Long.MIN_VALUE, endOffset);
     UnaryOperator<ErasureGuard> guard = UnknownSchemaTicket.guarding(plan, keys);
