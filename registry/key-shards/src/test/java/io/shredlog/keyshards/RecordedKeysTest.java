@@ -3,6 +3,8 @@ package io.shredlog.keyshards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys.Need;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +52,52 @@ class RecordedKeysTest {
 
     assertThat(registry.ask(Registry.otherThan(leader), Need.FIND, people.getLast()))
         .isCompletedWithValue(key);
+  }
+
+  @Test
+  void withNoRoomInTheLedgerRestartedNodesServeOldKeysAndAnAlarmSaysWhyNewOnesWait() {
+    List<String> people = neighbours(2);
+    String known = registry.create(1, people.getFirst());
+    fillHalfOfTheKeepers();
+    registry.ask(1, Need.CREATE, people.getLast());
+    registry.advance(2);
+
+    for (int node : Registry.LOG_NODES) {
+      registry.cluster.machine(node).kill();
+      registry.cluster.start(node);
+      registry.advance(10);
+    }
+
+    assertThat(Registry.LOG_NODES)
+        .allMatch(node -> registry.find(node, people.getFirst()).equals(known));
+    registry.advance(90);
+    assertThat(registry.world.await(registry.cluster.context(1).alarms().list()))
+        .anyMatch(alarm -> alarm.message().contains("new keys with the keepers"));
+  }
+
+  @Test
+  @KnownBug("errands-4")
+  void newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull() {
+    List<String> people = neighbours(2);
+    registry.create(1, people.getFirst());
+    fillHalfOfTheKeepers();
+
+    assertThat(registry.create(1, people.getLast())).hasSize(64);
+  }
+
+  private void fillHalfOfTheKeepers() {
+    registry.advance(3);
+    for (NodeId keeper : registry.keepers().subList(2, 4)) {
+      registry.world.machine(keeper).disk().setCapacity(0);
+    }
+    // Until the room that their logs had set aside is used up.
+    Ledger ledger = registry.keys(1).tables().ledger();
+    CompletableFuture<Void> noted;
+    do {
+      noted = ledger.note("ballast", new byte[2048]);
+      registry.world.runFor(Duration.ofMillis(50));
+    } while (noted.isDone() && !noted.isCompletedExceptionally());
+    registry.advance(5);
   }
 
   private List<String> neighbours(int count) {

@@ -173,6 +173,15 @@ final class LedgerRpcHandler {
     Command.Request request = submission.request();
     validate(registry, request);
     leadership.releases.requireFor(request);
+    // A restarted shard asks this before it hands out any key, so it must need no room on disk.
+    if (request instanceof Command.Witness witness
+        && state.alreadyRecorded(submission.cluster(), witness).isPresent()) {
+      return confirmed(
+          () ->
+              state
+                  .alreadyRecorded(submission.cluster(), witness)
+                  .orElseThrow(LedgerCalls::notTheOwner));
+    }
     new LedgerCapacity(term.setup().memoryBytes())
         .require(state.erasures(), request, submission.mostTombstones());
     long now = term.env().clock().epochMillis();

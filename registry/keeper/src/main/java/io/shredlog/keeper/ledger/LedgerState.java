@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -131,6 +132,14 @@ public final class LedgerState {
   private static void writeFrame(byte[] frame, DataOutputStream out) throws IOException {
     out.writeInt(frame.length);
     out.write(frame);
+  }
+
+  /** The outcome of the owner's word on a shard, if that would change nothing. */
+  public Optional<Outcome> alreadyRecorded(String cluster, Command.Witness witness) {
+    return Optional.ofNullable(extents.get(witness.shard()))
+        .filter(_ -> registry != null && registry.owner.equals(cluster))
+        .filter(furthest -> !furthest.shortOf(witness.extent()))
+        .map(furthest -> new Outcome(0, 0, 0, furthest, null));
   }
 
   /** Whether any shard's extent is recorded. */

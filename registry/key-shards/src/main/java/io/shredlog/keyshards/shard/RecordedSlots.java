@@ -23,7 +23,7 @@ final class RecordedSlots {
   private static final Method<News, Nothing> TELL =
       Method.of("keys.recorded", Method.Lane.APPEND, News.class, Nothing.class);
 
-  /** A follower that has had no news of its newest keys for this long asks the keepers. */
+  /** A replica that has had no news of its newest keys for this long asks the keepers. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record News(int shard, long nextSlot) {}
@@ -74,7 +74,9 @@ final class RecordedSlots {
     }
   }
 
-  /** Makes up for news that a follower has missed. Called often, on one loop. */
+  /**
+   * Makes up for news that was missed, or that waits behind a record. Called often, on one loop.
+   */
   void catchUp(ShardTable table, long nowNanos) {
     boolean whole = include(table.nextSlot() - 1);
     if (nextSlot.get() != lastSeen || (whole && lastSeen > 0)) {

@@ -2,6 +2,7 @@ package io.shredlog.keyshards.shard;
 
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
+import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Futures;
@@ -35,6 +36,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   private final int number;
   private final LedgerView view;
+  private final Alarms alarms;
   private final Workers helper;
   private final Entropy entropy;
   private final HeldKeyring keyring;
@@ -52,6 +54,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     long nowNanos = node.env().clock().nanos();
     this.restUntilNanos = nowNanos;
     this.number = number;
+    this.alarms = node.alarms();
     this.helper = node.env().threads().disk();
     this.entropy = node.env().entropy();
     this.recordedSlots = new RecordedSlots(node, view, number);
@@ -188,10 +191,12 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     if (!view.leased()) {
       return;
     }
-    if (leading == null) {
-      recordedSlots.catchUp(table, nowNanos);
-    } else if (recording.isDone() && nowNanos - restUntilNanos >= 0) {
+    recordedSlots.catchUp(table, nowNanos);
+    if (leading != null && recording.isDone() && nowNanos - restUntilNanos >= 0) {
       recording = requireRecorded(table.extent());
+      if (!lacksRows()) {
+        alarms.watch("record key shard " + number + "'s new keys with the keepers", recording);
+      }
       restUntilNanos = recording.isDone() ? nowNanos : nowNanos + rest.toNanos();
     }
   }
