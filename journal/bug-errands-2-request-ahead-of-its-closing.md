@@ -14,4 +14,4 @@ Refusing every such change would need no guess about time, but would fail progra
 
 **Cost.** That second, also for a commit by a consumer that picks its own partitions and commits less often than every 7 s.
 
-**What is left.** A network that delivers the late request, and then nothing for a second, still gets it carried out. So does a client that gives up without closing.
+**Still open.** A network that delivers the late request, and then nothing for a second, still gets it carried out. So does a client that gives up without closing. To the node, both look just like a client that is waiting.

@@ -30,4 +30,4 @@ Confirming each partition's leadership was weighed instead. It costs a round for
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**What is left.** A node is misled if the witness that answers first was paused with it, and its clock stopped too. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.
+**Still open.** A node is misled if the witness that answers first was paused with it, and its clock stopped too. Waiting for a majority of the keepers would close that, at the price of putting every fetch on them. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.

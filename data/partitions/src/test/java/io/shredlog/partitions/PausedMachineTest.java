@@ -4,6 +4,7 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -43,6 +44,25 @@ class PausedMachineTest {
     }
     log.world.runFor(Duration.ofSeconds(3));
     log.world.await(log.partitions(node).confirmAwake());
+  }
+
+  @Test
+  @KnownBug("known-12")
+  void aNodeIsNotVouchedForByAWitnessThatWasPausedWithIt() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    List<SimMachine> paused = List.of(log.cluster.machine(1), log.cluster.machine(2));
+    var others =
+        log.cluster.ids().stream().filter(id -> id > 2).map(id -> log.cluster.machine(id).id());
+    log.world.network().partition(paused.stream().map(SimMachine::id).toList(), others.toList());
+    paused.forEach(SimMachine::pause);
+    paused.forEach(machine -> machine.driftClock(1e-6));
+    log.world.runFor(Duration.ofSeconds(20));
+    paused.forEach(machine -> machine.driftClock(1));
+    paused.forEach(SimMachine::resume);
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
+        .hasMessageContaining("paused");
   }
 
   private static List<String> servedOnWaking(double clockRateWhilePaused) {

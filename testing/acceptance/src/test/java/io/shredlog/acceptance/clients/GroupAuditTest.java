@@ -2,6 +2,9 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,11 +40,30 @@ class GroupAuditTest extends SharedCluster {
     }
 
     Program.await(
-        () -> trail().lines().filter(line -> line.matches(".*done.*group=.*")).count() >= 5,
+        () ->
+            trail().lines().filter(line -> line.matches(".*done.*group=(own|billing).*")).count()
+                >= 5,
         GroupAuditTest::trail);
     assertThat(trail())
         .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1")
         .doesNotContain("s/1@2");
+  }
+
+  @Test
+  @KnownBug("access-9")
+  void aToolsSecondResetOverOneConnectionIsRecordedWhateverItsName() throws Exception {
+    cluster.shredlog().run("stream", "create", "t", "--partitions", 1, "--no-personal-data");
+    Map<String, Object> named = Map.of("bootstrap.servers", cluster.bootstrap(), "client.id", "ui");
+    try (var admin = Admin.create(named)) {
+      for (int offset : List.of(3, 4)) {
+        var moved = Map.of(new TopicPartition("t", 0), new OffsetAndMetadata(offset));
+        admin.alterConsumerGroupOffsets("search", moved).all().get();
+      }
+    }
+
+    Program.await(() -> trail().contains("t/0@3"), GroupAuditTest::trail);
+    Time.sleep(Duration.ofSeconds(2));
+    assertThat(trail()).contains("t/0@4");
   }
 
   private static String trail() {

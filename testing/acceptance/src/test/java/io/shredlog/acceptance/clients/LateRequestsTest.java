@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -94,6 +95,20 @@ class LateRequestsTest extends SharedCluster {
 
       assertThat(status(http)).contains("200");
     }
+  }
+
+  @Test
+  @KnownBug("errands-2")
+  void aLateDeletionIsNotCarriedOutThoughItsClosingIsHeldUpForSeconds() throws Exception {
+    create("unlucky");
+    try (var http = new Socket(first.getHost(), first.getPort())) {
+      Time.sleep(Duration.ofSeconds(9));
+      askToDelete(http, "unlucky");
+      Time.sleep(Duration.ofSeconds(3));
+    }
+
+    Time.sleep(Duration.ofSeconds(2));
+    assertThat(cluster.shredlog().json("stream", "list").toString()).contains("unlucky");
   }
 
   private static void askToDelete(Socket http, String stream) throws IOException {
