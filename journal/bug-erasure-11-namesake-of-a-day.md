@@ -17,4 +17,5 @@ Their holds and erasures of the customer were on the day's id too, and the first
 Marking each expiry with a further tombstone was considered, and would not have told the expiries of earlier releases.
 The tests are `AmendmentTest.whatAnEarlierReleaseSealedUnderADaysKeyIsMaskedAndHoldsItsNamesakesErasure` and `aNamesakeWhomAnEarlierReleaseErasedStaysErasedAndADaysExpiryErasesNone`, and `SpellingsTest.anEarlierHoldOnACustomerNamedLikeADayKeepsThem`.
 
-**Limit.** Until that migration the old values share the day's key, and go if that day's notices expire first. The alarm asks for the migration as soon as the search ends.
+**Still open.** The erasure does not destroy the day's key, which would empty that day's notices. So a record that a `sealed` consumer kept from before the migration still opens, until those notices expire, or for ever if the day has none. `SpellingsTest.erasureDestroysTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay` shows that the key lives on.
+Until the migration, the customer's old values also go if that day's notices expire first.

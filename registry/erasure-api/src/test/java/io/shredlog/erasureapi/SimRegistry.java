@@ -95,6 +95,9 @@ final class SimRegistry {
   /** Before a name: that person in the streams that ignore letter case. */
   static final String ANY_CASE = "any case of ";
 
+  /** Before a name: that person as releases before 0.3.0 hashed them, with no regard for days. */
+  static final String BEFORE_030 = "before 0.3.0, ";
+
   private final Map<KeyId, Key> table = new HashMap<>();
   private final long[] applied = new long[SHARDS];
   private final long[] nextSlot = new long[SHARDS];
@@ -141,6 +144,9 @@ final class SimRegistry {
   }
 
   KeyId idOf(String person) {
+    if (person.startsWith(BEFORE_030)) {
+      return hasher.ofDays().hash(PersonId.parse(person.substring(BEFORE_030.length())));
+    }
     return person.startsWith(ANY_CASE)
         ? hasher.hashIgnoringCase(PersonId.parse(person.substring(ANY_CASE.length())))
         : hasher.hash(PersonId.parse(person));

@@ -4,6 +4,7 @@ import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -117,6 +118,17 @@ class SpellingsTest {
     registry.call(
         ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(namesake), "case-1"));
     registry.until("they are erased", () -> registry.stateOf(namesake) == ERASED);
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("erasure-11")
+  void erasureDestroysTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay() {
+    String namesake = "shredlog-notices:2026-03-01";
+    registry.enrol(SimRegistry.BEFORE_030 + namesake, SimRegistry.BEFORE_030 + "ada", namesake);
+
+    assertThat(registry.erase(ERASED, namesake, "ada").state()).isEqualTo(ERASED);
+
     assertThat(registry.living()).isEmpty();
   }
 }

@@ -173,7 +173,7 @@ final class BackupCopies {
         listOnce(tx, idOf(drill, held), DRILL, what + why, held);
       } else if (catalogue.awaitsSearch(drill.backup(), held, tx)) {
         String why =
-            ", until `shredlog backup verify` finds that backup's '%s' sound"
+            ", until `shredlog backup verify` finds that backup's '%s' sound, or it is written off"
                 .formatted(held.stream());
         listOnce(tx, idOf(drill, held) + UNSEARCHED, DRILL, what + why, held);
       }
