@@ -11,3 +11,5 @@
 **Test.** `RecordedKeysTest.withNoRoomInTheLedgerRestartedNodesServeOldKeysAndAnAlarmSaysWhyNewOnesWait`.
 
 **Still open.** New people wait until a majority of the keepers can write, which `newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull` shows. The false `erased` that this prevents is worse. Recording slots ahead in blocks would bring that back. Room set aside for the ledger's log would put the wait off, and has not been tried.
+
+With real processes, every event was served after the restarts when the ledger's leader had room. In another run, in which the first two keepers were full, the ledger lost its leader and could elect none, so all appends and open reads waited, with `no-leader`. Each new key is now a write, so a full leader gets there sooner.
