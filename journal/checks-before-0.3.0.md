@@ -39,3 +39,7 @@ Testers (models) suspect these from reading the code.
 | Imports | A group that waits for an import to reach its position raises no alarm. `stream promote --source-lost` may lack the position of a group that has members here. |
 | Audit | While the trail is away, each commit by a tool leaves a file and a retry, with no bound. One run reached 5,800 files and 100 MB a node. |
 | Leases | A witness that returns on a machine with a longer uptime makes the nodes that ask it refuse reads for 5 s. |
+| Upgrades | A record that a `sealed` consumer kept, of any event that the search finds, still opens under the wrong key once its owner is `erased`. |
+| Upgrades | The search of a backup goes by the newest policy alone, and passes an event that was sealed under a placeholder. A drill of a revoked, unsearched backup can only be written off. |
+| Sealing | One JSON event's `shredlog-erased` header can reach about 19 MB for each `*` in its path. |
+| Alarms | `consumer-missed-type`, `consumer-wrong-stream` and `damaged-range` end when their node restarts. Background work that hangs, and doesn't fail, raises none. |
