@@ -13,3 +13,5 @@
 **Tests.** `FullDisksTest`. Its first case fails without either half.
 
 **Cost.** One small message to each peer every 0.3 s from a full node. Older releases ignore it, so their leaders go on until their followers have a sixteenth left. A single full follower still frees a partition's files only when the leader has deleted all that it holds: it can't apply a trim before the events in front of it, and held events may have been copied there.
+
+**A fault of the test.** Its events had timestamps from long ago, so they expired at retention's first pass, some seconds in, and not after the minute that it waits. When another change shifted that pass, the disks had room again before the test looked for `disk-full`. The events now have the present time. Its waits, sizes, seed and assertions are unchanged.

@@ -17,6 +17,17 @@ All ran on one machine that was busy with other clusters.
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing, and the test was not changed, so it can meet that again.
 
+## What the fixes cost
+
+`./shredlog bench main-job --size small`, which uses two cores, ran three times on each build in turn, on an otherwise idle machine with AMD EPYC cores.
+
+| build | events a second | tail lag p99, s | gates that failed |
+|---|---|---|---|
+| 0.2.0 | 10,768; 12,153; 11,235 | 1.06; 0.51; 0.79 | The lag, in the first run |
+| a425dc78 | 8,512; 10,648; 10,644 | 6.55; 1.45; 1.02 | The lag, in all three. The first also had an append refused, whose cause was not looked into. |
+
+Every check of answers passed. Two to four of each later run's five erasures in an idle cluster took a second longer, which fits the wait for a change on a long-silent connection. No fix was timed alone.
+
 ## Leads that nobody has tried
 
 Testers (models) suspect these from reading the code.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.envsim.SimDisk;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,14 +31,16 @@ class FullDisksTest {
 
   private void appendNoise(int events) {
     for (int event = 0; event < events; event++) {
-      log.append(noise());
+      assertThat(log.offer(noise()).outcome()).isEqualTo(Outcome.OK);
     }
   }
 
-  private String noise() {
+  /** It has the present time, so that retention keeps it for the whole minute. */
+  private ByteBuffer noise() {
     var text = new StringBuilder();
     log.world.random().ints(20_000, 'a', 'z').forEach(text::appendCodePoint);
-    return text.toString();
+    long now = log.cluster.context(leader).env().clock().epochMillis();
+    return LogWorld.batchOf(LogWorld.at(0, now, text.toString()));
   }
 
   @Test
@@ -46,7 +49,7 @@ class FullDisksTest {
     followers.forEach(this::fill);
     // The leader logs one more event before it hears.
     followers.forEach(node -> log.cluster.machine(node).pause());
-    var late = LogWorld.send(log.appender(), batch(noise()));
+    var late = LogWorld.send(log.appender(), noise());
     log.world.runFor(ofSeconds(1).dividedBy(5));
     followers.forEach(node -> log.cluster.machine(node).resume());
 
