@@ -251,9 +251,11 @@ class RollingUpgradeTest {
     assertThat(all.stream().filter(line -> line.matches("(?i).*(\"error\"|old copy).*"))).isEmpty();
   }
 
+  /** The file's writer is running, so a last line with no end is still being written. */
   private static List<String> lines(Path file) {
     try {
-      return Files.readAllLines(file);
+      String text = Files.readString(file);
+      return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
     } catch (IOException e) {
       throw new AssertionError(e);
     }
