@@ -17,6 +17,8 @@ All ran on one machine that was busy with other clusters.
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing, and the test was not changed, so it can meet that again.
 
+At a425dc78, `RollingUpgradeTest` once failed to parse a line of its reader's output. The kept files had all 17,760 lines well formed, so it had read one that was still being written. It now reads whole lines only.
+
 ## What the fixes cost
 
 `./shredlog bench main-job --size small`, which uses two cores, ran three times on each build in turn, on an otherwise idle machine with AMD EPYC cores.
