@@ -230,8 +230,10 @@ class RollingUpgradeTest {
   /** The former release's reader has opened every event, but for the values of the erased. */
   private void assertOpensAll(String output, int events) {
     Path file = cluster.scratch().resolve(output);
-    await(() -> lines(file).stream().map(RollingUpgradeTest::number).distinct().count() >= events);
-    for (String line : lines(file)) {
+    await(
+        () ->
+            wholeLines(file).stream().map(RollingUpgradeTest::number).distinct().count() >= events);
+    for (String line : wholeLines(file)) {
       int n = number(line);
       String whole = Fixture.value(n);
       String masked = erased.contains(n % Fixture.PEOPLE) ? UpgradeTest.masked(whole) : whole;
@@ -247,15 +249,20 @@ class RollingUpgradeTest {
   /** Neither release has failed to read what the other sent, or taken a disk for an old copy. */
   private void assertLogsAreQuiet() {
     var all = new ArrayList<String>();
-    Folders.files(cluster.folder().resolve("logs")).forEach(log -> all.addAll(lines(log)));
+    Folders.files(cluster.folder().resolve("logs"))
+        .forEach(log -> textOf(log).lines().forEach(all::add));
     assertThat(all.stream().filter(line -> line.matches("(?i).*(\"error\"|old copy).*"))).isEmpty();
   }
 
   /** The file's writer is running, so a last line with no end is still being written. */
-  private static List<String> lines(Path file) {
+  private static List<String> wholeLines(Path file) {
+    String text = textOf(file);
+    return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
+  }
+
+  private static String textOf(Path file) {
     try {
-      String text = Files.readString(file);
-      return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
+      return Files.readString(file);
     } catch (IOException e) {
       throw new AssertionError(e);
     }
