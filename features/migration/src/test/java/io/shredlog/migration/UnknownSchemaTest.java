@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -30,6 +31,7 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Standing;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
@@ -269,7 +271,7 @@ class UnknownSchemaTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {11, 12, 13, 14})
+  @ValueSource(longs = {11, 12, 13, 14, 37})
   void newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime(long seed) {
     Quayside quayside = withHistory(seed).readers(POLICY).writers().beginBackfill(0);
     var expected = new ArrayList<>(history(true));
@@ -278,9 +280,7 @@ class UnknownSchemaTest {
       int id = schema;
       int victim = 1 + quayside.world.random().nextInt(3);
       assertThat(tryAppend(quayside, order(id, 8)).outcome()).isNotEqualTo(Outcome.OK);
-      quayside.machine(victim).cutPower();
-      add(quayside, id);
-      quayside.cluster.startAll();
+      addDuringPowerCut(quayside, victim, id);
       expected.addAll(
           quayside.append(0, IntStream.range(8, 48).mapToObj(n -> order(id, n)).toList()));
     }
@@ -290,6 +290,31 @@ class UnknownSchemaTest {
     quayside.awaitErasure("7", ErasureState.ERASED);
     assertThat(values(quayside.read("app", 0, 0))).isEqualTo(values(expected));
     assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+  }
+
+  /**
+   * The other two must add the schema by themselves, unless one's replica of the controller has yet
+   * to catch up since its own power cut. It may have lost an entry that only the victim has.
+   */
+  private static void addDuringPowerCut(Quayside quayside, int victim, int id) {
+    List<Replica<?>> unproven =
+        Quayside.LOG_NODES.stream()
+            .filter(node -> node != victim)
+            .map(node -> quayside.cluster.context(node).groups())
+            .<Replica<?>>map(groups -> groups.find(GroupKind.CONTROLLER.group(0)).orElseThrow())
+            .filter(replica -> replica.status().standing() == Standing.UNPROVEN)
+            .toList();
+    quayside.machine(victim).cutPower();
+    try {
+      add(quayside, id);
+      quayside.cluster.startAll();
+    } catch (Refusal refusal) {
+      assertThat(unproven)
+          .as("why else: %s", refusal)
+          .anyMatch(replica -> replica.status().standing() == Standing.UNPROVEN);
+      quayside.cluster.startAll();
+      add(quayside, id);
+    }
   }
 
   @Test
