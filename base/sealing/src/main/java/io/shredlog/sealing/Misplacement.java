@@ -23,8 +23,17 @@ public final class Misplacement {
    * @param ofAnyRelease whether a release before 0.3.0 may have
    */
   public Misplacement(List<Policy> versions, boolean ofAnyRelease) {
+    this(versions, ofAnyRelease, versions.size() > 1);
+  }
+
+  /** For an earlier release's backup. A restore masks nothing by its amendments. */
+  public static Misplacement ofBackup(Policy first, Policy newest) {
+    return new Misplacement(List.of(first, newest), true, false);
+  }
+
+  private Misplacement(List<Policy> versions, boolean ofAnyRelease, boolean amended) {
     this.ofAnyRelease = ofAnyRelease;
-    amended = versions.size() > 1;
+    this.amended = amended;
     Policy newest = versions.getLast();
     keptMore =
         versions.stream()

@@ -105,6 +105,7 @@ public final class SealPlan {
   // What else a window pays for, though sealing adds nothing for it: paths, and vast documents.
   private long burdenBytes;
   private boolean readsWindows;
+  private boolean refusesNothing;
   private long mostGrowthBytes = Long.MAX_VALUE;
   private long mostWeightBytes = Long.MAX_VALUE;
   private long cutAt;
@@ -130,6 +131,15 @@ public final class SealPlan {
   public SealPlan within(long mostGrowthBytes, long mostWeightBytes) {
     this.mostGrowthBytes = mostGrowthBytes;
     this.mostWeightBytes = mostWeightBytes;
+    return this;
+  }
+
+  /**
+   * From now on, a scan keeps every finding whose schema it has, whatever the policy says. It is
+   * for events that an earlier version of the policy has taken.
+   */
+  public SealPlan refusingNothing() {
+    refusesNothing = true;
     return this;
   }
 
@@ -331,7 +341,8 @@ public final class SealPlan {
   private void addFinding(Attribution found, Finding.Reason reason, int event, boolean isHistory) {
     KeyBatch named = found.people();
     Policy policy = rules().policy();
-    boolean quarantines = isHistory ? policy.quarantines() : policy.quarantinesLive();
+    boolean quarantines =
+        refusesNothing || (isHistory ? policy.quarantines() : policy.quarantinesLive());
     // A producer can still be told to give the id. History can't, and must not hold its range up.
     boolean partly =
         quarantines
@@ -344,7 +355,11 @@ public final class SealPlan {
     boolean kept =
         quarantines
             && found.unknownSchema == null
-            && (partly || policy.version() == 1 || reason.isDamage() || named.size() == 0);
+            && (partly
+                || refusesNothing
+                || policy.version() == 1
+                || reason.isDamage()
+                || named.size() == 0);
     findings.add(
         new Finding(event, events.offset(event), type(event), reason, found.reasonPath, kept));
     refused.set(event, !kept);

@@ -67,6 +67,11 @@ public record StreamRules(
     return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
   }
 
+  /** The same rules, as they are until the cluster switches past that release. */
+  public StreamRules asUnder(Release release) {
+    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+  }
+
   /** The same rules, with another quarantine key. */
   public StreamRules quarantiningUnder(KeyId quarantineKey) {
     return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);

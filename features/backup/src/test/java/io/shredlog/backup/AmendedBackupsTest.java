@@ -10,10 +10,13 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A courier's phone was undeclared, and so sealed as the visitor's, until an amendment. */
 class AmendedBackupsTest {
@@ -134,5 +137,28 @@ class AmendedBackupsTest {
 
     assertThat(drill.open(drill.readSealed()).stream().map(Site::nameIn))
         .containsExactly("BEN", "null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version: 1\n", "version: 2\n"})
+  void whatWasQuarantinedIsStillBackedUpOnceThePolicyRefusesItsLike(String version) {
+    String pair =
+        "  pair: {clear: [key, $.type, $.a, $.b], people: [{id: $.a, owns: [$.x]}, {id: $.b, owns: [$.y]}]}\n";
+    Site owner = Site.owner(6, version + POLICY + pair + "unattributed: quarantine\n").visit("ada");
+    owner.tryAppend(List.of("junk"));
+    // Only version 1 takes this.
+    owner.tryAppend(List.of("{\"type\":\"pair\",\"a\":\"ada\",\"b\":\"ben\",\"z\":\"ZED\"}"));
+    List<String> before = owner.open(owner.readSealed()).stream().map(Event::valueText).toList();
+    amend(owner, version + POLICY + pair + "  gift: {clear: [key, $.type]}\n");
+    owner.sleep(Duration.ofSeconds(2));
+    owner.backUp(store);
+
+    Site drill = owner.attached().restore(store);
+
+    List<Event> sealed = drill.readSealed();
+    assertThat(drill.open(sealed)).map(Event::valueText).isEqualTo(before).contains("junk");
+    assertThat(sealed.get(1).headerText("shredlog-quarantined")).isEqualTo("true");
+    owner.erase("ben", KEY_DESTROYED);
+    assertThat(drill.open(sealed)).noneMatch(event -> event.valueText().contains("ZED"));
   }
 }

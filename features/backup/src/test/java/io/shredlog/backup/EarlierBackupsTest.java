@@ -1,9 +1,11 @@
 package io.shredlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
+import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.client.AdminCalls;
@@ -16,13 +18,18 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -168,10 +175,11 @@ class EarlierBackupsTest {
     String during = backUpBeforeTheSearch(owner, false);
     owner.migrate(Site.POLICY, Step.BACKFILL, Step.RETIRE);
 
-    backUpBeforeTheSearch(owner, false);
+    // An earlier release would have let this one share the other's chunks.
+    String after = backUpBeforeTheSearch(owner, false);
 
     owner.eraseAndSeeHeld("ada");
-    assertThat(search(owner).due()).containsExactly(during);
+    assertThat(search(owner).due()).containsExactly(during, after);
   }
 
   @Test
@@ -190,6 +198,67 @@ class EarlierBackupsTest {
     owner.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("crm", Site.STREAM));
     owner.backUp(store);
     assertThat(recipients(takeOver(owner))).contains("archive", "crm");
+  }
+
+  @Test
+  void noLaterBackupTakesOverTheKeyOrTheChunksOfOneThatIsUnsearched() {
+    Site owner = Site.owner(12, Site.POLICY);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    String id = backUpBeforeTheSearch(owner.visit("ada"), true);
+    var repository = new Repository(store);
+    Manifest first = repository.newest().manifest();
+    owner.backUp(store);
+    Manifest second = repository.newest().manifest();
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+    owner.erase("ben", ErasureState.ERASED);
+
+    var place = new BackupRoutes.Place(second.id(), second.outline().streams().getFirst(), 0);
+    Manifest.Chunk chunk = first.eventsOf(place).chunks().getFirst();
+    var events = new BackupRoutes.Events(chunk.from(), chunk.to(), repository.read(chunk));
+    assertThatThrownBy(
+            () -> owner.call(BackupRoutes.SEARCH, new BackupRoutes.Search(place, events)))
+        .isInstanceOf(Refusal.class);
+    assertThat(second.chunks()).doesNotContain(chunk);
+  }
+
+  @Test
+  void anEventUnderAPlaceholderInQuotesDoesNotPassForAnAssignedOne() {
+    String policy =
+        """
+        not_ids: [guest]
+        entities: {visit: {clear: [key], people: [{id: key, owns: [$.name]}]}}
+        """;
+    Site owner = Site.owner(13, policy);
+    Keys keys = owner.services(owner.leader()).keys();
+    var people = new KeyBatch();
+    var plan = new SealPlan();
+    plan.scan(
+        new StreamRules(Policy.parse(policy), keys.hasher(), keys.hasher().quarantine("", 0))
+            .asUnder(Release.V0_2),
+        EventBatch.of(List.of(Event.of(0, "\"guest\"", "{\"name\":\"BEN\"}"))),
+        Form.PRODUCED,
+        people);
+    owner.world.await(keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
+    load(owner, plan);
+
+    assertThat(search(owner).run(backUpBeforeTheSearch(owner, true))).containsExactly(Site.STREAM);
+  }
+
+  @Test
+  void whatAnEarlierVersionOfThePolicyRightlyKeptIsNoFind() {
+    Site owner = Site.owner(14, QUARANTINING);
+    assertThat(
+            owner.tryAppend(
+                List.of("{\"type\":\"visit\",\"id\":\"ada\",\"name\":\"ADA\",\"city\":\"Hull\"")))
+        .isEqualTo(Outcome.OK);
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, Site.POLICY));
+    String id = backUpBeforeTheSearch(owner, true);
+
+    assertThat(search(owner).due()).containsExactly(id);
+    assertThat(search(owner).run(id)).isEmpty();
+    Site heir = takeOver(owner);
+    heir.sleep(Duration.ofSeconds(10));
+    assertThat(heir.kindsOfCopy()).doesNotContain(MisplacedValues.KIND);
   }
 
   private static SortedSet<String> recipients(Site site) {
@@ -251,12 +320,16 @@ class EarlierBackupsTest {
     var hasher = new PersonHasher(new byte[16]);
     Policy policy = Policy.parse("entities: {visit: {clear: [key, $]}}");
     var plan = new SealPlan();
-    var sealed = new EventBatch();
     plan.scan(
         new StreamRules(policy, hasher, hasher.quarantine("", 0)),
         EventBatch.of(List.of(Event.of(0, null, value))),
         Form.PRODUCED,
         new KeyBatch());
+    load(site, plan);
+  }
+
+  private static void load(Site site, SealPlan plan) {
+    var sealed = new EventBatch();
     plan.seal(new SplittableRandom(1), sealed);
     var batch = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(sealed).toArray());
     var load = new Appender.Load(Site.PARTITION, 0, List.of(batch), 1, true);

@@ -12,6 +12,8 @@ import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -101,5 +103,20 @@ class IncrementalTest {
     owner.visit("cat").backUp(store);
 
     assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "CAT");
+  }
+
+  @Test
+  void trimmedEventsOfASharedChunkStayDeletedThoughOneOfTheirPeopleIsNowHeld() {
+    Site owner = Site.owner(5, Site.POLICY).visit("ada").visit("ben", "cat").visit("dan");
+    owner.backUp(store);
+    owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 2, false));
+    owner.backUp(store);
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada"), "CASE-1"));
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(heir.open(heir.readSealed())).map(Site::nameIn).containsExactly("CAT", "DAN");
+    assertThat(heir.fetch(heir.leader(), 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 }

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Key shards that have lost rows: their nodes were restored together, or most disks are gone. */
 class KeyRecoveryTest {
@@ -251,6 +253,22 @@ class KeyRecoveryTest {
     assertThatThrownBy(() -> site.call(KeyRecoveryRoutes.BEGIN, shard)).isInstanceOf(Refusal.class);
     assertThat(site.call(KeyRecoveryRoutes.COMPLETE, shard)).isEmpty();
     assertThat(site.names()).hasSize(48).doesNotContain("null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valuesThatABackupSealsAgainAreStillMarkedAsLost(boolean idIsPersonal) {
+    String policy =
+        idIsPersonal ? POLICY.replace(" $.id,", "").replace("[$.name]", "[$.id, $.name]") : POLICY;
+    Site site = Site.owner(17, policy).visit("ada", "ben");
+    site.erase("ben", ERASED);
+    loseEveryKey(site);
+    site.visit("ada").migrate(policy + "# again\n", Step.READERS, Step.READERS);
+    site.backUp(store);
+
+    assertThat(site.attached().restore(store).read())
+        .map(KeyRecoveryTest::fate)
+        .containsExactly("lost", "erased", "ADA");
   }
 
   /** The partitions keep their events, as they may when the shards are on other nodes. */

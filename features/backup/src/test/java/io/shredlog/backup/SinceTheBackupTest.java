@@ -223,6 +223,33 @@ class SinceTheBackupTest {
     assertThat(heir.fetch(heir.leader(), 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 
+  @Test
+  void aConsumerOfATypeThatTheLaterPolicyLacksIsRefusedUntilItIsDeclaredAgain() {
+    Site owner = Site.owner(12, POLICY + "  refund: {clear: [$]}\n").visit("ada");
+    want(owner, List.of("refund"));
+    owner.backUp(store);
+    want(owner, List.of());
+    String later = POLICY + "  \"*\": {clear: [$]}\n";
+    owner.migrate(later, Step.READERS, Step.READERS);
+    owner.sleep(Duration.ofSeconds(2));
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restore(store).restoreAndTakeOver(store);
+
+    assertThat(heir.fetch(heir.leader(), 0).outcome()).isNotEqualTo(Outcome.OK);
+    heir.eventually("the alarm is raised", () -> heir.hasAlarm("consumer-refused"));
+    assertThatThrownBy(() -> heir.migrate(later, Step.READERS, Step.READERS))
+        .hasMessageContaining("wants type 'refund'");
+    want(heir, List.of());
+    assertThat(heir.names()).containsExactly("ADA");
+  }
+
+  private static void want(Site site, List<String> types) {
+    site.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("reader", STREAM, Reads.OPEN, types, null));
+  }
+
   private static Site quarantining(long seed) {
     Site owner = Site.owner(seed, QUARANTINING).visit("ada");
     assertThat(owner.tryAppend(List.of("about ben"))).isEqualTo(Outcome.OK);

@@ -485,7 +485,8 @@ final class Site implements AdminCalls, JobHost {
     var events = new ArrayList<Event>();
     Partition partition = services(leader()).partitions.find(PARTITION).orElseThrow();
     var view = new View(partition.state().generation(), false, false);
-    for (long next = 0, end = partition.state().endOffset(); next < end; ) {
+    long end = partition.state().endOffset();
+    for (long next = partition.state().startOffset(); next < end; ) {
       var page = new EventPage();
       world.await(partition.readInto(page, view, next, end, 1 << 20));
       next = page.endOffset();

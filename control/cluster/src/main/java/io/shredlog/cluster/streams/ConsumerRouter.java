@@ -57,7 +57,8 @@ public final class ConsumerRouter implements Consumers {
     if (stream.policy() == null) {
       return new View(stream.oldestGeneration(), false, List.of(), false);
     }
-    if (secure && !info.declared()) {
+    // One that has types has lost its declaration, and the policy may lack them.
+    if (!info.declared() && (secure || !info.types().isEmpty())) {
       return refuse(consumer, stream, "is not declared. See `shredlog consumer set`.");
     }
     // The two rows may come from different images, so the consumer's can be ahead.

@@ -71,7 +71,7 @@ public final class EventDeletion {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
     }
     Releases.require(rows, Release.V0_2, "Deleting events");
-    // A restore trims what its chunks have from before the backup's start.
+    // Release 0.2.0's restore command trims what its chunks have from before the backup's start.
     if (!Restoring.isLoading(rows)) {
       node.streams().restoreGuard().requireChangeable(rows);
     }

@@ -73,9 +73,11 @@ public final class RestoreRoutes {
   /**
    * A chunk of a partition.
    *
+   * @param start the backup's first offset. A chunk that it shares with an earlier backup may have
+   *     events below that, which were deleted in between.
    * @param findAssigned whether it may have assigned events that the manifest does not list
    */
-  public record LoadEvents(Place place, Events events, boolean findAssigned) {}
+  public record LoadEvents(Place place, Events events, long start, boolean findAssigned) {}
 
   /** Names the owners of events that are loaded. It can be repeated. */
   public record LoadAssignments(Place place, List<Manifest.Assigned> assigned) {}

@@ -21,7 +21,6 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Deletions;
-import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -211,9 +210,6 @@ public final class RestoreJob {
             some ->
                 admin.call(
                     RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
-    if (!run.chunks().isEmpty() && run.chunks().getFirst().from() < run.start()) {
-      deleteBefore(place, run.start());
-    }
     Deletions deletions = run.deletions();
     if (deletions != null) {
       admin.call(RestoreRoutes.DELETIONS, new RestoreRoutes.LoadDeletions(place, deletions));
@@ -221,24 +217,12 @@ public final class RestoreJob {
     return run;
   }
 
-  /** A chunk that is shared with an earlier backup has events that were deleted in between. */
-  private void deleteBefore(Place place, long offset) {
-    try {
-      admin.call(
-          EventDeletion.TRIM,
-          new EventDeletion.Trim(place.stream().info().name(), place.partition(), offset, true));
-    } catch (Refusal refusal) {
-      // They stay if someone in them has since been put under a legal hold.
-      if (refusal.kind() != Refusal.Kind.CONFLICT) {
-        throw refusal;
-      }
-    }
-  }
-
   private void load(Place place, Events events) {
-    boolean findAssigned =
-        place.stream().needsSearch() && manifest.eventsOf(place).assigned() == null;
-    admin.call(RestoreRoutes.EVENTS, new RestoreRoutes.LoadEvents(place, events, findAssigned));
+    Run run = manifest.eventsOf(place);
+    boolean findAssigned = place.stream().needsSearch() && run.assigned() == null;
+    admin.call(
+        RestoreRoutes.EVENTS,
+        new RestoreRoutes.LoadEvents(place, events, run.start(), findAssigned));
   }
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */

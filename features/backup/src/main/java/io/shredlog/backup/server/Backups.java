@@ -252,7 +252,8 @@ final class Backups {
         Releases.allows(notes.rows(), Release.V0_3)
             ? MisplacedValues.isSound(notes.rows(), stream)
             : null;
-    if (parent != null && notes.catalogue().holdsAlike(parent.id(), notes.held(stream))) {
+    if (parent != null
+        && notes.catalogue().holdsAlike(parent.id(), notes.held(stream), notes.rows())) {
       for (SavedStream earlier : parent.streams()) {
         if (earlier.info().id().equals(stream.id())) {
           return cipher

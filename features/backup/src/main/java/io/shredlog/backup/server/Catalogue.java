@@ -121,15 +121,18 @@ final class Catalogue {
                     .anyMatch(test));
   }
 
-  /** Whether a backup has a stream in the same generation and revision. */
-  boolean holdsAlike(String backup, Held wanted) {
+  /**
+   * Whether a backup has a stream in the same generation and revision, and awaits no search of it.
+   */
+  boolean holdsAlike(String backup, Held wanted, Rows rows) {
     return facts.get(new Begun(backup, 0, "", 0, List.of()).name()) instanceof Begun begun
         && begun.held().stream()
             .anyMatch(
                 held ->
                     held.streamId().equals(wanted.streamId())
                         && held.generation() == wanted.generation()
-                        && held.revision() == wanted.revision());
+                        && held.revision() == wanted.revision()
+                        && !awaitsSearch(backup, held, rows));
   }
 
   BackupInfo info(Begun backup, Rows rows) {

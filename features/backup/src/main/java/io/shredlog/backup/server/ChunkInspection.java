@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
@@ -16,6 +17,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Misplacement;
 import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.UnopenableException;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Opens one chunk of sealed events, for what a backup from before 0.3.0 does not say of them. It
@@ -41,6 +44,7 @@ final class ChunkInspection {
   private final KeyBatch people = new KeyBatch();
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
+  private final SealPlan asSealed = new SealPlan();
   private final SortedMap<Long, List<KeyId>> assigned = new TreeMap<>();
   private boolean misplaced;
 
@@ -72,9 +76,13 @@ final class ChunkInspection {
                     .toList());
   }
 
-  /** Whether any event has something that its owner's erasure would not reach. */
-  CompletableFuture<Boolean> hasMisplacedValues() {
-    var judge = new Misplacement(List.of(rules.policy()), true);
+  /**
+   * Whether any event has something that its owner's erasure would not reach.
+   *
+   * @param first the earliest version of the policy that is known
+   */
+  CompletableFuture<Boolean> hasMisplacedValues(Policy first) {
+    var judge = Misplacement.ofBackup(first, rules.policy());
     StreamRules withOwners = rules.assigning(offset -> assigned.getOrDefault(offset, List.of()));
     return eachPage(
             () -> {
@@ -124,9 +132,18 @@ final class ChunkInspection {
 
   private void findAssigned() {
     plan.scan(rules, opened, Form.MASKED, new KeyBatch());
-    for (int event = 0; event < opened.count(); event++) {
+    int[] candidates =
+        IntStream.range(0, opened.count())
+            .filter(event -> !plan.unnamedOwners(event, opening).isEmpty())
+            .toArray();
+    if (candidates.length == 0) {
+      return;
+    }
+    // Those releases found people where today's reading finds none, as in a quoted placeholder.
+    asSealed.scan(rules.asUnder(Release.V0_2), opened, Form.MASKED, new KeyBatch());
+    for (int event : candidates) {
       List<KeyId> owners = plan.unnamedOwners(event, opening);
-      if (!owners.isEmpty()) {
+      if (!asSealed.named(event).containsAll(owners)) {
         assigned.put(opened.offset(event), owners);
       }
     }

@@ -23,6 +23,7 @@ import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.core.Terms;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
@@ -100,7 +101,8 @@ final class ChunkReader {
         .readPlaintext(
             stored ? generation : generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
         .thenApply(page -> new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes))
-        .thenComposeAsync(events -> seal(partition, stream, offset, events), env.threads().bulk());
+        .thenComposeAsync(
+            events -> seal(partition, stream, offset, events, stored), env.threads().bulk());
   }
 
   /**
@@ -180,13 +182,44 @@ final class ChunkReader {
         break;
       }
     }
-    var all = ByteBuffer.allocate(batches.stream().mapToInt(ByteBuffer::remaining).sum());
-    batches.forEach(all::put);
-    return new Events(offset, end, all.array());
+    return new Events(offset, end, joined(batches));
   }
 
+  /** A chunk's batches, less their events below an offset. */
+  CompletableFuture<byte[]> dropBefore(Partition partition, long offset, byte[] chunk) {
+    return partition
+        .largeEvents()
+        .run(
+            env.threads().bulk(),
+            limit -> env.threads().bulk().submit(() -> dropBefore(offset, chunk, limit)));
+  }
+
+  private static byte[] dropBefore(long offset, byte[] chunk, int largestEventBytes) {
+    var batches = new ArrayList<ByteBuffer>();
+    var rest = new EventBatch();
+    var writer = new BatchWriter(Compression.ZSTD);
+    for (ByteBuffer batch : BatchHeader.split(ByteBuffer.wrap(chunk))) {
+      if (BatchHeader.baseOffset(batch) >= offset) {
+        batches.add(batch);
+        continue;
+      }
+      for (long next = offset; next <= BatchHeader.lastOffset(batch); ) {
+        next = rest.clear().readWindow(batch, next, Long.MAX_VALUE, largestEventBytes);
+        batches.add(ByteBuffer.wrap(writer.clear().addAll(rest).toArray()));
+      }
+    }
+    return joined(batches);
+  }
+
+  private static byte[] joined(List<ByteBuffer> batches) {
+    var all = ByteBuffer.allocate(batches.stream().mapToInt(ByteBuffer::remaining).sum());
+    batches.forEach(all::put);
+    return all.array();
+  }
+
+  /** Events that are {@code stored} in this generation were taken by some version of its policy. */
   private CompletableFuture<Events> seal(
-      Partition partition, StreamInfo stream, long offset, StoredEvents source) {
+      Partition partition, StreamInfo stream, long offset, StoredEvents source, boolean stored) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw changed(stream);
@@ -195,7 +228,8 @@ final class ChunkReader {
     var sealing = new Sealing(env, keys, quarantines);
     for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
       var events = new EventBatch();
-      var part = new Part(events, source.decode(events, BATCH_BYTES), SealPlan.forWindows());
+      SealPlan plan = stored ? SealPlan.forWindows().refusingNothing() : SealPlan.forWindows();
+      var part = new Part(events, source.decode(events, BATCH_BYTES), plan);
       parts.add(part);
       sealing.scan(partition, policy, part.events, part.form, part.plan);
       source.resumeAfter(part.plan);

@@ -72,7 +72,9 @@ final class Drills {
                               node.env().threads().live(), request.streams(), this::create))
                   .thenCompose(_ -> classify(catalogue, held))
                   .thenCompose(
-                      _ -> node.metadata().update(tx -> prepare(tx, request, held, settled)))
+                      _ ->
+                          node.metadata()
+                              .update(tx -> prepare(tx, catalogue, request, held, settled)))
                   .thenApply(
                       _ ->
                           new RestoreRoutes.Begun(
@@ -236,7 +238,11 @@ final class Drills {
   }
 
   private void prepare(
-      Transaction tx, RestoreRoutes.Begin request, List<Held> held, List<String> settled) {
+      Transaction tx,
+      Catalogue catalogue,
+      RestoreRoutes.Begin request,
+      List<Held> held,
+      List<String> settled) {
     Recipients.inherit(tx, request.recipients());
     for (Held one : held) {
       String id = one.streamId();
@@ -251,8 +257,11 @@ final class Drills {
         imports.restoreUnsaved(tx, stream, unsaved.source(), unsaved.startOffsets());
       }
       if (!settled.contains(id)) {
+        boolean sound =
+            request.sound().contains(id)
+                || catalogue.has(new BackupFact.Sound(request.claim().backup(), id));
         // A migration seals everything afresh.
-        if (stream.policy() != null && !stream.migrating() && !request.sound().contains(id)) {
+        if (stream.policy() != null && !stream.migrating() && !sound) {
           MisplacedValues.inherit(tx, stream, false);
         }
         RestoredGenerations.restored(tx, one);

@@ -21,6 +21,7 @@ import io.shredlog.env.Rpc;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
@@ -28,12 +29,14 @@ import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of the calls that take a chunk from a partition's leader, or give it one. */
 final class PartitionCalls {
@@ -119,10 +122,17 @@ final class PartitionCalls {
   private CompletableFuture<Nothing> load(Partition partition, LoadEvents load) {
     requireRestoring();
     Events events = load.events();
+    long from = Math.max(events.from(), Math.min(load.start(), events.to()));
     CompletableFuture<byte[]> batches =
-        events.from() == events.to()
+        from == events.to()
             ? CompletableFuture.completedFuture(new byte[0])
-            : cipher.decrypt(load.place(), events);
+            : cipher
+                .decrypt(load.place(), events)
+                .thenCompose(
+                    bytes ->
+                        from == events.from()
+                            ? CompletableFuture.completedFuture(bytes)
+                            : reader.dropBefore(partition, from, bytes));
     return batches.thenCompose(
         bytes ->
             partitions
@@ -130,7 +140,7 @@ final class PartitionCalls {
                 .load(
                     new Appender.Load(
                         partition.id(),
-                        events.from(),
+                        from,
                         BatchHeader.split(ByteBuffer.wrap(bytes)),
                         events.to(),
                         true))
@@ -163,15 +173,27 @@ final class PartitionCalls {
       throw Refusal.invalid("Only a stream with a policy is searched.");
     }
     StreamRules rules = partitions.rules(stream.id(), List.of(), stream.policy());
+    Policy first = Policy.parse(Objects.requireNonNullElse(beganWith(stream), stream.policy()));
     Workers bulk = node.env().threads().bulk();
     return cipher
         .decrypt(search.place(), search.events())
         .thenComposeAsync(
             bytes ->
                 new ChunkInspection(keys, bulk, rules, bytes, Integer.MAX_VALUE)
-                    .hasMisplacedValues(),
+                    .hasMisplacedValues(first),
             bulk)
         .thenApply(Searched::new);
+  }
+
+  /** The policy that a saved stream's generation began with, if that is known. */
+  private @Nullable String beganWith(StreamInfo saved) {
+    if (saved.newestGeneration() == 1 && saved.foundingPolicy() != null) {
+      return saved.foundingPolicy();
+    }
+    OrderedPolicy ordered = OrderedPolicy.find(node.metadata().image(), saved.id());
+    return ordered != null && ordered.policy().generation() == saved.newestGeneration()
+        ? ordered.beganWith()
+        : null;
   }
 
   CompletableFuture<Nothing> assign(LoadAssignments load) {

@@ -63,6 +63,7 @@ final class Steps {
     if (attached && Migration.find(tx, stream.id()) == null) {
       throw conflict("is already sealed under this policy, so there is nothing to migrate.");
     }
+    consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
     declare(undeclared, strict);
     if (attached) {
       return;
@@ -75,7 +76,6 @@ final class Steps {
     if (!policy.text().equals(stream.policy())) {
       policy.requireSafeDefaults();
     }
-    consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
     if (present != null) {
       policy.checkKeepsIdentities(parsed(present.lineage()));
@@ -94,6 +94,10 @@ final class Steps {
     }
     requireOwnerOrRestore();
     declare(ConsumerInfo.Reads.OPEN, false);
+    // The original's were declared anew. As the backup has them, they would pass over their events.
+    consumers(null).stream()
+        .filter(consumer -> !policy.types().containsAll(consumer.types()))
+        .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared()));
     if (stream.migrating() && policy.text().equals(stream.policy())) {
       return;
     }
