@@ -6,12 +6,25 @@
 
 **Cause.** An open connection was taken as proof that the sender still waited. But TCP sends the closing only once the request has been acknowledged, and by then the change was made.
 
-**Fix.** A request can be no older than its connection's silence. After 7 s of that, a change waits a second before it is checked and begun, so that its closing can arrive.
+**First fix.** After 7 s of silence on its connection, a change waited a second for its closing. That left a closing that came later, or never.
 
-Refusing every such change would need no guess about time, but would fail programs that keep a connection and don't retry. Closing idle connections sooner would race with those clients' requests.
+**Fix.** A request can be no older than the last thing that its sender heard from the node.
 
-**Test.** `LateRequestsTest.deletionsThatEndALongSilenceAreNotCarriedOutIfTheirConnectionsThenClose`.
+- HTTP refuses a change after 7 s of silence, or of a stall in its handshake, head or body (`Transit`). The node closes a connection that has been idle for 6 s, so an idle client opens another and is not refused.
+- Every answer has the node's time. The command echoes that of its probe, and the change is refused 4 s after it. That holds whatever lies between them. The console only reads.
+- Kafka's idle connections can't be closed, since librdkafka would log in again every few seconds. The kernel sends each a keep-alive every second, so the node can tell a cut from idleness, and refuses a change that ends one (`Silences`).
+- A proxy hides a cut. So after any long silence, Java's admin client is made to ask again, which it does by itself. Another client is refused if the stream was made or altered, or the offsets were committed, in that silence (`LateChanges`).
 
-**Cost.** That second, also for a commit by a consumer that picks its own partitions and commits less often than every 7 s.
+**Weighed, and dropped.** `100 Continue` must be asked for by the client. Sending the first byte of a Kafka reply makes a closed socket answer with a reset, but not one that was left open. A Kafka request's timeout is a length with no start, so it shows only that a request after a shorter silence is in time.
+`Connection: close` on every answer would cost each request a handshake.
 
-**Still open.** A network that delivers the late request, and then nothing for a second, still gets it carried out. So does a client that gives up without closing. To the node, both look just like a client that is waiting.
+**Tests.** `LateRequestsTest`, which has a case for each of these. Its case of a raw socket that is silent for 9 s and then gets 200 contradicted the fix. Real clients that idle for as long replace it.
+
+**Cost.** A program that keeps an HTTP connection without a pool must open another after 6 s, not 30. Each idle Kafka connection costs two packets a second, and is dropped after a cut of two minutes.
+An idle librdkafka or Python admin client fails once if someone else has made or altered the stream meanwhile. A change after a silence still waits a second.
+
+**Still open.** Both cases need a proxy that holds a request for over 7 s, and hides that its sender has gone.
+
+- A Kafka tool other than Java's can still delete or trim a stream that nobody has altered, with the events that were appended meanwhile. The node gets the same bytes at the same times as from a tool that was idle and is waiting. That tool doesn't ask again, so a node that refused the one would always fail the other.
+  The test is `aKafkaDeletionThatAProxyHeldUpSparesAStreamThatNobodyHasAltered`.
+- An HTTP program that echoes no time is believed if its new connection was held up too. The echo closes that.

@@ -84,7 +84,7 @@ public final class AdminClient {
       try {
         return send(route, body, false);
       } catch (Refusal refusal) {
-        // A node that has just woken can't tell that this client is still waiting.
+        // The node can't tell that this client is still waiting.
         boolean undone = refusal.kind() == Refusal.Kind.UNAVAILABLE && Errand.isTooLate(refusal);
         if (!undone || tries == MOST_TRIES_WHEN_LATE) {
           throw refusal;
@@ -108,7 +108,7 @@ public final class AdminClient {
       }
       current = profile.admin().indexOf(node);
       try {
-        return post(node, route, body);
+        return post(found.get(), route, body);
       } catch (IOException | JacksonException _) {
         if (route.changes()) {
           throw Refusal.timedOut(
@@ -164,7 +164,11 @@ public final class AdminClient {
     if (ready) {
       http.getInputStream().close();
     }
-    return new NodeSearch.Answer(node, ready, http.getHeaderField(AdminServer.RELEASE_HEADER));
+    return new NodeSearch.Answer(
+        node,
+        ready,
+        http.getHeaderField(AdminServer.RELEASE_HEADER),
+        http.getHeaderField(AdminServer.TIME_HEADER));
   }
 
   /** A call may rightly take a minute, so only probes can tell that its node has gone silent. */
@@ -208,8 +212,12 @@ public final class AdminClient {
     reply.completeExceptionally(new IOException(node + " has stopped answering"));
   }
 
-  private <R> R post(String node, Route<?, R> route, byte[] body) throws IOException {
+  private <R> R post(NodeSearch.Answer probed, Route<?, R> route, byte[] body) throws IOException {
+    String node = probed.node();
     HttpURLConnection http = connect(node + ApiHandler.PREFIX + route.path(), READ_MILLIS);
+    if (probed.time() != null) {
+      http.setRequestProperty(AdminServer.TIME_HEADER, probed.time());
+    }
     try {
       return whileAnswering(node, () -> exchange(http, route, body));
     } catch (IOException silent) {

@@ -20,8 +20,8 @@ final class NodeSearch {
   /** The next node is asked too if the last has not answered by then. */
   private static final Duration HEAD_START = Duration.ofMillis(300);
 
-  /** What a node said of itself. Release 0.1.0 names no release. */
-  record Answer(String node, boolean ready, @Nullable String release) {}
+  /** What a node said of itself. Release 0.1.0 names no release, and 0.2.0 no time. */
+  record Answer(String node, boolean ready, @Nullable String release, @Nullable String time) {}
 
   /** Asks one node, and gives up after a short time. */
   interface Probe {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -29,9 +30,13 @@ public final class OwnSockets {
    * A connection.
    *
    * @param unanswered how long it had been since this end had sent anything, or had accepted it
+   * @param unheard how long it has been since the other end's kernel acknowledged anything
    * @param closed a quick test of whether either end has closed it
    */
-  public record Found(Duration unanswered, BooleanSupplier closed) {}
+  public record Found(Duration unanswered, Supplier<Duration> unheard, BooleanSupplier closed) {}
+
+  /** On a system that can't tell, a connection is open and has just been used. */
+  public static final Found UNKNOWN = new Found(Duration.ZERO, () -> Duration.ZERO, () -> false);
 
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
@@ -39,6 +44,7 @@ public final class OwnSockets {
   private static final int TCP_INFO = 11;
   private static final int TCP_ESTABLISHED = 1;
   private static final int LAST_DATA_SENT = 44;
+  private static final int LAST_ACK_RECEIVED = 56;
   private static final int ADDRESS_BYTES = 28;
   private static final String TABLE_SIZE = "FDSize:";
   private static final Linker.Option BRIEF = Linker.Option.critical(true);
@@ -52,20 +58,36 @@ public final class OwnSockets {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS),
           BRIEF);
 
+  /** Connections are mostly looked for in the order of their descriptors. */
+  private static volatile int lastFound;
+
   private OwnSockets() {}
 
-  /** Finds a connection. On a system that can't tell, it is open and has just been used. */
+  /** Finds a connection. */
   public static Found find(InetSocketAddress local, InetSocketAddress remote) {
     int descriptors = Libc.LINUX ? descriptors() : 0;
     if (descriptors == 0) {
-      return new Found(Duration.ZERO, () -> false);
+      return UNKNOWN;
     }
     // A connection that was reset has no peer, and so is not found.
+    int start = lastFound;
     int found =
-        IntStream.range(0, descriptors).filter(fd -> joins(fd, local, remote)).findAny().orElse(-1);
+        IntStream.range(0, descriptors)
+            .map(
+                step ->
+                    Math.floorMod(start + (step % 2 == 0 ? step / 2 : ~(step / 2)), descriptors))
+            .filter(fd -> joins(fd, local, remote))
+            .findAny()
+            .orElse(-1);
+    lastFound = found < 0 ? start : found;
     return new Found(
-        Duration.ofMillis(Integer.toUnsignedLong(infoOf(found).getInt(LAST_DATA_SENT))),
+        timeIn(found, LAST_DATA_SENT),
+        () -> timeIn(found, LAST_ACK_RECEIVED),
         () -> !joins(found, local, remote) || infoOf(found).get(0) > TCP_ESTABLISHED);
+  }
+
+  private static Duration timeIn(int fd, int field) {
+    return Duration.ofMillis(Integer.toUnsignedLong(infoOf(fd).getInt(field)));
   }
 
   private static int descriptors() {
@@ -113,7 +135,7 @@ public final class OwnSockets {
 
   /** The start of its {@code tcp_info}, whose first byte is the state; or zeros. */
   private static ByteBuffer infoOf(int fd) {
-    byte[] state = new byte[LAST_DATA_SENT + Integer.BYTES];
+    byte[] state = new byte[LAST_ACK_RECEIVED + Integer.BYTES];
     MemorySegment length = MemorySegment.ofArray(new int[] {state.length});
     try {
       int _ =

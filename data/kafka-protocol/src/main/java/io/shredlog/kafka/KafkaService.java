@@ -3,7 +3,6 @@ package io.shredlog.kafka;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Timer;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.FetchApi;
@@ -26,10 +25,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** A log node's Kafka listener, and its share of the consumer groups. */
@@ -55,19 +52,6 @@ public final class KafkaService implements AutoCloseable {
     @Override
     void close();
   }
-
-  /** The requests that would do harm if they were carried out late. */
-  private static final Set<ApiKeys> CHANGES =
-      Set.of(
-          ApiKeys.CREATE_TOPICS,
-          ApiKeys.DELETE_TOPICS,
-          ApiKeys.CREATE_PARTITIONS,
-          ApiKeys.ALTER_CONFIGS,
-          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-          ApiKeys.DELETE_RECORDS,
-          ApiKeys.DELETE_GROUPS,
-          ApiKeys.OFFSET_DELETE,
-          ApiKeys.OFFSET_COMMIT);
 
   private final EmbeddedCoordinator coordinator;
   private final Imports imports;
@@ -117,14 +101,14 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.addAll(new MembershipApi(node, gate).apis());
     shared.addAll(new GroupAdminApi(node, gate).apis());
-    var errands = new Errands(node);
+    var late = new LateChanges(node);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets).apis());
-          apis.replaceAll(api -> CHANGES.contains(api.key()) ? api.asChange(errands) : api);
+          apis.replaceAll(late::guard);
           return apis;
         };
     KafkaServer.Security security =

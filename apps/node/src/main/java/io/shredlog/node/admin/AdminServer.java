@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,15 @@ public final class AdminServer {
   /** The header in which every answer gives the node's release. Release 0.1.0 sent none. */
   public static final String RELEASE_HEADER = "Shredlog-Release";
 
+  /**
+   * The header in which every answer gives the node's time. A change that echoes it is made only if
+   * it arrives soon after.
+   */
+  public static final String TIME_HEADER = "Shredlog-Time";
+
+  /** So that a connection ends before a change on it would be refused for its silence. */
+  private static final int IDLE_SECONDS = 6;
+
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
   private static final int BACKLOG = 256;
 
@@ -34,6 +44,8 @@ public final class AdminServer {
     System.setProperty("sun.net.httpserver.maxReqTime", "60");
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.idleInterval", String.valueOf(IDLE_SECONDS));
+    System.setProperty("sun.net.httpserver.clockTick", "250");
   }
 
   private final HttpServer server;
@@ -48,7 +60,8 @@ public final class AdminServer {
       throw new UncheckedIOException(e);
     }
     // Not virtual threads: a background thread that woke one could start a carrier at its priority.
-    server.setExecutor(Executors.newCachedThreadPool(Urgency.PROMPT.threads("admin")));
+    Executor threads = Executors.newCachedThreadPool(Urgency.PROMPT.threads("admin"));
+    server.setExecutor(exchange -> threads.execute(Transit.timed(exchange)));
   }
 
   private static HttpServer secure(InetSocketAddress address, NodeTls tls) throws IOException {
@@ -92,6 +105,8 @@ public final class AdminServer {
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     exchange.getResponseHeaders().set(RELEASE_HEADER, Release.CURRENT.version());
+    exchange.getResponseHeaders().set(TIME_HEADER, Transit.now());
+    exchange.getResponseHeaders().set("Keep-Alive", "timeout=" + (IDLE_SECONDS - 1));
     exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
     exchange.getResponseBody().write(body);
   }

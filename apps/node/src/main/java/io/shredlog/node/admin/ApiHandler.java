@@ -102,7 +102,16 @@ public final class ApiHandler implements HttpHandler {
     admit(exchange, route);
     var answered = new AtomicBoolean();
     long arrivedNanos = context.env().clock().nanos();
+    var socket =
+        route.changes()
+            ? OwnSockets.find(exchange.getLocalAddress(), exchange.getRemoteAddress())
+            : OwnSockets.UNKNOWN;
+    var transit = new Transit(exchange, socket.unanswered());
+    exchange.setStreams(transit, null);
     Q request = bodies.read(exchange, principal, route);
+    if (route.changes()) {
+      transit.requireInTime();
+    }
     if (route.grant() == Grant.OPEN || route.grant() == Grant.EXPORT) {
       partitions.confirmAwake().join();
     }
@@ -110,9 +119,7 @@ public final class ApiHandler implements HttpHandler {
     Supplier<CompletableFuture<R>> work =
         () -> AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
     var reply =
-        route.changes()
-            ? errands.run(senderOf(exchange, arrivedNanos, answered), work)
-            : work.get();
+        route.changes() ? errands.run(senderOf(socket, arrivedNanos, answered), work) : work.get();
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
     Object whole =
         context
@@ -129,12 +136,9 @@ public final class ApiHandler implements HttpHandler {
 
   /** One who has been told that the request timed out has stopped waiting too. */
   private Errands.Sender senderOf(
-      HttpExchange exchange, long arrivedNanos, AtomicBoolean answered) {
-    var socket = OwnSockets.find(exchange.getLocalAddress(), exchange.getRemoteAddress());
-    boolean wasSilent = socket.unanswered().compareTo(Errands.LONGEST_SILENCE) > 0;
+      OwnSockets.Found socket, long arrivedNanos, AtomicBoolean answered) {
     return new Errands.Sender(
         Duration.ofNanos(context.env().clock().nanos() - arrivedNanos),
-        wasSilent ? Errands.CLOSING_WAIT : Duration.ZERO,
         () -> answered.get() || socket.closed().getAsBoolean());
   }
 

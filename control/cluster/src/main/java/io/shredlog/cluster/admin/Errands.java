@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests that change something, each as an {@link Errand} that ends when its sender may have
@@ -24,28 +25,34 @@ public final class Errands {
   /** For so long after a pause, what the node reads may have been waiting in its sockets. */
   private static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /**
-   * A request that ends a longer silence may be one that a closed socket has been sending again.
-   */
+  /** A request that ends a longer silence may have been held up until its sender gave up. */
   public static final Duration LONGEST_SILENCE = Duration.ofSeconds(7);
 
   /** TCP closes only a round trip after such a request. This leaves time to lose that twice. */
   public static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
 
   /**
+   * One of over {@link #LONGEST_SILENCE}, on a connection.
+   *
+   * @param sinceNanos when it began, by the node's steady clock
+   * @param cut whether the network was cut in it
+   */
+  public record Silence(long sinceNanos, boolean cut) {}
+
+  /**
    * Where a request has come from.
    *
    * @param waited how long ago the node may first have had its bytes
-   * @param doubt what is left of the {@link #CLOSING_WAIT}, if its connection has been silent
+   * @param silence the one that it has ended, if any
    * @param gone whether its connection has closed; for any thread
    */
-  public record Sender(Duration waited, Duration doubt, BooleanSupplier gone) {
+  public record Sender(Duration waited, @Nullable Silence silence, BooleanSupplier gone) {
     /** The node itself. */
     public static final Sender LOCAL = new Sender(Duration.ZERO, () -> false);
 
     /** One whose connection has been in use. */
     public Sender(Duration waited, BooleanSupplier gone) {
-      this(waited, Duration.ZERO, gone);
+      this(waited, null, gone);
     }
   }
 
@@ -82,8 +89,13 @@ public final class Errands {
   /** Does the work of a request that has arrived whole, or refuses if it is too late for that. */
   public <T> CompletableFuture<T> run(Sender sender, Supplier<CompletableFuture<T>> work) {
     Runnable requireWanted = watch(sender);
-    return sender.doubt().isPositive()
-        ? loop.sleep(sender.doubt()).thenCompose(_ -> Errand.run(requireWanted, work))
+    Silence silence = sender.silence();
+    if (silence != null && silence.cut()) {
+      throw Errand.tooLate("The request may have been held up by a cut of the network");
+    }
+    Duration doubt = CLOSING_WAIT.minus(sender.waited());
+    return silence != null && doubt.isPositive()
+        ? loop.sleep(doubt).thenCompose(_ -> Errand.run(requireWanted, work))
         : Errand.run(requireWanted, work);
   }
 

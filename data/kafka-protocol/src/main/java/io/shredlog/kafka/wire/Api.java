@@ -1,7 +1,6 @@
 package io.shredlog.kafka.wire;
 
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.admin.Errands;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,16 +44,6 @@ public record Api<Q extends AbstractRequest>(
         maxVersion,
         type,
         request -> CompletableFuture.completedFuture(handler.apply(request)));
-  }
-
-  /** The same API, which changes nothing for a client that may have given up on its request. */
-  public Api<Q> asChange(Errands errands) {
-    return new Api<>(
-        key,
-        minVersion,
-        maxVersion,
-        type,
-        request -> errands.run(request.sender(), () -> handler.apply(request)));
   }
 
   /** The same API, which answers only from {@link Metadata#recent} metadata. */

@@ -9,12 +9,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.SocketChannel;
-import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
-import io.shredlog.envos.OwnSockets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -69,6 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ConnectionCounts connectionCounts;
   private final ReplyMemory replies;
   private final FrameReader frames;
+  private final Silences silences;
   private final long connectedAtNanos = System.nanoTime();
 
   // Invariant: only the last turn may be unstarted.
@@ -81,8 +79,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long quietSinceNanos = connectedAtNanos;
   // No request that is here has waited, behind others or half read, since before this.
   private long busySinceNanos = connectedAtNanos;
-  private long lastReadNanos = connectedAtNanos;
-  private long doubtedUntilNanos = connectedAtNanos;
   private @Nullable Future<?> watch;
   private @Nullable Object seatedAs;
 
@@ -101,6 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       EventLoopGroup producerThreads) {
     this.producerThreads = producerThreads;
     this.channel = channel;
+    this.silences = new Silences(channel);
     this.conversation = conversation;
     this.limits = resources.limits();
     this.connectionCounts = resources.connectionCounts();
@@ -132,10 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       quietSinceNanos = System.nanoTime();
     }
     long now = System.nanoTime();
-    if (now - lastReadNanos > Errands.LONGEST_SILENCE.toNanos()) {
-      doubtedUntilNanos = now + Errands.CLOSING_WAIT.toNanos();
-    }
-    lastReadNanos = now;
+    silences.read(now);
     if (turns.isEmpty() && frames.hungry() && !frames.awaitingClient()) {
       busySinceNanos = now;
     }
@@ -291,27 +285,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     last.startedNanos = IntakeLoop.requestBegins();
-    last.reply = last.call.start().apply(sender());
+    last.reply = last.call.start().apply(silences.senderSince(busySinceNanos));
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
     }
     return true;
-  }
-
-  private Errands.Sender sender() {
-    long now = System.nanoTime();
-    var doubt = Duration.ofNanos(doubtedUntilNanos - now);
-    return new Errands.Sender(
-        Duration.ofNanos(now - busySinceNanos),
-        doubt,
-        () -> !channel.isActive() || (doubt.isPositive() && hasClosedUnread()));
-  }
-
-  /** While requests are backed up nothing is read, not even the connection's end. */
-  private boolean hasClosedUnread() {
-    return !channel.config().isAutoRead()
-        && channel instanceof SocketChannel socket
-        && OwnSockets.find(socket.localAddress(), socket.remoteAddress()).closed().getAsBoolean();
   }
 
   private boolean answerFirst() {
@@ -402,6 +380,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void enforceDeadlines() {
+    silences.look();
     if (!conversation.loggedIn() && passed(connectedAtNanos, limits.login())) {
       refuse("it did not log in in time");
     } else if (leaving != null) {

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for Kafka clients, and hands their requests to the APIs. */
@@ -34,6 +36,9 @@ public final class KafkaServer implements AutoCloseable {
    * @param tls asked for each new connection, so that a renewed certificate takes effect
    */
   public record Security(Supplier<SslContext> tls, Passwords passwords) {}
+
+  /** The most that Linux allows. */
+  private static final int MOST_PULSES_MISSED = 127;
 
   private final Function<ReplyMemory, List<Api<?>>> apis;
   private final @Nullable Security security;
@@ -77,12 +82,17 @@ public final class KafkaServer implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     this.threads = Urgency.ORDINARY.socketThreads("kafka", Math.clamp(cores / 2, 1, 8));
     this.producerThreads = IntakeLoop.group(Math.clamp(cores / 4, 1, 4));
+    int pulse = Math.toIntExact(Silences.PULSE.toSeconds());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), pulse)
+            .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), pulse)
+            .childOption(
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT), MOST_PULSES_MISSED)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override

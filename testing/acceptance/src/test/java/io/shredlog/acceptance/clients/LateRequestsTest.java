@@ -11,28 +11,55 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.junit.jupiter.api.Test;
 
 /** Requests from clients that send nothing to say how long they will wait. */
 class LateRequestsTest extends SharedCluster {
+  private static final Duration LONG_SILENCE = Duration.ofSeconds(9);
+
+  /** A filter on its own socket drops all that comes, as a cut does. That needs no root. */
+  private static final String SEND_AFTER_A_CUT =
+      """
+      import ctypes, socket, struct, sys, time
+      ATTACH_FILTER, DETACH_FILTER, RETURN = 26, 27, 6
+      link = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+      drop = ctypes.create_string_buffer(struct.pack("HBBI", RETURN, 0, 0, 0))
+      link.setsockopt(socket.SOL_SOCKET, ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop)))
+      time.sleep(9)
+      link.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
+      frame = bytes.fromhex(sys.argv[2])
+      link.sendall(struct.pack(">i", len(frame)) + frame)
+      print("answered" if link.recv(1) else "hung up")
+      """;
+
   private final URI first = URI.create(cluster.profile().adminUrls().getFirst());
 
   @Test
   void deletionsThatAFrozenNodeReadsLateSpareAStreamThatWasMadeSince() throws Exception {
     Server node = cluster.nodes().getFirst();
-    var deletion =
-        new DeleteTopicsRequestData().setTopicNames(List.of("again")).setTimeoutMs(60_000);
-    try (var wire = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "late");
+    try (var wire = wire();
         var http = new Socket(first.getHost(), first.getPort())) {
       node.freeze();
       try {
-        wire.send(wire.encode(deletion, 4));
+        wire.send(wire.encode(deletionOf("again"), 4));
         askToDelete(http, "again");
         create("again");
         Time.sleep(Duration.ofSeconds(3));
@@ -40,7 +67,9 @@ class LateRequestsTest extends SharedCluster {
         node.thaw();
       }
 
-      assertThat(status(http)).contains("503");
+      assertThat(statusUnlessClosed(http))
+          .as("closed, if the pause outlasted its idle time")
+          .containsAnyOf("503", "closed");
       Time.sleep(Duration.ofSeconds(5));
       assertThat(cluster.shredlog().json("stream", "list").toString()).contains("again");
     }
@@ -69,54 +98,201 @@ class LateRequestsTest extends SharedCluster {
   @Test
   void deletionsThatEndALongSilenceAreNotCarriedOutIfTheirConnectionsThenClose() throws Exception {
     create("quiet");
-    var deletion =
-        new DeleteTopicsRequestData().setTopicNames(List.of("quiet")).setTimeoutMs(60_000);
-    try (var wire = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "late");
+    try (var wire = wire();
         var http = new Socket(first.getHost(), first.getPort())) {
-      Time.sleep(Duration.ofSeconds(9));
-      wire.send(wire.encode(deletion, 4));
+      Time.sleep(LONG_SILENCE);
+      wire.send(wire.encode(deletionOf("quiet"), 4));
       askToDelete(http, "quiet");
       Time.sleep(Duration.ofMillis(300));
     }
 
     Time.sleep(Duration.ofSeconds(4));
-    assertThat(cluster.shredlog().json("stream", "list").toString()).contains("quiet");
+    assertThat(streams()).contains("quiet");
     assertThat(cluster.shredlog().run("audit", "list", "--operation", "stream delete").out())
         .as("neither was begun")
         .doesNotContain("quiet");
   }
 
   @Test
-  void aDeletionThatEndsALongSilenceIsCarriedOutIfItsSenderWaits() throws Exception {
-    create("wanted");
-    try (var http = new Socket(first.getHost(), first.getPort())) {
-      Time.sleep(Duration.ofSeconds(9));
-      askToDelete(http, "wanted");
+  void clientsThatWereOnlyIdleHaveTheirDeletionsCarriedOut() throws Exception {
+    Stream.of("idle-first", "idle-http", "idle-java", "idle-wire")
+        .forEach(LateRequestsTest::create);
+    var http = new Http(cluster.profile());
+    try (var wire = wire();
+        var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap()))) {
+      admin.deleteTopics(List.of("idle-first")).all().get();
+      http.succeedsAt(first.toString(), "stream/list", Map.of());
+      Time.sleep(LONG_SILENCE);
 
-      assertThat(status(http)).contains("200");
+      assertThat(http.succeedsAt(first.toString(), "stream/delete", Map.of("name", "idle-http")))
+          .isTrue();
+      assertThat(wire.call(deletionOf("idle-wire"), 4)).isPresent();
+      admin.deleteTopics(List.of("idle-java")).all().get();
     }
+
+    assertThat(streams()).doesNotContain("idle-");
   }
 
   @Test
-  @KnownBug("errands-2")
   void aLateDeletionIsNotCarriedOutThoughItsClosingIsHeldUpForSeconds() throws Exception {
     create("unlucky");
-    try (var http = new Socket(first.getHost(), first.getPort())) {
-      Time.sleep(Duration.ofSeconds(9));
-      askToDelete(http, "unlucky");
+    String request = deletionRequest("unlucky", "");
+    int end = request.length() - 1;
+    try (var whole = new Socket(first.getHost(), first.getPort());
+        var inHead = new Socket(first.getHost(), first.getPort());
+        var inBody = new Socket(first.getHost(), first.getPort());
+        var java = wire()) {
+      write(inHead, request.substring(0, 10));
+      write(inBody, request.substring(0, end));
+      java.call(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("apache-kafka-java")
+              .setClientSoftwareVersion("4"),
+          3);
+      Time.sleep(LONG_SILENCE);
+      write(whole, request);
+      write(inHead, request.substring(10));
+      write(inBody, request.substring(end));
+
+      assertThat(status(inHead)).contains("503");
+      assertThat(status(inBody)).contains("503");
+      assertThat(java.call(deletionOf("unlucky"), 4)).isEmpty();
       Time.sleep(Duration.ofSeconds(3));
     }
 
     Time.sleep(Duration.ofSeconds(2));
-    assertThat(cluster.shredlog().json("stream", "list").toString()).contains("unlucky");
+    assertThat(streams()).contains("unlucky");
+  }
+
+  /** A proxy can hold up the connection itself, so that nothing about it looks old. */
+  @Test
+  void aDeletionThatEchoesAnOldTimeIsRefusedOnANewConnection() throws Exception {
+    create("dated");
+    String old = timeOf(first);
+    Time.sleep(Duration.ofSeconds(5));
+
+    assertThat(deleteEchoing("dated", old)).contains("503");
+    assertThat(deleteEchoing("dated", timeOf(URI.create(cluster.profile().adminUrls().get(1)))))
+        .contains("503");
+    assertThat(deleteEchoing("dated", timeOf(first))).contains("200");
+  }
+
+  @Test
+  void aKafkaDeletionThatEndsACutIsRefusedThoughItsConnectionStaysOpen() throws Exception {
+    create("cut");
+    String frame;
+    try (var wire = wire()) {
+      frame = HexFormat.of().formatHex(wire.encode(deletionOf("cut"), 4));
+    }
+    String port = cluster.bootstrap().split(",", -1)[0].replaceAll(".*:", "");
+
+    Process client =
+        new ProcessBuilder("python3", "-c", SEND_AFTER_A_CUT, port, frame)
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(client.getInputStream().readAllBytes(), UTF_8)).isEqualTo("hung up\n");
+    assertThat(streams()).contains("cut");
+  }
+
+  @Test
+  void kafkaRequestsThatAProxyHeldUpUndoNothingThatWasDoneSince() throws Exception {
+    create("read");
+    var partition = new TopicPartition("read", 0);
+    var late = new ArrayList<Wire>();
+    try (var deleter = wire();
+        var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap()))) {
+      for (int node = 0; node < 3; node++) {
+        late.add(new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "late"));
+      }
+      Time.sleep(LONG_SILENCE);
+      create("since");
+      admin
+          .alterConsumerGroupOffsets("g", Map.of(partition, new OffsetAndMetadata(30)))
+          .all()
+          .get();
+
+      assertThat(deleter.call(deletionOf("since"), 4)).isEmpty();
+      var offset = new OffsetCommitRequestPartition().setCommittedOffset(10);
+      var topic = new OffsetCommitRequestTopic().setName("read").setPartitions(List.of(offset));
+      for (Wire wire : late) {
+        wire.call(new OffsetCommitRequestData().setGroupId("g").setTopics(List.of(topic)), 7);
+      }
+
+      assertThat(streams()).contains("since");
+      assertThat(
+              admin
+                  .listConsumerGroupOffsets("g")
+                  .partitionsToOffsetAndMetadata()
+                  .get()
+                  .get(partition)
+                  .offset())
+          .isEqualTo(30);
+    } finally {
+      for (Wire wire : late) {
+        wire.close();
+      }
+    }
+  }
+
+  /** The node gets the same bytes at the same times as from a tool that was idle, and waits. */
+  @Test
+  @KnownBug("errands-2")
+  void aKafkaDeletionThatAProxyHeldUpSparesAStreamThatNobodyHasAltered() throws Exception {
+    create("unaltered");
+    try (var wire = wire()) {
+      Time.sleep(LONG_SILENCE);
+      wire.send(wire.encode(deletionOf("unaltered"), 4));
+      Time.sleep(Duration.ofSeconds(3));
+    }
+
+    Time.sleep(Duration.ofSeconds(2));
+    assertThat(streams()).contains("unaltered");
+  }
+
+  private static Wire wire() throws IOException {
+    return new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "late");
+  }
+
+  private static DeleteTopicsRequestData deletionOf(String stream) {
+    return new DeleteTopicsRequestData().setTopicNames(List.of(stream)).setTimeoutMs(60_000);
+  }
+
+  private static String streams() {
+    return cluster.shredlog().json("stream", "list").toString();
+  }
+
+  private static String timeOf(URI node) throws IOException {
+    return node.resolve("/ready").toURL().openConnection().getHeaderField("Shredlog-Time");
+  }
+
+  private String deleteEchoing(String stream, String time) throws IOException {
+    try (var http = new Socket(first.getHost(), first.getPort())) {
+      write(http, deletionRequest(stream, "Shredlog-Time: " + time + "\r\n"));
+      return status(http);
+    }
   }
 
   private static void askToDelete(Socket http, String stream) throws IOException {
+    write(http, deletionRequest(stream, ""));
+  }
+
+  private static String deletionRequest(String stream, String headers) {
     String body = "{\"name\": \"" + stream + "\"}";
-    String request =
-        "POST /v1/stream/delete HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(cluster.profile().token(), body.length(), body);
-    http.getOutputStream().write(request.getBytes(UTF_8));
+    return "POST /v1/stream/delete HTTP/1.1\r\nHost: node\r\n%sAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(headers, cluster.profile().token(), body.length(), body);
+  }
+
+  private static void write(Socket http, String text) throws IOException {
+    http.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  private static String statusUnlessClosed(Socket http) throws IOException {
+    try {
+      return Objects.requireNonNullElse(status(http), "closed");
+    } catch (SocketException _) {
+      return "closed";
+    }
   }
 
   private static String status(Socket http) throws IOException {

@@ -1,0 +1,82 @@
+package io.shredlog.kafka.wire;
+
+import io.netty.channel.Channel;
+import io.netty.channel.socket.SocketChannel;
+import io.shredlog.cluster.admin.Errands;
+import io.shredlog.envos.OwnSockets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a connection that has been silent was idle, or cut. A request that ends a cut may
+ * be one that the client's kernel has been sending again, long after the client gave up on it.
+ * Confined to the channel's thread.
+ */
+final class Silences {
+  /** How often the kernel asks an idle client's kernel for a sign of life. */
+  static final Duration PULSE = Duration.ofSeconds(1);
+
+  /** TCP's back-off delivers what a shorter cut has held up within the longest silence. */
+  private static final long SHORTEST_CUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** TCP waits at most two minutes between tries. */
+  private static final long LONGEST_BACK_OFF_NANOS = Duration.ofSeconds(130).toNanos();
+
+  private final Channel channel;
+  private OwnSockets.@Nullable Found socket;
+  private long lastReadNanos = System.nanoTime();
+  private long lookedNanos = lastReadNanos;
+  private long cutNanos = lastReadNanos;
+  private long endedNanos = lastReadNanos;
+  private Errands.@Nullable Silence last;
+
+  Silences(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** To be called about once a pulse. A time in which it wasn't may have hidden a cut. */
+  void look() {
+    long now = System.nanoTime();
+    if (now - lastReadNanos > SHORTEST_CUT_NANOS
+        && (now - lookedNanos > SHORTEST_CUT_NANOS + PULSE.toNanos()
+            || socket().unheard().get().toNanos() > SHORTEST_CUT_NANOS)) {
+      cutNanos = now;
+    }
+    lookedNanos = now;
+  }
+
+  /** Bytes have come. */
+  void read(long now) {
+    if (now - lastReadNanos > Errands.LONGEST_SILENCE.toNanos()) {
+      boolean cut = cutNanos - lastReadNanos > 0 && now - cutNanos < LONGEST_BACK_OFF_NANOS;
+      last = new Errands.Silence(lastReadNanos, cut);
+      endedNanos = now;
+    }
+    lastReadNanos = now;
+  }
+
+  /** The sender of a request that may have been here since that time. */
+  Errands.Sender senderSince(long arrivedNanos) {
+    var waited = Duration.ofNanos(System.nanoTime() - arrivedNanos);
+    return last != null && arrivedNanos - endedNanos < Errands.CLOSING_WAIT.toNanos()
+        ? new Errands.Sender(waited, last, () -> !channel.isActive() || hasClosedUnread())
+        : new Errands.Sender(waited, () -> !channel.isActive());
+  }
+
+  /** While requests are backed up nothing is read, not even the connection's end. */
+  private boolean hasClosedUnread() {
+    return !channel.config().isAutoRead() && find().closed().getAsBoolean();
+  }
+
+  private OwnSockets.Found socket() {
+    OwnSockets.Found found = socket == null ? find() : socket;
+    socket = found;
+    return found;
+  }
+
+  private OwnSockets.Found find() {
+    return channel instanceof SocketChannel tcp
+        ? OwnSockets.find(tcp.localAddress(), tcp.remoteAddress())
+        : OwnSockets.UNKNOWN;
+  }
+}
