@@ -12,3 +12,6 @@ Entries that no peer has any more are cut away: the replica takes a snapshot, an
 **Test.** `PatrolTest.oneFaultOnEachNodeInTurnLosesNothingAtTheNextRestart` and `damageInEntriesThatNoReplicaCanGiveIsCutAwayOnceTheyAreNeedless`.
 
 **Cost.** Keepers and controllers now read up to 4 MB/s too. A start still drops what follows damage, so damage on every replica within one round of the patrol, followed at once by a restart, is still a loss.
+
+**Votes** were left out at first, as a tester (a model) suspected from reading. With one bit flipped in each replica's vote, a restart left the group with no leader for good. The patrol now writes a bad vote again from memory, and the same test has that fault.
+A closed replica mends nothing, or a late step could have put a vote into a deleted folder.

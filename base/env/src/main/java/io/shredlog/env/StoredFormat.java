@@ -101,4 +101,13 @@ public record StoredFormat<T>(String magic, int version, Codec<T> codec) {
     crc.update(framed, 0, framed.length - CHECKSUM_BYTES);
     return (int) crc.getValue();
   }
+
+  /** Whether the file is there, and can be read. */
+  public boolean isIntact(Disk disk, String path) {
+    try {
+      return read(disk, path).isPresent();
+    } catch (DamagedException _) {
+      return false;
+    }
+  }
 }

@@ -32,7 +32,8 @@ class PatrolTest {
     KEYS_LOG,
     KEYS_SNAPSHOT,
     DELETED_FILE,
-    FILE_HEADER
+    FILE_HEADER,
+    VOTES
   }
 
   @ParameterizedTest
@@ -58,6 +59,10 @@ class PatrolTest {
         }
         case DELETED_FILE -> disk.remove(events);
         case FILE_HEADER -> disk.flipBit(events, 80);
+        case VOTES ->
+            disk.contents().keySet().stream()
+                .filter(path -> path.equals("votes") || path.endsWith("/vote"))
+                .forEach(path -> flip(disk, path, 0.5));
       }
       log.world.runFor(A_ROUND);
     }

@@ -47,6 +47,9 @@ final class GroupFiles {
   /** What the file of members should say, if there should be one. Guarded by this. */
   private @Nullable Changes members;
 
+  /** What the group's own file of its vote should say. Guarded by this. */
+  private @Nullable VoteRecord ownVote;
+
   GroupFiles(Disk disk, SharedVotes shared, GroupId id) {
     this.disk = disk;
     this.shared = shared;
@@ -65,12 +68,24 @@ final class GroupFiles {
     return new SnapshotFile(disk, path("snapshot.next"));
   }
 
-  void save(VoteRecord vote) {
+  synchronized void save(VoteRecord vote) {
     // A shared vote overrides the group's own file.
     if (shared.find(id).isPresent() || disk.exists(path("shares-vote"))) {
       shared.saveNow(id, vote);
     }
     VOTE.write(disk, path("vote"), vote);
+    ownVote = vote;
+  }
+
+  /** Writes the vote again if its file is damaged or gone, which would cost the right to vote. */
+  synchronized void mendVote() {
+    if (ownVote != null && !VOTE.isIntact(disk, path("vote"))) {
+      LOG.warn("The vote of group {} is damaged, and is written again. Check the disk.", id);
+      VOTE.write(disk, path("vote"), ownVote);
+    }
+    if (shared.find(id).isPresent()) {
+      shared.mend();
+    }
   }
 
   /** Saves the vote together with other groups'. This alone does not block. */
@@ -101,8 +116,13 @@ final class GroupFiles {
     disk.replace(path("void"), new byte[0]);
   }
 
-  synchronized void delete() {
+  /** Ends all mending, so that a late patrol writes nothing into a folder that was deleted. */
+  synchronized void close() {
     members = null;
+    ownVote = null;
+  }
+
+  synchronized void delete() {
     disk.replace(held(), new byte[0]);
     if (disk.exists(id.folder())) {
       // Half of a folder must not pass for a replica.
@@ -164,7 +184,8 @@ final class GroupFiles {
     try {
       var stored = VOTE.read(disk, path("vote"));
       if (stored.isPresent()) {
-        return latest(stored.get());
+        ownVote = stored.get();
+        return latest(ownVote);
       }
     } catch (DamagedException damage) {
       LOG.warn("{} This replica will not vote until it has caught up.", damage.getMessage());

@@ -326,11 +326,16 @@ final class HostedReplica<R> implements Replica<R> {
             snapshots.close(closedRefusal());
             publish();
             var released =
-                executor.close().thenCompose(_ -> env.threads().disk().run(store::close));
+                executor.close().thenCompose(_ -> env.threads().disk().run(this::closeFiles));
             loop.when(released, closed::complete, closed::completeExceptionally);
           }
         });
     return closed.copy();
+  }
+
+  private void closeFiles() {
+    files.close();
+    store.close();
   }
 
   @Override

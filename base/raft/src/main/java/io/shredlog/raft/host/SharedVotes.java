@@ -77,6 +77,16 @@ final class SharedVotes {
     }
   }
 
+  /** Writes the file again if it is damaged or gone. Blocks on the disk. */
+  void mend() {
+    synchronized (writing) {
+      if (!FORMAT.isIntact(env.disk(), PATH)) {
+        LOG.warn("The file of votes is damaged, and is written again. Check the disk.");
+        write(List.of());
+      }
+    }
+  }
+
   /** The group's folder is gone, so the next write can leave it out. */
   synchronized void forget(GroupId group) {
     if (saved.containsKey(group.name())) {

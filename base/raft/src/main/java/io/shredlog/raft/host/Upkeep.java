@@ -49,6 +49,7 @@ final class Upkeep {
    */
   long readBackRest() {
     files.mendMembers();
+    files.mendVote();
     if (store.firstIndex() == 1 && !env.disk().exists(files.snapshot().path())) {
       return 0;
     }
