@@ -10,4 +10,6 @@
 
 **Test.** `FolderDiskTest.aQuotaCountsAsAFullDisk`.
 
-**Cost.** None. A quota gives no `disk-full` alarm unless the file system reports it as free space.
+At first a quota gave no `disk-full`, since the file system still shows free space. A write that lacked room now raises it, which `aWriteThatLackedRoomIsKnownThoughTheFolderHasPlenty` shows as far as the disk. No real quota was tried.
+
+**Cost.** None.

@@ -10,6 +10,12 @@
 
 **Test.** `RecordedKeysTest.withNoRoomInTheLedgerRestartedNodesServeOldKeysAndAnAlarmSaysWhyNewOnesWait`.
 
-**Still open.** New people wait until a majority of the keepers can write, which `newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull` shows. The false `erased` that this prevents is worse. Recording slots ahead in blocks would bring that back. Room set aside for the ledger's log would put the wait off, and has not been tried.
+**New people's appends** need a majority of the keepers to write, since the false `erased` that this prevents is worse. Recording slots ahead in blocks would bring that back.
+So each keeper holds up to 32 MiB in eight empty files (`SpareRoom`), and gives one up whenever its disk has no room left. Every node now raises `disk-full`, where only log nodes did.
+Setting room aside in the ledger's open file was weighed too. No other program could take it, but votes, snapshots and shares need new files.
 
-With real processes, every event was served after the restarts when the ledger's leader had room. In another run, in which the first two keepers were full, the ledger lost its leader and could elect none, so all appends and open reads waited, with `no-leader`. Each new key is now a write, so a full leader gets there sooner.
+**Test.** `newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull`. It used to shrink the disks to nothing, which no program could survive. It now fills them with another program's file, as the reproducer does, and writes 2 MB to the ledger. The reproducer passes, with both alarms.
+
+**Cost.** That room. A program that goes on taking whatever is freed uses it up, and half of the keepers that can't write are then as good as down. The simulation's full disks have it used up already, so they are as full as before.
+
+Before the spare room, with real processes, every event was served after the restarts when the ledger's leader had room. In another run, in which the first two keepers were full, the ledger lost its leader and could elect none, so all appends and open reads waited, with `no-leader`. Each new key is now a write, so a full leader gets there sooner.

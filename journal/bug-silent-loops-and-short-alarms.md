@@ -8,10 +8,12 @@
 **Fix.** Each such loop passes its tries to `Alarms.watch`. Work whose every try has failed for a minute raises `work-failing`, with the last reason, until a try succeeds.
 An import's row now holds the type that differed, and raises both of its alarms. A live event that an audit can't open is noted in the table `unopenable`, and its leader tries it every 5 s until it opens or is gone.
 
-**Left as they are.** A move that waits for its learner is not watched, since a long copy is refused for minutes; the cluster is not `healthy` meanwhile. A try that never ends raises nothing.
-`consumer-missed-type`, `consumer-wrong-stream` and `damaged-range` report one past event for a stated time, and a restart of their node ends them. `fenced` never ends.
+**Left as they are.** A move that waits for its learner is not watched, since a long copy is refused for minutes; the cluster is not `healthy` meanwhile. `fenced` never ends.
 
-**Tests.** `FailingWorkTest`, `StoredRowsTest.aMismatchIsAlarmedAboutForAsLongAsItsRowStands` and `AuditTest.aLiveEventThatDoesNotOpenIsReportedThoughNobodyReadsIt`.
+**Hangs, and past events.** At first a try that never ended raised nothing, and a restart ended `consumer-missed-type`, `consumer-wrong-stream`, `damaged-range` and `revocation-undone`, which report a past event for a stated time.
+A try that has gone on for an hour now raises `work-failing`. A shorter time would be a false alarm for a long scrub. Those four are kept in a file of their node within a second (`PastAlarms`).
+
+**Tests.** `FailingWorkTest`, `PastAlarmsTest`, `StoredRowsTest.aMismatchIsAlarmedAboutForAsLongAsItsRowStands` and `AuditTest.aLiveEventThatDoesNotOpenIsReportedThoughNobodyReadsIt`.
 Twelve alarms that no test raised by name now have one, such as in `KeeperAlarmsTest`, and the tests of the others go on to their end. `import-mismatch` is tested from the import's row, not from a source that differs.
 
-**Cost.** A new table, and a new field in an import's row, which older releases ignore.
+**Cost.** A new table, a new file, and a new field in an import's row, which older releases ignore.

@@ -1,5 +1,6 @@
 package io.shredlog.envos;
 
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -40,6 +41,8 @@ public final class FolderDisk implements Disk {
   /** A write that fails with less than this much room failed for want of it. */
   private static final long FULL_BYTES = 4 << 20;
 
+  private static final long LATELY_NANOS = Duration.ofSeconds(3).toNanos();
+
   @FunctionalInterface
   private interface Access<T> {
     T run() throws IOException;
@@ -50,6 +53,7 @@ public final class FolderDisk implements Disk {
   private final Env.Halt halt;
   private final OpenReads reads = new OpenReads(System::nanoTime);
   private volatile @Nullable Path unsyncedFolder;
+  private volatile long lackedRoomAtNanos = System.nanoTime() - LATELY_NANOS;
 
   /** Over a folder that exists. */
   public FolderDisk(Path root, Env.Halt halt) {
@@ -143,6 +147,11 @@ public final class FolderDisk implements Disk {
   public long freeBytes() {
     requireSameRoot();
     return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public boolean latelyLackedRoom() {
+    return System.nanoTime() - lackedRoomAtNanos < LATELY_NANOS;
   }
 
   @Override
@@ -248,9 +257,11 @@ public final class FolderDisk implements Disk {
     try {
       return access.run();
     } catch (IOException e) {
-      throw meansFull(e) || freeBytes() < FULL_BYTES
-          ? new DiskFullException(path)
-          : new UncheckedIOException(e);
+      if (!meansFull(e) && freeBytes() >= FULL_BYTES) {
+        throw new UncheckedIOException(e);
+      }
+      lackedRoomAtNanos = System.nanoTime();
+      throw new DiskFullException(path);
     }
   }
 

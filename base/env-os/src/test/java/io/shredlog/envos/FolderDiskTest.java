@@ -1,5 +1,6 @@
 package io.shredlog.envos;
 
+import io.shredlog.env.DiskFullException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -171,5 +172,20 @@ class FolderDiskTest {
   void aQuotaCountsAsAFullDisk() {
     assertThat(FolderDisk.meansFull(new IOException("Disk quota exceeded"))).isTrue();
     assertThat(FolderDisk.meansFull(new IOException("Input/output error"))).isFalse();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWriteThatLackedRoomIsKnownThoughTheFolderHasPlenty(@TempDir Path root) throws IOException {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    Files.createSymbolicLink(root.resolve("file"), Path.of("/dev/full"));
+    assertThat(disk.latelyLackedRoom()).isFalse();
+
+    try (DiskFile file = disk.open("file")) {
+      assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(DiskFullException.class);
+    }
+
+    assertThat(disk.latelyLackedRoom()).isTrue();
   }
 }

@@ -45,6 +45,14 @@ public interface Disk {
   /** Bytes that may still be written. */
   long freeBytes();
 
+  /**
+   * Whether a write has failed for want of room in the last few seconds. A quota does that while
+   * {@link #freeBytes} shows plenty.
+   */
+  default boolean latelyLackedRoom() {
+    return false;
+  }
+
   /** The size of the whole disk. */
   long totalBytes();
 

@@ -18,12 +18,15 @@ public interface Alarms {
     raise(alarm, Duration.ofSeconds(30));
   }
 
+  /** Shows an alarm about a past event for this long, even if the node restarts meanwhile. */
+  void remember(Alarm alarm, Duration lasts);
+
   /** Ends the same alarm, if this node raised it. */
   void clear(Alarm alarm);
 
   /**
    * Watches one try of some background work that is repeated until it succeeds, and gives the try
-   * back. Work whose tries have all failed for a minute raises {@code work-failing}.
+   * back. Work whose tries have all failed for a minute, or one of whose tries has gone on for an hour, raises {@code work-failing}.
    *
    * @param work the same for each try, and fit to follow "can't", such as "move audit records"
    */

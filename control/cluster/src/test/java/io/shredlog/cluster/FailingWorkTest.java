@@ -69,4 +69,18 @@ class FailingWorkTest {
     world.runFor(ofSeconds(10));
     assertThat(messages()).isEmpty();
   }
+
+  @Test
+  void aTryThatNeverEndsRaisesAnAlarmUntilItDoes() {
+    var attempt = alarms.watch("sweep", new CompletableFuture<Void>());
+    world.runFor(ofMinutes(59));
+    assertThat(messages()).isEmpty();
+
+    world.runFor(ofMinutes(2));
+    assertThat(messages()).singleElement().asString().contains("can't sweep", "over an hour");
+
+    attempt.complete(null);
+    world.runFor(ofSeconds(5));
+    assertThat(messages()).isEmpty();
+  }
 }

@@ -224,7 +224,7 @@ public final class GrantLease {
     String message =
         "The controller's recovery has undone a revocation of '%s', who is now the only administrator. Grant admin to another user, and revoke it again."
             .formatted(user);
-    alarms.raise(Alarm.of("revocation-undone", message).about(user), Duration.ofDays(1));
+    alarms.remember(Alarm.of("revocation-undone", message).about(user), Duration.ofDays(1));
   }
 
   private static List<Revocations.Note> oldestFirst(Map<String, byte[]> notes) {

@@ -37,6 +37,7 @@ public final class KeeperService {
     if (node.settings().keyShards() > Address.SECRETS) {
       throw Refusal.invalid("A cluster has " + Address.SECRETS + " key shards at most.");
     }
+    SpareRoom.hold(node.env());
     var custodian = new ShareHolder(node.env(), node.diskId(), () -> allKeepers(node));
     var machine =
         new LedgerMachine(

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards;
 
+import io.shredlog.env.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.NodeId;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** No key leaves a shard before the keepers know that its slot was given out. */
 class RecordedKeysTest {
+  private static final String OTHERS_FILE = "another-programs-file";
+
   private final Registry registry = new Registry(1);
 
   @Test
@@ -76,13 +79,35 @@ class RecordedKeysTest {
   }
 
   @Test
-  @KnownBug("errands-4")
   void newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull() {
     List<String> people = neighbours(2);
     registry.create(1, people.getFirst());
-    fillHalfOfTheKeepers();
+    registry.advance(3);
+    List<NodeId> full = registry.keepers().subList(2, 4);
+    for (NodeId keeper : full) {
+      registry.world.machine(keeper).disk().setCapacity(1 << 30);
+      Disk disk = registry.cluster.context(keeper.value()).env().disk();
+      disk.create(OTHERS_FILE).close();
+      assertThat(disk.reserve(OTHERS_FILE, disk.freeBytes())).isTrue();
+    }
+    // Far more than their logs had set aside.
+    Ledger ledger = registry.keys(1).tables().ledger();
+    for (int note = 0; note < 1000; note++) {
+      registry.world.await(ledger.note("ballast", new byte[2048]));
+    }
 
     assertThat(registry.create(1, people.getLast())).hasSize(64);
+    registry.advance(2);
+    assertThat(fullDisks()).isEqualTo(2);
+    full.forEach(keeper -> registry.world.machine(keeper).disk().remove(OTHERS_FILE));
+    registry.advance(5);
+    assertThat(fullDisks()).isZero();
+  }
+
+  private long fullDisks() {
+    return registry.world.await(registry.cluster.context(1).alarms().list()).stream()
+        .filter(alarm -> alarm.kind().equals("disk-full"))
+        .count();
   }
 
   private void fillHalfOfTheKeepers() {

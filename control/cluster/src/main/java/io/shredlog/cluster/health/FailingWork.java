@@ -1,5 +1,7 @@
 package io.shredlog.cluster.health;
 
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.env.Clock;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's background work whose last tries have failed. See {@link Alarms#watch}. Thread-safe. */
+/** A node's background work whose tries fail or hang. See {@link Alarms#watch}. Thread-safe. */
 final class FailingWork {
   private static final Logger LOG = LoggerFactory.getLogger(FailingWork.class);
   private static final long PATIENCE_NANOS = Duration.ofMinutes(1).toNanos();
@@ -24,12 +26,21 @@ final class FailingWork {
 
   private static final long LONGEST_TRY_NANOS = Duration.ofHours(6).toNanos();
 
+  private static final long HUNG_NANOS = Duration.ofHours(1).toNanos();
+  private static final Duration HANG_SHOWN_FOR = Duration.ofSeconds(3);
+
+  private record Try(String work, long beganNanos) {}
+
   private record Streak(long firstNanos, long lastNanos) {}
 
   private final Clock clock;
   private final Alarms alarms;
   private final Supplier<String> node;
   private final Map<String, Streak> streaks = new HashMap<>();
+
+  /** Oldest first. */
+  private final Map<CompletableFuture<?>, Try> running = new LinkedHashMap<>();
+
   private long sweptAtNanos;
 
   FailingWork(Clock clock, Alarms alarms, Supplier<String> node) {
@@ -39,7 +50,25 @@ final class FailingWork {
     sweptAtNanos = clock.nanos();
   }
 
-  synchronized void tried(String work, long beganNanos, @Nullable Throwable error) {
+  void watch(String work, CompletableFuture<?> attempt) {
+    long began = clock.nanos();
+    synchronized (this) {
+      running.putIfAbsent(attempt, new Try(work, began));
+    }
+    attempt.whenComplete((_, error) -> tried(attempt, work, began, error));
+  }
+
+  /** Must be called every second or so. */
+  synchronized void lookForHangs() {
+    long now = clock.nanos();
+    running.values().stream()
+        .takeWhile(one -> now - one.beganNanos() >= HUNG_NANOS)
+        .map(one -> alarm(one.work(), "One try has gone on for over an hour. Restart the node if it makes no progress."))
+        .forEach(alarm -> alarms.raise(alarm, HANG_SHOWN_FOR));
+  }
+
+  private synchronized void tried(CompletableFuture<?> attempt, String work, long beganNanos, @Nullable Throwable error) {
+    running.remove(attempt);
     if (error == null) {
       if (streaks.remove(work) != null) {
         alarms.clear(alarm(work, ""));

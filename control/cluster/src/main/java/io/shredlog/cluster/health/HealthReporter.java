@@ -1,5 +1,7 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.DiskReserve;
+import io.shredlog.cluster.Role;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Alarm;
@@ -54,6 +56,7 @@ public final class HealthReporter implements Alarms {
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
   private final FailingWork failing;
+  private final PastAlarms past;
   private List<Lead> leads = List.of();
   private long reportDueNanos;
   // A node that has yet to host anything lacks all of it.
@@ -69,6 +72,8 @@ public final class HealthReporter implements Alarms {
     this.leaders = leaders;
     this.failing =
         new FailingWork(env.clock(), this, () -> NodeInfo.nameOf(metadata.image(), env.self()));
+    this.past = new PastAlarms(env);
+    past.load(this::remember);
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
   }
@@ -92,14 +97,19 @@ public final class HealthReporter implements Alarms {
   }
 
   @Override
+  public void remember(Alarm alarm, Duration lasts) {
+    raise(alarm, lasts);
+    past.add(alarm, lasts);
+  }
+
+  @Override
   public void clear(Alarm alarm) {
     raised.remove(alarm.identity());
   }
 
   @Override
   public <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt) {
-    long began = env.clock().nanos();
-    attempt.whenComplete((_, error) -> failing.tried(work, began, error));
+    failing.watch(work, attempt);
     return attempt;
   }
 
@@ -183,6 +193,12 @@ public final class HealthReporter implements Alarms {
   }
 
   private void report(List<Lead> led) {
+    long free = env.disk().freeBytes();
+    long total = env.disk().totalBytes();
+    if (free < DiskReserve.of(total) || env.disk().latelyLackedRoom()) {
+      raise(diskFull(), PERIOD.multipliedBy(2));
+    }
+    failing.lookForHangs();
     long lagging =
         groups.replicas().stream()
             .filter(
@@ -193,8 +209,8 @@ public final class HealthReporter implements Alarms {
     var report =
         new Report(
             own(),
-            env.disk().freeBytes(),
-            env.disk().totalBytes(),
+            free,
+            total,
             (int) (lagging + lacking.getAsLong()),
             sizes.latest(),
             led,
@@ -202,6 +218,15 @@ public final class HealthReporter implements Alarms {
             Release.CURRENT,
             groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList());
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
+    past.save(raised);
+  }
+
+  private Alarm diskFull() {
+    NodeInfo self = NodeInfo.find(metadata.image(), env.self());
+    String name = NodeInfo.nameOf(metadata.image(), env.self());
+    String effect = self != null && self.has(Role.LOG) ? ", so it refuses appends" : "";
+    String message = "The disk of " + name + " is nearly full" + effect + ". Add space.";
+    return Alarm.of("disk-full", message).about(name);
   }
 
   private static Stream<LaggingReplicas.Lag> lagsOf(Replica<?> replica) {

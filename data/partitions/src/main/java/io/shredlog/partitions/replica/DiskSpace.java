@@ -56,11 +56,6 @@ public final class DiskSpace {
     takesAppends = free >= reserve;
     storesEvents = free >= reserve / 2;
     storesAwaitedEvents = free >= reserve / 16;
-    if (!takesAppends) {
-      String name = node.self().name();
-      String message = "The disk of " + name + " is nearly full, so it refuses appends. Add space.";
-      node.alarms().raise(Alarm.of("disk-full", message).about(name), Duration.ofSeconds(2));
-    }
     long now = node.env().clock().nanos();
     fullPeers.values().removeIf(heard -> now - heard > BELIEVED_NANOS);
     if (!storesEvents && now >= tellAtNanos) {

@@ -83,6 +83,6 @@ final class DeliveryCheck {
                 + " migration, and replay the consumer from before that offset.")
             .formatted(consumer.name(), offset, partition.id(), type);
     Alarm alarm = Alarm.of("consumer-missed-type", message).onStream(partition.id().stream());
-    alarms.raise(alarm.onConsumer(consumer.name()).onType(type), ALARM_LASTS);
+    alarms.remember(alarm.onConsumer(consumer.name()).onType(type), ALARM_LASTS);
   }
 }

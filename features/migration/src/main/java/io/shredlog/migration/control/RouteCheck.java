@@ -139,7 +139,7 @@ public final class RouteCheck {
             .formatted(sent.consumer(), words(stream, due), host, words(stream, sent.source()));
     Alarm alarm = Alarm.of("consumer-wrong-stream", message).onStream(stream.name());
     node.alarms()
-        .raise(
+        .remember(
             alarm.onConsumer(sent.consumer()).about(host), ALARM_LASTS.minusNanos(sent.nanosAgo()));
   }
 

@@ -316,7 +316,7 @@ public final class History implements PartitionHistory {
         "A file of the new stream (%s, %s) was damaged or missing. It is being fetched from a peer; check the disk."
             .formatted(where, fileName);
     Alarm alarm = Alarm.of("damaged-range", message).onStream(partition.id().stream());
-    node.alarms().raise(alarm.about(where), DAMAGE_ALARM_LASTS);
+    node.alarms().remember(alarm.about(where), DAMAGE_ALARM_LASTS);
   }
 
   /** Whether every peer has a release. */

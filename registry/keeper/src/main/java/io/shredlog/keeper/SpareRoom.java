@@ -1,0 +1,77 @@
+package io.shredlog.keeper;
+
+import io.shredlog.cluster.DiskReserve;
+import io.shredlog.env.Disk;
+import io.shredlog.env.DiskFullException;
+import io.shredlog.env.Env;
+import java.time.Duration;
+
+/**
+ * Room that a keeper holds on its disk, and gives up piece by piece once something else has filled
+ * the rest. New keys, erasures and elections all need a majority of the keepers to write.
+ */
+final class SpareRoom {
+  private static final String FOLDER = "spare-room";
+  private static final long MOST_BYTES = 32 << 20;
+  private static final int PIECES = 8;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
+  private final Env env;
+  private final Disk disk;
+  private int held;
+
+  private SpareRoom(Env env) {
+    this.env = env;
+    this.disk = env.disk();
+  }
+
+  /** Blocks on the disk. */
+  static void hold(Env env) {
+    var room = new SpareRoom(env);
+    // A copy of the folder has the files, but not their room.
+    while (room.held < PIECES && room.disk.exists(piece(room.held))) {
+      room.disk.reserve(piece(room.held++), room.pieceBytes());
+    }
+    room.adjust();
+    room.lookLater();
+  }
+
+  private void lookLater() {
+    env.threads()
+        .sharedLoop()
+        .after(
+            LOOK_EVERY,
+            () -> env.threads().disk().run(this::adjust).whenComplete((_, _) -> lookLater()));
+  }
+
+  private synchronized void adjust() {
+    if (held > 0 && (disk.freeBytes() < pieceBytes() / 2 || disk.latelyLackedRoom())) {
+      disk.delete(piece(--held));
+    }
+    while (held < PIECES && isRoomy() && take(piece(held))) {
+      held++;
+    }
+  }
+
+  private boolean isRoomy() {
+    return !disk.latelyLackedRoom()
+        && disk.freeBytes() >= DiskReserve.of(disk.totalBytes()) + pieceBytes();
+  }
+
+  private boolean take(String piece) {
+    try {
+      disk.create(piece).close();
+      return disk.reserve(piece, pieceBytes());
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
+  private long pieceBytes() {
+    return Math.min(MOST_BYTES, DiskReserve.of(disk.totalBytes())) / PIECES;
+  }
+
+  private static String piece(int number) {
+    return FOLDER + "/" + number;
+  }
+}
