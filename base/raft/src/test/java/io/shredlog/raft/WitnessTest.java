@@ -32,6 +32,35 @@ class WitnessTest {
   }
 
   @Test
+  void imageOfADiskWithNoByteFreeIsFoundOld() {
+    SimDisk disk = group.machine(2).disk();
+    disk.setCapacity(disk.usedBytes());
+    group.runSeconds(5);
+    SimDisk image = disk.copy();
+    image.setCapacity(1L << 40);
+    group.runSeconds(20);
+    group.machine(2).replaceDisk(image);
+    start(2);
+    group.runSeconds(10);
+
+    assertThat(group.host(2).whenDiskFoundOld()).isDone();
+  }
+
+  @Test
+  void diskThatStoppedWithNoByteFreeIsNotTakenForAnImage() {
+    SimDisk disk = group.machine(2).disk();
+    disk.setCapacity(disk.usedBytes());
+    group.runSeconds(20);
+    cutPower(2);
+    disk.setCapacity(1L << 40);
+    start(2);
+    group.runSeconds(10);
+
+    assertThat(group.host(2).whenDiskFoundOld()).isNotDone();
+    assertThat(group.host(2).diskIsInDoubt()).isFalse();
+  }
+
+  @Test
   void witnessThatWasFrozenDoesNotVouch() {
     group.machine(3).pause();
     group.isolate(3);

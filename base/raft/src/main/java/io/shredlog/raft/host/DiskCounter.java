@@ -53,14 +53,10 @@ final class DiskCounter {
 
   // Twice, because no peer can give it back.
   private static final List<String> ID_PATHS = List.of("disk-id", "disk-id.spare");
-  private static final String COUNT_PATH = "disk-count";
 
   /** Its version is the level of the last release to use the folder, so no earlier one opens it. */
   private static final StoredFormat<DiskId> ID =
       new StoredFormat<>("SLDI", Release.CURRENT.level(), Codec.cbor(DiskId.class));
-
-  private static final StoredFormat<StoredCount> COUNT =
-      new StoredFormat<>("SLDC", 1, Codec.cbor(StoredCount.class));
 
   private final Env env;
   private final Loop loop;
@@ -69,6 +65,7 @@ final class DiskCounter {
   private final FormerWitnessing former;
   private final DiskId id;
   private final long eraAtBoot;
+  private final CountFiles files;
   private final EndProof end;
   private final Witness.Run run;
   private final Supplier<Company> company;
@@ -110,6 +107,7 @@ final class DiskCounter {
     this.loop = env.threads().controlLoop();
     this.appointed = witnesses;
     env.disk().syncFolder("");
+    files = new CountFiles(env.disk());
     Optional<DiskId> known = readId();
     if (known.isPresent()) {
       id = known.get();
@@ -117,7 +115,8 @@ final class DiskCounter {
     } else {
       id = new DiskId(env.entropy().hex(8));
       stored = StoredCount.first(0, 0);
-      COUNT.write(env.disk(), COUNT_PATH, stored);
+      files.forgetSpares();
+      files.save(stored);
     }
     ID_PATHS.stream()
         .filter(
@@ -259,9 +258,10 @@ final class DiskCounter {
 
   private StoredCount readCount() {
     try {
-      return COUNT.read(env.disk(), COUNT_PATH).orElseThrow(() -> new DamagedException(COUNT_PATH));
+      return files.load();
     } catch (DamagedException damage) {
       LOG.warn("{} The disk is treated as an old copy.", damage.getMessage());
+      files.forgetSpares();
       return StoredCount.first(-1, witnesses().isEmpty() ? 0 : newEra());
     }
   }
@@ -477,7 +477,7 @@ final class DiskCounter {
   private void save(StoredCount next) {
     end.note(next);
     try {
-      COUNT.write(env.disk(), COUNT_PATH, next);
+      files.save(next);
     } catch (UncheckedIOException failure) {
       end.withdraw();
       throw failure;
