@@ -190,7 +190,12 @@ final class Segment {
         file.append(position, frames, memory);
       }
     } catch (DiskFullException e) {
+      boolean begun = file.size() > position;
       file.truncate(position);
+      if (begun) {
+        // Whole entries may have been written, which a power cut must not bring back.
+        file.sync();
+      }
       throw e;
     }
     entries.forEach(entry -> index.add(entry, layout));

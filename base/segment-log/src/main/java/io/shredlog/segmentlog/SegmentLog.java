@@ -218,8 +218,17 @@ public final class SegmentLog implements LogStore {
         }
       }
     } catch (DiskFullException e) {
-      truncateFrom(next);
+      takeBack(next);
       throw e;
+    }
+  }
+
+  /** The caller will be told that none of its entries were added. */
+  private void takeBack(long from) {
+    try {
+      truncateFrom(from);
+    } catch (DiskFullException e) {
+      throw env.halt().now("The disk is too full to undo a write. Free some space.", e);
     }
   }
 
@@ -254,6 +263,7 @@ public final class SegmentLog implements LogStore {
     } catch (DiskFullException e) {
       fresh.close();
       env.disk().delete(path);
+      folder.sync();
       throw e;
     }
     if (last != null) {

@@ -1,5 +1,7 @@
 package io.shredlog.segmentlog;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -376,6 +378,22 @@ class SegmentLogTest {
       assertThat(rewrite.commit()).isFalse();
     }
     assertThat(onDisk("old1.")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in the same file", "! in a new file"})
+  void entriesThatAFullDiskRefusedDoNotComeBackAfterAPowerCut(String first) {
+    for (int seed = 0; seed < 100; seed++) {
+      machine = new SimWorld(seed).machine(1);
+      SegmentLog log = open();
+      fill(log, 1, 3);
+      machine.disk().setCapacity(machine.disk().usedBytes() + 12_000);
+      List<Entry> more = List.of(entry(1, 4, first), entry(1, 5, "b"));
+      assertThatThrownBy(() -> log.append(more)).isInstanceOf(DiskFullException.class);
+      machine.disk().setCapacity(1 << 20);
+
+      assertThat(afterPowerCut().lastIndex()).isEqualTo(3);
+    }
   }
 
   @Test

@@ -139,12 +139,17 @@ record MountedDisk(SimMachine machine, SimProcess process) implements Disk {
     @Override
     public void write(long position, ByteBuffer from) {
       changing(false).checkWrite(path);
-      if (!fits(position + from.remaining() - file().footprint())) {
+      boolean fits = fits(position + from.remaining() - file().footprint());
+      // A real disk writes what it has room for, and then fails.
+      long room = fits ? from.remaining() : file.footprint() + freeBytes() - position;
+      byte[] data = new byte[(int) Math.max(0, room)];
+      from.get(data);
+      if (fits || data.length > 0) {
+        file.write(Math.toIntExact(position), data);
+      }
+      if (!fits) {
         throw new DiskFullException(path);
       }
-      byte[] data = new byte[from.remaining()];
-      from.get(data);
-      file.write(Math.toIntExact(position), data);
     }
 
     @Override
