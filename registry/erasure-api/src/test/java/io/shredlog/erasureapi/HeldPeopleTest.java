@@ -41,6 +41,18 @@ class HeldPeopleTest {
   private final LedgerClient ledger = new LedgerClient(registry.cluster.context(1));
 
   @Test
+  void retentionThatIsSwitchedOnJustAfterAHoldGoesByNoOlderAnswer() {
+    var holds = new LegalHolds(registry.cluster.context(2));
+    assertThat(registry.world.await(holds.recent()).people()).isEmpty();
+
+    hold("case-1", "ada");
+    // It would learn of that change with a later image.
+    registry.world.await(registry.cluster.context(2).metadata().latest());
+
+    assertThat(registry.world.await(holds.recent()).people()).isNotEmpty();
+  }
+
+  @Test
   void releasingOneSpellingLeavesTheHoldOfAnother() {
     registry.enrol(ANY_CASE + "ada");
     hold("case-1", "ada", "Ada");

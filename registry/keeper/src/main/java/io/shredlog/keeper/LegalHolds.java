@@ -1,5 +1,6 @@
 package io.shredlog.keeper;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
@@ -55,14 +56,17 @@ public final class LegalHolds {
   private record Known(@Nullable Edition edition, Map<KeyId, List<String>> people) {}
 
   private final LedgerClient ledger;
+  private final Metadata metadata;
   private final Workers workers;
   private final Clock clock;
   private @Nullable CompletableFuture<Held> shared;
   private long sharedAtNanos;
+  private HoldStamp sharedStamp = new HoldStamp("");
   private volatile Known known = new Known(null, Map.of());
 
   public LegalHolds(NodeContext node) {
     ledger = new LedgerClient(node);
+    metadata = node.metadata();
     clock = node.env().clock();
     workers = node.env().threads().live();
   }
@@ -179,7 +183,8 @@ public final class LegalHolds {
 
   /** An answer that a node's partitions share. Check it with {@link #isGood} before acting. */
   public synchronized CompletableFuture<Held> recent() {
-    return shared == null || (shared.isDone() && clock.nanos() - sharedAtNanos > SHARED_FOR_NANOS)
+    // A hold waits out older answers only if some stream expires, which one may have begun to since.
+    return shared == null || !sharedStamp.equals(HoldStamp.of(metadata.image())) || (shared.isDone() && clock.nanos() - sharedAtNanos > SHARED_FOR_NANOS)
         ? refresh()
         : shared;
   }
@@ -187,6 +192,7 @@ public final class LegalHolds {
   /** Asks the keepers now, so that no later {@link #recent} answer is older than this call. */
   public synchronized CompletableFuture<Held> refresh() {
     sharedAtNanos = clock.nanos();
+    sharedStamp = HoldStamp.of(metadata.image());
     shared = latest();
     return shared;
   }
