@@ -1,5 +1,6 @@
 package io.shredlog.reader;
 
+import io.shredlog.sealing.lending.Lending;
 import io.shredlog.env.Clock;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import java.time.Duration;
@@ -12,10 +13,10 @@ final class Renewer implements AutoCloseable {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration BETWEEN_RENEWALS = Duration.ofMillis(20);
 
-  private final String holder = UUID.randomUUID().toString();
   private final Lender lender;
   private final LeasedKeys keys;
   private final Clock clock;
+  private String holder = "";
   private volatile @Nullable ReaderException lastFailure;
   private volatile boolean closed;
 
@@ -39,6 +40,10 @@ final class Renewer implements AutoCloseable {
 
   void renew() {
     keys.wipeIfDue();
+    if (keys.position() == Lending.NO_POSITION) {
+      // An unanswered try may have begun a lease at a later position, which the ledger would keep.
+      holder = UUID.randomUUID().toString();
+    }
     long askedAtNanos = clock.nanos();
     try {
       keys.apply(lender.renew(new Renewal(holder, keys.position())), askedAtNanos);

@@ -41,6 +41,7 @@ class SealedReaderTest {
   /** A cluster and a clock that the test drives. */
   private static final class Cluster implements Lender, Clock {
     final List<KeyId> tombstones = new ArrayList<>();
+    final List<String> holders = new ArrayList<>();
     Runnable whileReplyTravels = () -> {};
     long nanos;
     boolean cutOff;
@@ -58,6 +59,7 @@ class SealedReaderTest {
     @Override
     public Renewed renew(Renewal renewal) {
       reach();
+      holders.add(renewal.holder());
       var erased =
           ByteBuffer.allocate(
               renewal.position() < 0
@@ -167,6 +169,22 @@ class SealedReaderTest {
 
   private Event open(Event event) {
     return reader.openEvents(List.of(event)).getFirst();
+  }
+
+  @Test
+  void aFirstLeaseWhoseAnswerWasLostIsNotTakenUpAtAnotherPosition() {
+    reader = new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, true);
+    cluster.holders.clear();
+    cluster.whileReplyTravels =
+        () -> {
+          throw new ReaderException("No node answers.", true, null);
+        };
+
+    IntStream.range(0, 3).forEach(_ -> reader.renewer().renew());
+
+    assertThat(cluster.holders.get(1))
+        .isNotEqualTo(cluster.holders.get(0))
+        .isEqualTo(cluster.holders.get(2));
   }
 
   @Test
