@@ -1,7 +1,7 @@
 package io.shredlog.reader;
 
-import io.shredlog.sealing.lending.Lending;
 import io.shredlog.env.Clock;
+import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import java.time.Duration;
 import java.util.UUID;

@@ -1,12 +1,12 @@
 package io.shredlog.envos;
 
-import io.shredlog.env.DiskFullException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
+import io.shredlog.env.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

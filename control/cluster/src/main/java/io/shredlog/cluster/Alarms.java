@@ -26,7 +26,8 @@ public interface Alarms {
 
   /**
    * Watches one try of some background work that is repeated until it succeeds, and gives the try
-   * back. Work whose tries have all failed for a minute, or one of whose tries has gone on for an hour, raises {@code work-failing}.
+   * back. Work whose tries have all failed for a minute, or one of whose tries has gone on for an
+   * hour, raises {@code work-failing}.
    *
    * @param work the same for each try, and fit to follow "can't", such as "move audit records"
    */

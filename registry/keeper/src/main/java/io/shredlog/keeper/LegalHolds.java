@@ -1,7 +1,7 @@
 package io.shredlog.keeper;
 
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Nothing;
@@ -183,8 +183,11 @@ public final class LegalHolds {
 
   /** An answer that a node's partitions share. Check it with {@link #isGood} before acting. */
   public synchronized CompletableFuture<Held> recent() {
-    // A hold waits out older answers only if some stream expires, which one may have begun to since.
-    return shared == null || !sharedStamp.equals(HoldStamp.of(metadata.image())) || (shared.isDone() && clock.nanos() - sharedAtNanos > SHARED_FOR_NANOS)
+    // A hold waits out older answers only if some stream expires, which one may have begun to
+    // since.
+    return shared == null
+            || !sharedStamp.equals(HoldStamp.of(metadata.image()))
+            || (shared.isDone() && clock.nanos() - sharedAtNanos > SHARED_FOR_NANOS)
         ? refresh()
         : shared;
   }

@@ -302,7 +302,9 @@ public final class Nemesis {
   private void fill(SimMachine machine) {
     SimDisk disk = machine.disk();
     // A keeper's spare room would hide the fault, so that has been used up.
-    disk.contents().keySet().stream().filter(path -> path.startsWith("spare-room/")).forEach(disk::remove);
+    disk.contents().keySet().stream()
+        .filter(path -> path.startsWith("spare-room/"))
+        .forEach(disk::remove);
     disk.setCapacity(disk.usedBytes() + random.nextInt(2000));
     world.after(upTo(5000), () -> disk.setCapacity(ROOMY_BYTES));
   }

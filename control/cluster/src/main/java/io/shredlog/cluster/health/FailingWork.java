@@ -1,7 +1,5 @@
 package io.shredlog.cluster.health;
 
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.env.Clock;
@@ -10,7 +8,9 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,8 +39,9 @@ final class FailingWork {
   private final Map<String, Streak> streaks = new HashMap<>();
 
   /** Oldest first. */
-  private final Map<CompletableFuture<?>, Try> running = new LinkedHashMap<>();
+  private final Map<Long, Try> running = new LinkedHashMap<>();
 
+  private long tries;
   private long sweptAtNanos;
 
   FailingWork(Clock clock, Alarms alarms, Supplier<String> node) {
@@ -52,10 +53,13 @@ final class FailingWork {
 
   void watch(String work, CompletableFuture<?> attempt) {
     long began = clock.nanos();
-    synchronized (this) {
-      running.putIfAbsent(attempt, new Try(work, began));
-    }
-    attempt.whenComplete((_, error) -> tried(attempt, work, began, error));
+    long number = note(new Try(work, began));
+    attempt.whenComplete((_, error) -> tried(number, work, began, error));
+  }
+
+  private synchronized long note(Try begun) {
+    running.put(++tries, begun);
+    return tries;
   }
 
   /** Must be called every second or so. */
@@ -63,12 +67,17 @@ final class FailingWork {
     long now = clock.nanos();
     running.values().stream()
         .takeWhile(one -> now - one.beganNanos() >= HUNG_NANOS)
-        .map(one -> alarm(one.work(), "One try has gone on for over an hour. Restart the node if it makes no progress."))
+        .map(
+            one ->
+                alarm(
+                    one.work(),
+                    "One try has gone on for over an hour. Restart the node if it makes no progress."))
         .forEach(alarm -> alarms.raise(alarm, HANG_SHOWN_FOR));
   }
 
-  private synchronized void tried(CompletableFuture<?> attempt, String work, long beganNanos, @Nullable Throwable error) {
-    running.remove(attempt);
+  private synchronized void tried(
+      long number, String work, long beganNanos, @Nullable Throwable error) {
+    running.remove(number);
     if (error == null) {
       if (streaks.remove(work) != null) {
         alarms.clear(alarm(work, ""));

@@ -1,16 +1,16 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.cluster.DiskReserve;
-import io.shredlog.cluster.Role;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
+import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.HealthCalls.Lead;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;

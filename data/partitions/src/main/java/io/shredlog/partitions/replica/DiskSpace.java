@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Disk;
