@@ -38,6 +38,8 @@ public final class Wakefulness {
   private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long NO_ROUND = 0;
+  private static final long ROUND_DUE = Long.MAX_VALUE;
 
   /**
    * A witness's clock, and when it was asked for.
@@ -65,7 +67,10 @@ public final class Wakefulness {
   private long begunNanos;
   private long heardNanos;
   private long doubtedUntilNanos;
-  private boolean asking;
+
+  // Invariant: one round at a time is due or awaited for the waiters, and only its own end, or a
+  // later round's, begins the next. If a late answer did too, the rounds would multiply.
+  private long awaited = NO_ROUND;
 
   /** {@code lease} is the longest that this node holds. */
   public Wakefulness(NodeContext node, Duration lease) {
@@ -107,8 +112,8 @@ public final class Wakefulness {
   }
 
   private void askSoon() {
-    if (!asking && !waiters.isEmpty()) {
-      asking = true;
+    if (awaited == NO_ROUND && !waiters.isEmpty()) {
+      awaited = ROUND_DUE;
       long rest = begunNanos + ROUND_GAP_NANOS - env.clock().nanos();
       loop.after(Duration.ofNanos(Math.max(0, rest)), this::askForWaiters);
     }
@@ -117,17 +122,20 @@ public final class Wakefulness {
   /** One witness is enough, so the rest are asked only if the quickest is slow. */
   private void askForWaiters() {
     NodeId first;
+    long round;
     synchronized (this) {
       first = quickest;
+      round = beginRound();
+      awaited = round;
     }
-    long round = ask(first == null ? witnesses : List.of(first));
+    ask(first == null ? witnesses : List.of(first), round);
     loop.after(ASK_ALL_AFTER, () -> giveUpOn(round));
   }
 
   private void giveUpOn(long round) {
     var late = new ArrayList<Waiter>();
     synchronized (this) {
-      if (confirmed >= round) {
+      if (awaited != round) {
         return;
       }
       long now = env.clock().nanos();
@@ -135,7 +143,7 @@ public final class Wakefulness {
         late.add(waiters.remove());
       }
       quickest = null;
-      asking = false;
+      awaited = NO_ROUND;
       askSoon();
     }
     var refusal = Refusal.unavailable("This node can't tell whether it was paused. Try another.");
@@ -167,7 +175,7 @@ public final class Wakefulness {
       chosen.add(rest.get(spare % rest.size()));
     }
     witnesses = chosen;
-    ask(chosen);
+    ask(chosen, beginRound());
   }
 
   private synchronized boolean isSilent(NodeId witness) {
@@ -175,14 +183,15 @@ public final class Wakefulness {
     return last == null || env.clock().nanos() - last.askedNanos > 2 * ASK_ALL_EVERY.toNanos();
   }
 
-  private long ask(List<NodeId> whom) {
-    long round;
+  private synchronized long beginRound() {
+    long round = rounds + 1;
+    rounds = round;
+    begunNanos = env.clock().nanos();
+    return round;
+  }
+
+  private void ask(List<NodeId> whom, long round) {
     long now = env.clock().nanos();
-    synchronized (this) {
-      round = rounds + 1;
-      rounds = round;
-      begunNanos = now;
-    }
     for (NodeId witness : whom) {
       env.rpc()
           .call(witness, Rpc.STEADY_TIME, Nothing.NOTHING, ASK_ALL_EVERY)
@@ -195,7 +204,6 @@ public final class Wakefulness {
                 }
               });
     }
-    return round;
   }
 
   /** It may come back on another machine, with another clock. */
@@ -238,7 +246,9 @@ public final class Wakefulness {
     quickest = witness;
     List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
-    asking = false;
+    if (round >= awaited) {
+      awaited = NO_ROUND;
+    }
     askSoon();
     return ready;
   }

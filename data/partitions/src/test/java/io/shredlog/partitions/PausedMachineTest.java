@@ -11,6 +11,7 @@ import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A leader sleeps through an erasure, and a fetch reaches it before any other node does. */
@@ -44,6 +45,24 @@ class PausedMachineTest {
     }
     log.world.runFor(Duration.ofSeconds(3));
     log.world.await(log.partitions(node).confirmAwake());
+  }
+
+  @Test
+  void aBusyNodeThatIsFarFromItsWitnessesAsksThemAtASteadyPace() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.network().slow(log.cluster.machine(node).id(), Duration.ofMillis(40), 0);
+    long before = log.world.network().messages();
+
+    var confirmations = new ArrayList<CompletableFuture<Void>>();
+    for (int i = 0; i < 200; i++) {
+      confirmations.add(log.partitions(node).confirmAwake());
+      log.world.runFor(Duration.ofMillis(5));
+    }
+    confirmations.forEach(log.world::await);
+
+    assertThat(log.world.network().messages() - before).isLessThan(3000);
   }
 
   @Test
