@@ -22,5 +22,8 @@ A policy that 0.2.0 attached goes on guessing. The search that follows the upgra
 
 **Cost.** A policy file of 0.2.0 with `type: schema` and `id: key` needs an `as` before it is attached again, and so needs 0.3.0 on every node.
 
-**Still open.** Under a policy that 0.2.0 attached, a key that looks framed is misread, and holds nothing up, if it is appended after the upgrade's search, or if the search met no plain binary key near it.
-Refusing such keys would stop the producers of framed ones, which 0.2.0's manual promised to decode.
+**Second try.** Holding erasures up only where the search met keys of both kinds missed a key that was appended after the search, and one with no plain key near it. Refusing such keys would have stopped the producers of framed ones, which 0.2.0's manual promised to decode.
+
+**What closed it.** Under a policy that guesses, any key that is taken for a framed one lists a copy (`GuessedKeys`): before it is sealed, or when the search meets it. Appends go on, and erasures wait at `key-destroyed` until the policy says which the keys are. A restore searches such a stream again.
+The tests are `aKeyThatComesAfterTheUpgradeUnderAnEarlierPolicyIsReachedOrHoldsErasures` and `theSearchFindsSuchKeysThatAnEarlierReleaseSealed`. It costs a stream whose keys really are framed one `policy apply` after the upgrade.
+Until the migration, a misread event is under a stranger's key, and its own person's erasure does not mask it. Nothing in its bytes says which reading is meant.

@@ -15,6 +15,8 @@ import io.shredlog.sealing.Form;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What release 0.2.0 sealed otherwise than this one does is mended, or is found. */
 class EarlierReleaseTest {
@@ -97,6 +99,18 @@ class EarlierReleaseTest {
     var today = new FramedStream(buyers + "    - {id: $.seller.id, owns: [$.seller]}\n");
 
     assertThat(today.isMisplaced(new FramedStream(buyers).seal(order))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7,true", "42,true", "'\"\"',false", "[],false", "{},false", "null,false"})
+  void soIsAValueInTheClearHoweverShortUnlessItIsEmpty(String age, boolean found) {
+    String policy = "entities: {user: {clear: [$.id%s], people: [{id: $.id, owns: [$.name%s]}]}}";
+    var earlier = new FramedStream(policy.formatted(", $.age", ""));
+    var today = new FramedStream(policy.formatted("", ", $.age"));
+    String user = "{\"id\":1,\"name\":\"Ada\",\"age\":%s}".formatted(age);
+    Event sealed = earlier.seal(Event.of(0, null, user));
+
+    assertThat(today.isMisplaced(sealed)).isEqualTo(found);
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class Misplacement {
 
   // Whether an earlier version kept, under everyone named, some of what the newest refuses.
   private final boolean keptMore;
+  private boolean guessedKeyIsFramed;
 
   /**
    * @param versions those of the policy that may have sealed the events, oldest first
@@ -46,6 +47,11 @@ public final class Misplacement {
     return plan;
   }
 
+  /** Whether the policy has taken any record key so far for a framed one by its looks alone. */
+  public boolean guessedKeyIsFramed() {
+    return guessedKeyIsFramed;
+  }
+
   /**
    * Whether any of some events is sealed wrongly. It uses up both arguments.
    *
@@ -53,6 +59,7 @@ public final class Misplacement {
    */
   public boolean isIn(StreamRules rules, Opening stored, EventBatch opened) {
     plan.scan(rules, opened, Form.MASKED, new KeyBatch());
+    guessedKeyIsFramed |= plan.guessedKeyIsFramed();
     if (!plan.unknownSchemas().isEmpty()
         || (ofAnyRelease && plan.guessedKeysBothWays())
         || IntStream.range(0, opened.count()).anyMatch(event -> lacksAKey(event, stored))) {

@@ -6,6 +6,7 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.StreamRules.Assigned;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +105,7 @@ public final class SealPlan {
 
   // What else a window pays for, though sealing adds nothing for it: paths, and vast documents.
   private long burdenBytes;
+  private boolean guessedKeyIsFramed;
   private boolean readsWindows;
   private boolean refusesNothing;
   private long mostGrowthBytes = Long.MAX_VALUE;
@@ -196,6 +198,7 @@ public final class SealPlan {
     types.clear();
     findings.clear();
     unknownSchemas.clear();
+    guessedKeyIsFramed = false;
     binaryBytes = 0;
     drifted.clear();
     reordered.clear();
@@ -249,6 +252,7 @@ public final class SealPlan {
     }
     if (found.keyGuess() != null) {
       keyGuesses.add(found.keyGuess());
+      guessedKeyIsFramed |= found.keyGuess() == Walk.KeyGuess.FRAMED;
     }
     KeyBatch named = found.people();
     List<KeyId> owners = rules().assigned().ownersAt(events.offset(event));
@@ -690,6 +694,11 @@ public final class SealPlan {
     return keyGuesses.size() > 1;
   }
 
+  /** Whether such a policy took any key of the last scan for a framed one. */
+  public boolean guessedKeyIsFramed() {
+    return guessedKeyIsFramed;
+  }
+
   /**
    * Those under whose keys an event that was opened and scanned here is stored, though it does not
    * name them, if all of it is sealed as one. That is how an assigned event is stored.
@@ -725,12 +734,19 @@ public final class SealPlan {
   public boolean hasValues(int event) {
     visit(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
-      int emptyBytes = holes.kind(hole).isJson() ? "[]".length() : 0;
-      if (holes.owner(hole) != PersonalSpans.NOBODY && holes.length(hole) > emptyBytes) {
+      if (holes.owner(hole) != PersonalSpans.NOBODY && !isEmpty(hole)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isEmpty(int hole) {
+    int length = holes.length(hole);
+    return length <= 0
+        || (holes.kind(hole).isJson()
+            && length == "[]".length()
+            && JsonText.isEmpty(events.bytes(), holes.start(hole), length));
   }
 
   /** Whether {@link #mask} would give the events as they are. */

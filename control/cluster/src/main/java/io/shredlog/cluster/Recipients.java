@@ -1,7 +1,9 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.env.Refusal;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -20,6 +22,9 @@ public final class Recipients {
 
   /** By {@link ConsumerInfo#key}. */
   private static final Table<Purged> PURGED = new Table<>("purged-consumers", Purged.class);
+
+  /** The kind of the copy that stands for a consumer's wrongly sealed records. */
+  public static final String KEPT = "kept";
 
   private Recipients() {}
 
@@ -59,8 +64,58 @@ public final class Recipients {
     names.forEach(name -> tx.put(FORMER, name, new Former(name)));
   }
 
+  /** Counts the stream's sealed consumers, which may have been served something sealed wrongly. */
+  public static void suspectSealed(Transaction tx, StreamInfo stream) {
+    sealedConsumers(tx, stream).stream()
+        .filter(name -> tx.get(FORMER, name) == null)
+        .forEach(name -> tx.put(FORMER, name, new Former(name)));
+  }
+
+  /**
+   * The same, and has erasures wait until each is {@link #purged}. They were told that destroying a
+   * key reaches those records.
+   */
+  public static void awaitPurges(Transaction tx, StreamInfo stream) {
+    suspectSealed(tx, stream);
+    for (String name : sealedConsumers(tx, stream)) {
+      String description =
+          "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %<s`"
+              .formatted(stream.name(), name);
+      String id = keptId(stream.id(), name);
+      new PlaintextCopy(id, KEPT, description, stream.name(), stream.id(), null, null, 0, null)
+          .listIn(tx);
+    }
+  }
+
+  private static List<String> sealedConsumers(Rows rows, StreamInfo stream) {
+    return ConsumerInfo.of(rows, stream).stream()
+        .filter(consumer -> consumer.reads() == Reads.SEALED)
+        .map(ConsumerInfo::name)
+        .toList();
+  }
+
+  private static String keptId(String streamId, String name) {
+    return KEPT + "-" + PlaintextCopy.prefixOf(streamId) + name;
+  }
+
+  private static void unlistKept(Transaction tx, String name) {
+    for (PlaintextCopy copy : tx.withPrefix(PlaintextCopy.TABLE, KEPT + "-")) {
+      String streamId = Objects.requireNonNull(copy.streamId());
+      if (copy.id().equals(keptId(streamId, name))) {
+        StreamInfo stream = StreamInfo.withId(tx, streamId);
+        if (stream != null && stream.migrating()) {
+          throw Refusal.conflict(
+              "Stream '%s' can still serve '%s' wrongly sealed records. Finish `shredlog migrate retire %1$s` first."
+                  .formatted(stream.name(), name));
+        }
+        tx.delete(PlaintextCopy.TABLE, copy.id());
+      }
+    }
+  }
+
   /** The operator's word that a consumer has only records of the kind that it is served now. */
   public static void purged(Transaction tx, String name) {
+    unlistKept(tx, name);
     tx.delete(FORMER, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));

@@ -3,6 +3,7 @@ package io.shredlog.partitions;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
@@ -15,8 +16,11 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Takes plaintext events to their sealed form, for appends, backfill and backups alike. Scan any
@@ -35,6 +39,7 @@ public final class Sealing {
   private final Quarantines quarantines;
   private final KeyBatch people = new KeyBatch();
   private final Map<KeyId, String> streamsByQuarantineKey = new LinkedHashMap<>();
+  private final Set<String> streamsWithGuessedKeys = new LinkedHashSet<>();
   private boolean hasKeys;
 
   public Sealing(Env env, Keys keys, Quarantines quarantines) {
@@ -69,6 +74,10 @@ public final class Sealing {
     if (plan.usesQuarantineKey()) {
       streamsByQuarantineKey.put(rules.quarantineKey(), streamId);
     }
+    // No policy can say what its keys are before the switch, at which the stream is searched.
+    if (plan.guessedKeyIsFramed() && rules.release().covers(Release.V0_3)) {
+      streamsWithGuessedKeys.add(streamId);
+    }
   }
 
   /** Everyone whose key the scanned events need. */
@@ -85,9 +94,9 @@ public final class Sealing {
   public CompletableFuture<Void> findKeys(Keys.Urgency urgency) {
     Workers workers = urgency == Keys.Urgency.LIVE ? env.threads().live() : env.threads().bulk();
     CompletableFuture<ErasureGuard> found =
-        streamsByQuarantineKey.isEmpty()
+        streamsByQuarantineKey.isEmpty() && streamsWithGuessedKeys.isEmpty()
             ? keys.resolve(people, Keys.Need.CREATE, urgency)
-            : declareQuarantines()
+            : declareCopies()
                 .thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, urgency), workers);
     return found.thenAccept(
         ticket -> {
@@ -98,10 +107,13 @@ public final class Sealing {
         });
   }
 
-  private CompletableFuture<?> declareQuarantines() {
+  private CompletableFuture<?> declareCopies() {
     return Futures.all(
-        streamsByQuarantineKey.entrySet().stream()
-            .map(used -> quarantines.declare(used.getValue(), used.getKey()))
+        Stream.concat(
+                streamsByQuarantineKey.entrySet().stream()
+                    .map(used -> quarantines.declare(used.getValue(), used.getKey())),
+                streamsWithGuessedKeys.stream()
+                    .map(streamId -> GuessedKeys.declare(quarantines.listings(), streamId)))
             .toList());
   }
 
@@ -117,6 +129,7 @@ public final class Sealing {
   public void clear() {
     people.clear();
     streamsByQuarantineKey.clear();
+    streamsWithGuessedKeys.clear();
     hasKeys = false;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
@@ -21,6 +22,7 @@ import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.View;
+import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
@@ -51,6 +53,8 @@ entities:
       - {id: $.buyer, owns: [$.name]}
 """;
   private static final String COURIERS = BUYERS + "      - {id: $.courier, owns: [$.phone]}\n";
+
+  private static final EventDeletion.Trim TRIM_FIRST = new EventDeletion.Trim(STREAM, 0, 1, null);
 
   private static Event delivered(int buyer, int courier) {
     return Orders.event(
@@ -302,6 +306,61 @@ entities:
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
     quayside.awaitErasure("4", ErasureState.ERASED);
     assertThat(quayside.disksShowing(Orders.SECRET)).isEmpty();
+  }
+
+  @Test
+  void whatASealedConsumerMayHaveKeptOfItHoldsErasuresUntilThatIsPurged() {
+    var quayside = archivedThoughSealedWrongly(131);
+    inherit(quayside);
+    var purged = new ConsumerRoutes.Purged("archive");
+
+    quayside.readers(COURIERS).writers().backfill().cutover();
+    assertThat(quayside.refusal(ConsumerRoutes.PURGED, purged)).contains("migrate retire");
+    quayside.retire();
+
+    assertErasuresWaitForTheArchive(quayside);
+  }
+
+  @Test
+  void soItDoesOnceTheStreamHasDeletedWhatWasFound() {
+    var quayside = archivedThoughSealedWrongly(132);
+    inherit(quayside);
+
+    quayside.awaitAlarm("erasure-held-by-amendment");
+    quayside.call(EventDeletion.TRIM, TRIM_FIRST);
+    quayside.world.runFor(Duration.ofSeconds(70));
+
+    assertErasuresWaitForTheArchive(quayside);
+  }
+
+  @Test
+  void receiptsNameASealedConsumerOfEventsThatWereDeletedBeforeTheSearch() {
+    var quayside = archivedThoughSealedWrongly(133);
+    quayside.call(EventDeletion.TRIM, TRIM_FIRST);
+    inherit(quayside);
+
+    assertThat(quayside.copies()).isEmpty();
+    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("archive");
+  }
+
+  private static Quayside archivedThoughSealedWrongly(long seed) {
+    var quayside =
+        new Quayside(
+            seed, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, COURIERS, 0, 0));
+    quayside.load(0, 0, 1, List.of(sealedWithNothingHidden(delivered(3, 4))), true);
+    assertThat(served(quayside.declare("archive", Reads.SEALED), "archive"))
+        .contains(Orders.secretOf(4));
+    return quayside;
+  }
+
+  private static void assertErasuresWaitForTheArchive(Quayside quayside) {
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(Recipients.KEPT);
+
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    quayside.awaitErasure("4", ErasureState.ERASED);
   }
 
   @Test

@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.records.Event;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.SchemaRoutes;
@@ -102,7 +103,6 @@ class BinaryKeysTest {
   }
 
   @Test
-  @KnownBug("sealing-9")
   void aKeyThatComesAfterTheUpgradeUnderAnEarlierPolicyIsReachedOrHoldsErasures() {
     Quayside quayside = upgradedWith(5, user(4711));
     quayside.append(0, List.of(user(LOOKS_FRAMED)));
@@ -112,6 +112,10 @@ class BinaryKeysTest {
 
     boolean erased = quayside.erasure(ITS_NAME).state() == ErasureState.ERASED;
     assertThat(erased && named(quayside).getLast()).as("still read after it is erased").isFalse();
+
+    quayside.readers(saying("bytes")).writers().backfill().cutover().retire();
+    quayside.awaitErasure(ITS_NAME, ErasureState.ERASED);
+    assertThat(named(quayside)).containsExactly(true, false);
   }
 
   @Test
@@ -125,11 +129,38 @@ class BinaryKeysTest {
   }
 
   @Test
-  void anEarlierPolicyWhoseKeysAreAllFramedGoesOnAsItWas() {
+  void anEarlierPolicyWhoseKeysAllLookFramedGoesOnAsItWasButErasuresWaitUntilItSaysSo() {
     Quayside quayside = upgradedWith(4, user(LOOKS_FRAMED));
 
-    quayside.amend(UNSAID + "not_ids: []\n").erase(ErasureState.ERASED, "8192");
-
+    quayside.amend(UNSAID + "not_ids: []\n").erase(ErasureState.KEY_DESTROYED, "8192");
+    quayside.awaitAlarm("erasure-blocked");
     assertThat(named(quayside)).containsExactly(false);
+    assertThat(quayside.erasure("8192").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.amend(saying("schema")).awaitErasure("8192", ErasureState.ERASED);
+  }
+
+  @Test
+  void theSearchFindsSuchKeysThatAnEarlierReleaseSealed() {
+    Quayside quayside = upgradedWith(6, user(LOOKS_FRAMED));
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(
+                tx -> {
+                  tx.all(PlaintextCopy.TABLE).forEach(c -> tx.delete(PlaintextCopy.TABLE, c.id()));
+                  tx.delete(MisplacedValues.TABLE, "inheritance-noted");
+                }));
+    quayside.world.runFor(ofSeconds(5));
+
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(GuessedKeys.KIND);
+  }
+
+  @Test
+  void anEarlierPolicyWhoseKeysNeverLookFramedHoldsNothingUp() {
+    Quayside quayside = upgradedWith(7, user(4711));
+
+    assertThat(quayside.copies()).isEmpty();
   }
 }

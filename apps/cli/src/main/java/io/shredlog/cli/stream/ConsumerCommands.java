@@ -122,7 +122,7 @@ final class ConsumerCommands {
   @Command(
       name = "purged",
       description =
-          "Say that a consumer has deleted what it was served in the clear, or before a cutover.")
+          "Say that a consumer has deleted what it was served in the clear, sealed wrongly, or before a cutover.")
   static final class Purged extends ClusterCommand {
     @Parameters(paramLabel = "NAME", description = "As receipts name it.")
     String name = "";

@@ -4,24 +4,18 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
-import io.shredlog.keeper.Ledger;
-import io.shredlog.keeper.NotedCopies;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.CopyListings;
 import io.shredlog.sealing.KeyId;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,22 +36,12 @@ public final class Quarantines {
   /** By stream id, how often an event has been assigned since release 0.3.0. */
   private static final Table<Long> ASSIGNMENTS = new Table<>("assignment-counts", Long.class);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
-
-  /** A try to list a key. It stands until the copies change, as they do at a write-off. */
-  private record Listing(long copiesVersion, CompletableFuture<Void> done) {
-    boolean servesFor(long version) {
-      return version == copiesVersion && !done.isCompletedExceptionally();
-    }
-  }
-
-  private final NodeContext node;
   private final Metadata metadata;
   private final Keys keys;
-  private final Map<String, Listing> listings = new ConcurrentHashMap<>();
+  private final CopyListings listings;
 
   public Quarantines(NodeContext node, Keys keys) {
-    this.node = node;
+    this.listings = new CopyListings(node);
     this.metadata = node.metadata();
     this.keys = keys;
   }
@@ -75,38 +59,12 @@ public final class Quarantines {
   /** Lists the key as a copy. Nothing may be sealed under it until this completes. */
   public CompletableFuture<Void> declare(String streamId, KeyId key) {
     String id = ID_PREFIX + key.hex();
-    Image image = metadata.image();
-    if (PlaintextCopy.isOutstanding(image, id)) {
-      return Futures.done();
-    }
-    long version = image.versionOf(PlaintextCopy.TABLE);
-    var mine = new Listing(version, new CompletableFuture<>());
-    Listing listing = listings.merge(id, mine, (old, _) -> old.servesFor(version) ? old : mine);
-    if (listing.equals(mine)) {
-      list(streamId, id, mine.done());
-    }
-    return listing.done().copy();
+    return listings.declare(id, rows -> copyOf(rows, streamId, id));
   }
 
-  /** Appends go on without the controller, so the ledger takes the copy if that is slow. */
-  private void list(String streamId, String id, CompletableFuture<Void> done) {
-    CompletableFuture<Void> listed =
-        metadata.update(tx -> copyOf(tx, streamId, id).ifPresent(copy -> copy.listIn(tx)));
-    listed.thenAccept(done::complete);
-    node.env()
-        .threads()
-        .sharedLoop()
-        .after(
-            PATIENCE,
-            () -> {
-              Image image = metadata.image();
-              Optional<PlaintextCopy> copy = copyOf(image, streamId, id);
-              CompletableFuture<Void> noted =
-                  done.isDone() || copy.isEmpty() || !Releases.allows(image, Release.V0_3)
-                      ? listed
-                      : new NotedCopies(node, Ledger.connect(node)).note(copy.get());
-              Futures.forward(noted.exceptionallyCompose(_ -> listed), done);
-            });
+  /** What lists its copies. */
+  public CopyListings listings() {
+    return listings;
   }
 
   private static Optional<PlaintextCopy> copyOf(Rows rows, String streamId, String id) {

@@ -23,6 +23,7 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.GuessedKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -261,7 +262,9 @@ final class Drills {
             request.sound().contains(id)
                 || catalogue.has(new BackupFact.Sound(request.claim().backup(), id));
         // A migration seals everything afresh.
-        if (stream.policy() != null && !stream.migrating() && !sound) {
+        if (stream.policy() != null
+            && !stream.migrating()
+            && (!sound || GuessedKeys.areGuessedIn(stream))) {
           MisplacedValues.inherit(tx, stream, false);
         }
         RestoredGenerations.restored(tx, one);

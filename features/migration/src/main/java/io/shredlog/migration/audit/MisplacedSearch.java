@@ -11,7 +11,9 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
+import io.shredlog.partitions.CopyListings;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
@@ -139,6 +141,11 @@ public final class MisplacedSearch {
                 found || next >= end || node.env().clock().nanos() - deadline > 0
                     ? Repeat.STOP
                     : step().thenApply(_ -> true))
+        .thenCompose(
+            _ ->
+                misplacement.guessedKeyIsFramed()
+                    ? GuessedKeys.declare(new CopyListings(node), partition.streamId())
+                    : Futures.done())
         .thenApply(_ -> new Answer(found, found || next >= end, next, end, isWhole()));
   }
 

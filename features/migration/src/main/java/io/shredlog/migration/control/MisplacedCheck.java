@@ -4,6 +4,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -16,6 +17,7 @@ import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.partitions.GuessedKeys;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -94,6 +96,11 @@ public final class MisplacedCheck {
     }
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
       OrderedPolicy ordered = OrderedPolicy.inForce(image, stream);
+      if (GuessedKeys.areSettled(image, stream)) {
+        occupy(
+            stream.id(),
+            () -> node.metadata().update(tx -> GuessedKeys.unlistIfSettled(tx, stream.id())));
+      }
       if (ordered != null && (ordered.amended() || isInherited(image, stream))) {
         consider(image, stream, ordered.policy().version());
       }
@@ -188,6 +195,13 @@ public final class MisplacedCheck {
         stream.id(),
         new MisplacedValues(version, found && inherited, coversBackups));
     MisplacedValues.endWait(tx, stream.id());
+    boolean foundBefore = before != null && before.searchedVersion() == version;
+    if (inherited && foundBefore && !found) {
+      // The stream has deleted them, but an archive need not have.
+      Recipients.awaitPurges(tx, stream);
+    } else if (found || (inherited && !result.whole)) {
+      Recipients.suspectSealed(tx, stream);
+    }
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());
     } else if (MisplacedValues.copyOf(tx, stream.id()) == null) {

@@ -3,6 +3,7 @@ package io.shredlog.migration.control;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -20,6 +21,7 @@ import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.Amendment;
@@ -131,6 +133,9 @@ final class Steps {
       order(migrating, OrderedPolicy.first(stream.id(), policy.text()));
     } else {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
+    }
+    if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
+      Recipients.awaitPurges(tx, stream);
     }
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());

@@ -256,8 +256,7 @@ public final class History implements PartitionHistory {
 
   @Override
   public boolean mayBeMissealed() {
-    MisplacedValues row = node.metadata().image().get(MisplacedValues.TABLE, streamId());
-    return row != null && row.inherited();
+    return MisplacedValues.isInherited(node.metadata().image(), streamId());
   }
 
   @Override

@@ -74,8 +74,13 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
 
   /** Whether the stream is known to have nothing that an earlier release sealed wrongly. */
   public static boolean isSound(Rows rows, StreamInfo stream) {
-    MisplacedValues row = rows.get(TABLE, stream.id());
-    return knowsInheritance(rows) && (row == null || !row.inherited);
+    return knowsInheritance(rows) && !isInherited(rows, stream.id());
+  }
+
+  /** Whether it awaits its search for those, or has some. */
+  public static boolean isInherited(Rows rows, String streamId) {
+    MisplacedValues row = rows.get(TABLE, streamId);
+    return row != null && row.inherited;
   }
 
   /**
