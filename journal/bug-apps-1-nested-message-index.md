@@ -14,4 +14,4 @@
 
 **Cost.** Events of such a message that were read rightly are now refused too, until their schema is given as a descriptor under a new id.
 
-**Still open.** Events that were already sealed as the wrong message need another migration, which treats them as damaged. See amend-4.
+**What was already sealed** as the wrong message is found by the [search after the upgrade](bug-amend-4-sealed-wrongly-by-0.2.0.md). A policy can [say how its producers count](bug-legacy-4-masked-though-rightly-sealed.md), and a migration then reads them rightly.

@@ -10,7 +10,10 @@
 
 **Test.** `EarlierReleaseTest.anEventThatCanNoLongerBeDecodedKeepsItsLivingPeoplesValues`.
 
-**Cost.** None.
+**Migrating it again** under `quarantine` then sealed it whole, so the seller's values still went with the buyer. Nothing could say which message the index means, since a schema never changes.
+Now a policy can: `message_indexes: count-maps` or `skip-maps`. An amendment may add it, and the search then finds nothing in what 0.2.0 read rightly. Without it, such an event in history is a finding and is never quarantined, and a migration to the same policy goes on passing over it as it masks.
+The tests are `andSoItDoesWhenItIsMigratedAgain`, `itNeedsNoMigrationOnceAnAmendmentSaysWhichMessageWasMeant` and `FramedEventsTest.unlessThePolicySaysHowItsProducersCount`.
 
-**Still open.** The search still asks for a migration, in which the event is a finding. Under `quarantine` that seals it whole, so the seller's values go with the buyer, and reads are masked so from the migration's start. Keeping them needs a way to say which message the index means.
-`EarlierReleaseTest.andSoItDoesWhenItIsMigratedAgain` shows it.
+**Not taken.** Letting a descriptor replace the text under its id would break what every node's cache of schemas rests on. Trusting 0.2.0's reading would keep the fault of [apps-1](bug-apps-1-nested-message-index.md).
+
+**Cost.** A new word in the policy language, which needs 0.3.0 on every node. A stream whose producers count in both ways can't be said.

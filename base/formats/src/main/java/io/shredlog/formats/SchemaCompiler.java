@@ -47,6 +47,7 @@ public final class SchemaCompiler {
       throw Refusal.invalid("This JSON schema is not valid JSON.");
     }
     int title = tape.member(0, TITLE);
-    return Schema.json(title >= 0 && tape.isString(title) ? tape.text(title) : "");
+    return Schema.json(
+        title >= 0 && tape.isString(title) ? tape.text(title) : "", JsonPlaces.of(text)::has);
   }
 }

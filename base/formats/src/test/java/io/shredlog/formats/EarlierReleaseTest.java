@@ -6,6 +6,7 @@ import static io.shredlog.sealing.schema.Schema.Format.AVRO;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
@@ -123,18 +124,35 @@ class EarlierReleaseTest {
   }
 
   @Test
-  @KnownBug("legacy-4")
   void andSoItDoesWhenItIsMigratedAgain() {
-    FramedStream today = sales(true).erase("1");
-    List<Event> opened = List.of(today.open(sale()));
+    List<Event> opened = List.of(sales(true).erase("1").open(sale()));
+    assertThat(sales(true).scan(opened, Form.MASKED).sealable()).as("until it is said").isFalse();
+
+    FramedStream today = sales(true, "message_indexes: skip-maps,").erase("1");
 
     assertThat(today.open(today.seal(opened, Form.MASKED))).isEqualTo(opened);
   }
 
-  /** With the map first, a nested message's index may mean either of the two. */
+  @Test
+  void itNeedsNoMigrationOnceAnAmendmentSaysWhichMessageWasMeant() {
+    FramedStream amended = sales(true, "message_indexes: skip-maps,");
+    amended.rules.policy().checkAmends(sales(true).rules.policy());
+
+    assertThat(sales(true).isMisplaced(sale())).isTrue();
+    assertThat(amended.isMisplaced(sale())).isFalse();
+    assertThatThrownBy(() -> sales(true).rules.policy().checkAmends(amended.rules.policy()))
+        .hasMessageContaining("message_indexes");
+  }
+
   private static FramedStream sales(boolean mapFirst) {
+    return sales(mapFirst, "");
+  }
+
+  /** With the map first, a nested message's index may mean either of the two. */
+  private static FramedStream sales(boolean mapFirst, String settings) {
     String policy =
-        "{version: 2, unattributed: quarantine, entities: {order: {clear: [key, $.seller], people: [{id: key, owns: [$.a]}, {id: $.seller, owns: [$.b]}]}}}";
+        "{version: 2, %s unattributed: quarantine, entities: {order: {clear: [key, $.seller], people: [{id: key, owns: [$.a]}, {id: $.seller, owns: [$.b]}]}}}"
+            .formatted(settings);
     String nested =
         "message Placed %1$s message Paid %1$s"
             .formatted("{ string a = 1; string seller = 2; string b = 3; }");

@@ -42,6 +42,8 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FramedEventsTest {
   private static final String POLICY =
@@ -494,6 +496,48 @@ class FramedEventsTest {
     SealPlan plan = stream.scan(sure, Form.PRODUCED);
     assertThat(List.of(plan.type(0), plan.type(1), plan.type(2)))
         .containsExactly("E.A", "E.B", "E.B");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"count-maps, E.A", "skip-maps, E.B"})
+  void unlessThePolicySaysHowItsProducersCount(String counting, String meant) {
+    String policy =
+        "{version: 2, message_indexes: %s, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}";
+    String text =
+        "syntax = \"proto3\"; message E { map<string, string> m = 1; message A {} message B {} }";
+    FramedStream stream = new FramedStream(policy.formatted(counting)).with(1, PROTOBUF, text);
+    List<Event> events =
+        FramedStream.numbered(
+            List.of(event(hex(1, "040000")), event(hex(1, "040002")), event(hex(1, "040004"))));
+
+    SealPlan plan = stream.scan(events, Form.PRODUCED);
+
+    assertThat(List.of(plan.type(0), plan.type(1), plan.type(2)))
+        .containsExactly("E.A", meant, "E.B");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | "properties":{"buyer":{},"vendor":{}}
+          true  | "$ref":"#/$defs/o","$defs":{"o":{"oneOf":[{"$ref":"#/$defs/o"},{"properties":{"buyer":{}}}]}}
+          true  | "properties":{"buyer":{},"seller":{"properties":{"vendor":{}}}}
+          false | "properties":{"buyer":{},"seller":{"$ref":"person.json"}}
+          false | "allOf":[{"properties":{"buyer":{}}},{"properties":{"seller":{}}}]
+          false | "properties":{"buyer":{}},"additionalProperties":{"type":"object"}
+          false | "type":"object"
+          """)
+  void inFramedJsonAPersonWithNoPlaceInTheSchemaIsNotAnothersDrift(boolean refused, String rules) {
+    FramedStream stream =
+        new FramedStream(POLICY).with(1, JSON, "{\"title\":\"shop.Order\"," + rules + "}");
+    String order = "{\"buyer\":{\"id\":1},\"vendor\":{\"id\":2,\"name\":\"Bea\"}}";
+    Event event = event(framed(1, order.getBytes(StandardCharsets.UTF_8)));
+
+    for (int time = 0; time < 40; time++) {
+      assertThat(stream.flaw(event)).isEqualTo(refused ? Reason.UNDECLARED_FIELD : null);
+    }
   }
 
   @Test

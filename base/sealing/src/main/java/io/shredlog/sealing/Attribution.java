@@ -6,7 +6,7 @@ import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
-import io.shredlog.sealing.schema.BinaryTape;
+import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.SchemaId;
 import io.shredlog.sealing.schema.VastDocuments;
 import java.nio.charset.StandardCharsets;
@@ -84,6 +84,12 @@ final class Attribution {
   /** Whether the last event has holes in Protobuf whose fields came out of numbered order. */
   boolean isReordered() {
     return !walk.found.reordered.isEmpty();
+  }
+
+  /** Whether the last event is sound but for a message index that may mean either of two. */
+  boolean isAmbiguous() {
+    return reason == Reason.MALFORMED_BINARY
+        && (classifier.value.isAmbiguous() || walk.keyIsAmbiguous());
   }
 
   Walk.@Nullable KeyGuess keyGuess() {
@@ -169,7 +175,10 @@ final class Attribution {
       }
       return;
     }
-    reasonPath = unknownSchema == null ? "value" : "schema " + unknownSchema;
+    reasonPath =
+        unknownSchema != null
+            ? "schema " + unknownSchema
+            : isAmbiguous() ? "a message index that needs message_indexes in the policy" : "value";
     assignAllToEveryone(events, event, holes);
     if (reason.isDamage()
         && (walk.readBinaryKey || (classifier.result != null && !classifier.value.isJson()))) {
@@ -233,7 +242,7 @@ final class Attribution {
           continue;
         }
       }
-      if (part == FoundHoles.UNDECLARED && found.kind(hole) == Kind.BINARY && !walk.isEmpty(hole)) {
+      if (part == FoundHoles.UNDECLARED && isUnderSchema(hole) && !walk.isEmpty(hole)) {
         lacksRole = lacksRole != null ? lacksRole : schemaLacksRole();
         stranger = lacksRole;
       }
@@ -260,6 +269,12 @@ final class Attribution {
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
   }
 
+  private boolean isUnderSchema(int hole) {
+    return found.kind(hole) == Kind.BINARY
+        || (found.kind(hole) == Kind.JSON_VALUE
+            && classifier.value.encoding() == Payload.Encoding.JSON);
+  }
+
   private boolean isEmptyHeader(int hole) {
     return found.kind(hole) == Kind.HEADER_VALUE && walk.isEmpty(hole);
   }
@@ -279,13 +294,13 @@ final class Attribution {
    * renamed them, so a field that is undeclared need not be that of the person who is left.
    */
   private boolean schemaLacksRole() {
-    BinaryTape tape = classifier.value.binaryTape();
+    Payload value = classifier.value;
     return walk.entity.roles().stream()
         .anyMatch(
             role ->
                 role.ids().stream()
                     .allMatch(
-                        id -> id.area() == FieldPath.Area.JSON && !tape.declares(id.steps())));
+                        id -> id.area() == FieldPath.Area.JSON && !value.declares(id.steps())));
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */

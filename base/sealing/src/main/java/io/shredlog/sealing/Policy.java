@@ -13,6 +13,7 @@ import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
+import io.shredlog.sealing.schema.Counting;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -170,7 +171,7 @@ public final class Policy {
         Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
             .flatMap(entity -> entity.roles().stream())
             .anyMatch(role -> role.as() == PersonRule.Binary.BYTES);
-    return readsBytes || compiled.saysKeysAreFramed() ? Release.V0_3 : Release.V0_2;
+    return readsBytes || compiled.saysKeysAreFramed() || compiled.counting() != Counting.UNSAID ? Release.V0_3 : Release.V0_2;
   }
 
   /** Whether ids that differ only in letter case are one person. */

@@ -137,8 +137,8 @@ public final class SealPlan {
   }
 
   /**
-   * From now on, a scan keeps every finding whose schema it has, whatever the policy says. It is
-   * for events that an earlier version of the policy has taken.
+   * From now on, a scan keeps every finding whose schema and message it knows, whatever the policy
+   * says. It is for events that an earlier version of the policy has taken.
    */
   public SealPlan refusingNothing() {
     refusesNothing = true;
@@ -356,9 +356,11 @@ public final class SealPlan {
             && rules().release().covers(Release.V0_3);
     partlyQuarantined.set(event, partly);
     // From version 2, nobody's values in a sound event may go with another's erasure.
+    // Nor may they for want of a line in the policy, which history can wait for.
     boolean kept =
         quarantines
             && found.unknownSchema == null
+            && !(isHistory && found.isAmbiguous())
             && (partly
                 || refusesNothing
                 || policy.version() == 1

@@ -46,6 +46,10 @@ public record StreamRules(
 
   private static final Tombstones NONE = (_, _) -> 0;
 
+  public StreamRules {
+    schemas = policy.compiled().counting().applyTo(schemas);
+  }
+
   /** For a dry run, in which nobody is erased. */
   public StreamRules(Policy policy, PersonHasher hasher, KeyId quarantineKey) {
     this(policy, hasher, quarantineKey, NONE);

@@ -114,6 +114,10 @@ final class Walk {
     this.decodesKey = policy.compiled().typedBySchema();
   }
 
+  boolean keyIsAmbiguous() {
+    return readBinaryKey && key.isAmbiguous();
+  }
+
   void release() {
     key.release();
   }

@@ -2,6 +2,7 @@ package io.shredlog.sealing.policy;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.schema.Counting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +70,9 @@ public final class Amendment {
     require(
         Set.copyOf(earlier.notIds().names()).equals(Set.copyOf(later.notIds().names())),
         "it changes not_ids");
+    require(
+        earlier.counting() == Counting.UNSAID || earlier.counting() == later.counting(),
+        "it changes message_indexes");
     for (Entity entity : earlier.declared()) {
       Entity amended = later.byName().get(entity.name());
       if (amended == null) {
@@ -93,7 +97,10 @@ public final class Amendment {
    * @param quarantined whether the events may include some that were quarantined
    */
   public static Effect effect(CompiledPolicy earlier, CompiledPolicy later, boolean quarantined) {
-    boolean newlyRead = quarantined && later.readsFraming() && !earlier.readsFraming();
+    boolean newlyRead = 
+        quarantined
+            && later.readsFraming()
+            && (!earlier.readsFraming() || earlier.counting() != later.counting());
     var effect = new Effect(null, newlyRead, newlyRead, false);
     boolean typedWithoutValue =
         later.typePaths().stream()

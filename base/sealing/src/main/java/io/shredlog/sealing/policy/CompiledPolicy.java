@@ -1,6 +1,7 @@
 package io.shredlog.sealing.policy;
 
 import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.schema.Counting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public record CompiledPolicy(
     NameTable<Boolean> notIds,
     boolean ignoresCase,
     Unattributed unattributed,
+    Counting counting,
     List<Integer> keysUnsaid,
     boolean saysKeysAreFramed,
     @Nullable List<String> unsure) {

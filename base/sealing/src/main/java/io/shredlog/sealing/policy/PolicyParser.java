@@ -9,6 +9,7 @@ import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.FieldPath.Step;
+import io.shredlog.sealing.schema.Counting;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ public final class PolicyParser {
 
   private CompiledPolicy policy(Yaml root) {
     Map<String, Yaml> fields =
-        root.fields("version", "unsure", "type", "entities", "not_ids", "ids", "unattributed");
+        root.fields("version", "unsure", "type", "entities", "not_ids", "ids", "unattributed", "message_indexes");
     Yaml stated = fields.get("version");
     version = stated == null ? 1 : Integer.parseInt(stated.oneOf("1", "2"));
     Yaml type = fields.get("type");
@@ -74,6 +75,7 @@ public final class PolicyParser {
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
         unattributed(fields.get("unattributed")),
+        counting(fields.get("message_indexes")),
         List.copyOf(keysUnsaid),
         saysKeysAreFramed,
         fields.containsKey("unsure")
@@ -85,6 +87,12 @@ public final class PolicyParser {
     return setting == null
         ? Unattributed.REFUSE
         : constant(Unattributed.class, setting.oneOf("refuse", "quarantine", "quarantine-history"));
+  }
+
+  private static Counting counting(@Nullable Yaml setting) {
+    return setting == null
+        ? Counting.UNSAID
+        : constant(Counting.class, setting.oneOf("count-maps", "skip-maps"));
   }
 
   private static <E extends Enum<E>> E constant(Class<E> type, String word) {

@@ -61,7 +61,7 @@ public final class BinaryTape implements Tape {
   private static final int PARENT_BITS = 10;
   private static final int MOST_OUTLINED_VALUES = 512;
   private static final int MOST_OUTLINED_FIELDS = 1 << 20;
-  private static final Schema NO_SCHEMA = Schema.json("");
+  private static final Schema NO_SCHEMA = Schema.json("", _ -> true);
 
   private final Bytes text = new Bytes();
   private Schema schema = NO_SCHEMA;

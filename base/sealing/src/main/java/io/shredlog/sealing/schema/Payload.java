@@ -5,6 +5,7 @@ import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape.Result;
 import io.shredlog.sealing.json.NameTable;
+import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Schema.Format;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Payload {
   private @Nullable SchemaId id;
   private @Nullable Schema schema;
   private int root;
+  private boolean ambiguous;
   private Encoding encoding = Encoding.PLAIN;
   private int start;
   private int length;
@@ -101,23 +103,40 @@ public final class Payload {
     if (from < limit && bytes[from] == 0) {
       return from + 1;
     }
+    ambiguous = false;
     int end = Framing.afterIndexes(bytes, from, limit);
     List<Schema.Root> choices = roots;
     for (int at = Wire.end(bytes, from, limit), next; at < end; at = next) {
       next = Wire.end(bytes, at, end);
       long index = Wire.unzigzag(Wire.read(bytes, at, next));
-      Schema.Root meant = Schema.at(choices, index);
-      if (meant == null) {
+      List<Schema.Root> meant =
+          Schema.at(choices, index, Objects.requireNonNull(schemas).counting());
+      if (meant.size() != 1) {
+        ambiguous = !meant.isEmpty();
         return -1;
       }
-      root = meant.field().id;
-      choices = meant.nested();
+      root = meant.getFirst().field().id;
+      choices = meant.getFirst().nested();
     }
     return end;
   }
 
   public Encoding encoding() {
     return encoding;
+  }
+
+  /** Whether it can't be read only because its indexes may name either of two messages. */
+  public boolean isAmbiguous() {
+    return encoding == Encoding.NO_SUCH_MESSAGE && ambiguous;
+  }
+
+  /** Whether its schema, if any, has a place for that path. Binary must be on tape. */
+  public boolean declares(List<FieldPath.Step> path) {
+    return switch (encoding) {
+      case BINARY -> binaryTape().declares(path);
+      case JSON -> Objects.requireNonNull(schema).jsonPlaces.test(path);
+      default -> true;
+    };
   }
 
   /** Whether there is anything to read. An empty Protobuf message has no bytes. */

@@ -1,5 +1,6 @@
 package io.shredlog.sealing.schema;
 
+import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Field.Site;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
@@ -12,10 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A schema in the form that scans run on. Immutable, and thread-safe. */
 public final class Schema {
@@ -40,18 +41,21 @@ public final class Schema {
   /** A type that a whole value can have, and those that message indexes reach from it. */
   record Root(Field field, List<Root> nested, int uncertain) {}
 
-  /** The one of these that a message index means, or null if it may mean none or several. */
-  static @Nullable Root at(List<Root> choices, long index) {
-    Root meant = null;
-    for (int place = (int) Math.min(index, choices.size() - 1L);
-        index >= 0 && place >= 0 && index - place <= choices.get(place).uncertain();
-        place--) {
-      if (meant != null) {
-        return null;
-      }
-      meant = choices.get(place);
+  /** Those of these that a message index may mean, by one count or another. */
+  static List<Root> at(List<Root> choices, long index, Counting counting) {
+    int last = (int) Math.min(index, choices.size() - 1L);
+    int first = last + 1;
+    while (index >= 0 && first > 0 && index - (first - 1) <= choices.get(first - 1).uncertain()) {
+      first--;
     }
-    return meant;
+    if (first > last) {
+      return List.of();
+    }
+    return switch (counting) {
+      case UNSAID -> choices.subList(first, last + 1);
+      case COUNT_MAPS -> choices.subList(first, first + 1);
+      case SKIP_MAPS -> choices.subList(last, last + 1);
+    };
   }
 
   final List<Root> roots;
@@ -62,7 +66,16 @@ public final class Schema {
 
   private final Format format;
 
+  /** For JSON, whether it has a place for a path. */
+  final Predicate<List<FieldPath.Step>> jsonPlaces;
+
   private Schema(Format format, List<Message> messages) {
+    this(format, messages, _ -> true);
+  }
+
+  private Schema(
+      Format format, List<Message> messages, Predicate<List<FieldPath.Step>> jsonPlaces) {
+    this.jsonPlaces = jsonPlaces;
     this.format = format;
     var made = new ArrayList<Field>();
     unknown = field(Site.UNKNOWN, new Member("", new Type(Kind.BYTES, ""), 0, Absence.NULL), made);
@@ -85,9 +98,13 @@ public final class Schema {
     return new Schema(Format.PROTOBUF, messages);
   }
 
-  /** JSON describes itself, so only the schema's title is kept. It may be empty. */
-  public static Schema json(String title) {
-    return new Schema(Format.JSON, List.of(new Message(new Type(Kind.RECORD, title), List.of())));
+  /**
+   * JSON describes itself, so only the schema's title is kept, which may be empty, and which paths
+   * it has a place for.
+   */
+  public static Schema json(String title, Predicate<List<FieldPath.Step>> places) {
+    var root = new Message(new Type(Kind.RECORD, title), List.of());
+    return new Schema(Format.JSON, List.of(root), places);
   }
 
   public Format format() {
@@ -120,7 +137,7 @@ public final class Schema {
               Root root = choices.get(place);
               boolean sure =
                   IntStream.rangeClosed(place, place + root.uncertain())
-                      .allMatch(index -> at(choices, index) != null);
+                      .allMatch(index -> at(choices, index, Counting.UNSAID).size() == 1);
               return Stream.concat(
                   sure ? Stream.empty() : Stream.of(root.field().type), ambiguous(root.nested()));
             });

@@ -16,4 +16,9 @@ public interface Schemas {
   default @Nullable Schema peek(SchemaId id) {
     return find(id);
   }
+
+  /** How the events that name them count nested messages. */
+  default Counting counting() {
+    return Counting.UNSAID;
+  }
 }

@@ -217,7 +217,7 @@ public final class PartitionReader {
     return new PageMaker.Newer(
         partition.rules(newest),
         sealers.isEmpty() ? null : partition.rules(sealers.getFirst()),
-        same);
+        same || (!sealers.isEmpty() && sealers.getFirst().text().equals(newest.text())));
   }
 
   /** See {@link StoredTypes}. */

@@ -76,7 +76,10 @@ public final class Surveyor {
             : new StreamRules(policy, hasher, hasher.quarantine("", 0))
                 .with(schemas)
                 .assigning(assigned);
-    this.framed = policy == null || policy.readsFraming() ? new FramedJson(schemas) : null;
+    this.framed =
+        policy == null || policy.readsFraming()
+            ? new FramedJson(rules == null ? schemas : rules.schemas())
+            : null;
     this.typedBySchema = typePlaces.stream().anyMatch(place -> place.path.equals(FieldPath.SCHEMA));
     this.row = new RowWriter(hasher);
     this.shapes = new ShapeWriter(row, policy);
