@@ -18,5 +18,6 @@ An amended migration's audit also passes an event that differs only where one si
 A process that has yet to reach the controller may be an old image, so it asks the keepers who has been reported erased. Having it wait for the controller was tried, and failed `UnknownSchemaTest.anOldImageThatHasItSendsScrubbedPlaintextWithoutTheController`. Recording before sending was rejected, since catching up would need the controller, or a quorum that may need that very replica.
 The tests are `aReplicaThatWasSentScrubbedPlaintextServesWhatTheOthersDo` and `soDoesOneThatWasSentItByANodeWhichHasNotReachedTheController`. It costs a replica that catches up a later scrub of its own.
 
-**Still open.** The keepers' word also covers people who were erased before the stream held any plaintext. If their events arrive all the same, a node that has not reached the controller since it started sends them to a replica, and an amendment spares their drift before the first pass, the replicas differ until the cutover.
-Such a node can't tell them from people whom its old image must not spread. `evenIfThePersonWasErasedBeforeTheStreamHeldAnyPlaintext` shows it.
+**People who were erased before the stream held any plaintext** are covered by the keepers' word too, though no pass has been recorded for them. Such a node still scrubbed them from what it sent, and an amendment then made the replicas differ.
+The metadata now says how far people were reported erased before any scrub (`ScrubStart`), and the node takes the keepers' word only if it goes further, which takes a pass. An image that lacks that row scrubs as before, so nobody who was scrubbed spreads from it.
+The test is `evenIfThePersonWasErasedBeforeTheStreamHeldAnyPlaintext`. It costs a table, and one call to the keepers for each migration.

@@ -78,9 +78,15 @@ public interface PartitionHistory {
    *
    * @param next the version that follows this replica's newest, if one has been ordered
    * @param through the ledger position up to which the last version scrubs
+   * @param start how far people may have been reported erased with no scrub of this stream
    */
-  record Scrubs(PartitionState.@Nullable AttachedPolicy next, long through) {
-    public static final Scrubs OF_EVERYONE = new Scrubs(null, Long.MAX_VALUE);
+  record Scrubs(PartitionState.@Nullable AttachedPolicy next, long through, long start) {
+    public static final Scrubs OF_EVERYONE = new Scrubs(null, Long.MAX_VALUE, 0);
+
+    /** How far to go on a node whose metadata may be old, given whom the keepers call erased. */
+    public long throughGiven(long reported) {
+      return reported > start ? Math.max(through, reported) : through;
+    }
   }
 
   /**

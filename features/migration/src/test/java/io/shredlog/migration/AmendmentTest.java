@@ -12,7 +12,6 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -460,7 +459,7 @@ entities:
     return sealed.event(0);
   }
 
-  private static void assertReplicasServeTheSame(Quayside quayside) {
+  static void assertReplicasServeTheSame(Quayside quayside) {
     var pages = new ArrayList<List<Event>>();
     for (int node : Quayside.LOG_NODES) {
       var page = new EventPage();
@@ -495,7 +494,6 @@ entities:
   }
 
   @Test
-  @KnownBug("core-4")
   void evenIfThePersonWasErasedBeforeTheStreamHeldAnyPlaintext() {
     assertReplicasServeTheSame(amendedAfterCatchingUpFromACutOffNode(true));
   }

@@ -32,6 +32,10 @@ class CatchUpTest {
 
   /** As if each policy's migration had been run, and the last had reached the stage. */
   private void skipTo(Stage stage, String... policies) {
+    skipTo(quayside, stage, policies);
+  }
+
+  private static void skipTo(Quayside quayside, Stage stage, String... policies) {
     quayside.world.await(
         quayside
             .anyNode()
@@ -60,6 +64,10 @@ class CatchUpTest {
   }
 
   private void withhold(String method) {
+    withhold(quayside, method);
+  }
+
+  private static void withhold(Quayside quayside, String method) {
     quayside
         .world
         .network()
@@ -128,6 +136,28 @@ class CatchUpTest {
     assertThat(behind.read("app", 0, 0).getFirst().valueText())
         .contains("555")
         .doesNotContain("Ada");
+  }
+
+  @Test
+  void itsReplicasAgreeWhenThePolicyIsAmendedAfterRetirement() {
+    String buyers =
+        "type: $.type\nentities:\n  order:\n    clear: [key, $.type, $.buyer]\n    people:\n      - {id: $.buyer, owns: [$.name]}\n";
+    var behind = new Quayside(123, 1).declare("app", Reads.OPEN);
+    String order = "{\"type\":\"order\",\"buyer\":1,\"name\":\"Ada\",\"note\":\"secret-1-\"}";
+    behind.append(0, List.of(Orders.event(0, order)));
+    behind.readers(buyers).writers().machine(3).kill();
+    behind.erase(ErasureState.KEY_DESTROYED, "1");
+    behind.eventually(
+        "the scrub",
+        Duration.ofMinutes(1),
+        () -> behind.disksShowing(Orders.secretOf(1)).equals(List.of(3)));
+    withhold(behind, "migration.read-file");
+    skipTo(behind, Stage.RETIRED, buyers);
+
+    behind.amend(buyers.replace("$.buyer]", "$.buyer, $.note]")).cluster.startAll();
+    behind.world.runFor(Duration.ofSeconds(10));
+
+    AmendmentTest.assertReplicasServeTheSame(behind);
   }
 
   @Test

@@ -70,7 +70,7 @@ final class OutboundScrub {
           Stream.concat(attached.stream(), Stream.ofNullable(scrubs.next())).toList();
       StreamRules rules = partition.rules(versions.getLast());
       var scrubber =
-          new BatchScrubber(keys, largestEventBytes).through(Math.max(scrubs.through(), reported));
+          new BatchScrubber(keys, largestEventBytes).through(scrubs.throughGiven(reported));
       List<Entry> scrubbed =
           entries.stream()
               .map(

@@ -14,6 +14,7 @@ import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
+import io.shredlog.migration.model.ScrubStart;
 import io.shredlog.migration.model.Stage;
 import java.time.Duration;
 import java.util.HashMap;
@@ -187,6 +188,7 @@ public final class MigrationCoordinator {
               tx.delete(OrderedPolicy.TABLE, streamId);
               tx.delete(ScrubFloor.TABLE, streamId);
               tx.delete(ScrubReach.TABLE, streamId);
+              tx.delete(ScrubStart.TABLE, streamId);
               tx.delete(MisplacedValues.TABLE, streamId);
             });
   }

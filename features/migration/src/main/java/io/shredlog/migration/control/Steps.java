@@ -276,7 +276,7 @@ final class Steps {
             amended.text(),
             stream.migrating(),
             quarantined,
-            stream.oldestGeneration() == 0 ? ScrubReach.of(tx, stream.id()) : 0);
+            ScrubReach.of(tx, stream.id()));
     order(stream.amended(amended.text()), next);
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {

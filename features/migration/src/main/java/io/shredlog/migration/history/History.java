@@ -17,6 +17,7 @@ import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
+import io.shredlog.migration.model.ScrubStart;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
@@ -245,13 +246,14 @@ public final class History implements PartitionHistory {
       return Scrubs.OF_EVERYONE;
     }
     long floor = ScrubFloor.of(image, stream.id());
+    long start = ScrubStart.of(image, stream.id());
     OrderedPolicy ordered = OrderedPolicy.find(image, stream.id());
     if (ordered == null || ordered.policy().version() <= attachedVersion) {
-      return new Scrubs(null, Math.max(floor, ScrubReach.of(image, stream.id())));
+      return new Scrubs(null, Math.max(floor, ScrubReach.of(image, stream.id())), start);
     }
     // Other partitions may have moved the reach on under versions that this one lacks.
     AttachedPolicy next = ordered.policy();
-    return new Scrubs(next.afterScrubs(Math.min(floor, next.scrubbedThrough())), floor);
+    return new Scrubs(next.afterScrubs(Math.min(floor, next.scrubbedThrough())), floor, start);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.PartitionProgress;
+import io.shredlog.migration.model.ScrubStart;
 import io.shredlog.migration.retire.LocalCopy;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * Says that this disk is clean of everyone erased so far while neither it nor its leaders have any
  * event of a plaintext stream, and takes that back when one arrives. Each disk speaks for itself,
  * because one may hold an event that was never committed. From the markers on, the {@link Scrubber}
- * does this.
+ * does this. It also keeps the {@link ScrubStart}.
  */
 public final class EmptyCopies {
   private static final Duration TICK = Duration.ofMillis(250);
@@ -33,6 +34,7 @@ public final class EmptyCopies {
   private final Keys keys;
   private final Histories histories;
   private final Set<String> busy = new HashSet<>();
+  private final Set<String> starting = new HashSet<>();
 
   public EmptyCopies(NodeContext node, Loop loop, Keys keys, Histories histories) {
     this.node = node;
@@ -53,7 +55,26 @@ public final class EmptyCopies {
       if (position > 0 && takesPlaintext(image, stream) && !busy.contains(stream.id())) {
         consider(image, new LocalCopy(node, stream, histories.of(stream.id())), position);
       }
+      if (position > 0
+          && image.get(ScrubStart.TABLE, stream.id()) == null
+          && ScrubStart.isOpen(image, stream.id())
+          && starting.add(stream.id())) {
+        recordStart(stream);
+      }
     }
+  }
+
+  private void recordStart(StreamInfo stream) {
+    node.alarms()
+        .watch(
+            "record who was erased before any scrub of stream " + stream.name(),
+            keys.tables()
+                .ledger()
+                .erasedThrough()
+                .thenCompose(
+                    erased ->
+                        node.metadata().update(tx -> ScrubStart.raise(tx, stream.id(), erased))))
+        .whenCompleteAsync((_, _) -> starting.remove(stream.id()), loop);
   }
 
   private void consider(Image image, LocalCopy copy, long position) {
@@ -103,10 +124,11 @@ public final class EmptyCopies {
             tx -> {
               PlaintextCopy row = copy.row(tx);
               if (row != null && takesPlaintext(tx, copy.stream()) && copy.coversPlacements(tx)) {
-                tx.put(
-                    PlaintextCopy.TABLE,
-                    row.id(),
-                    row.cleanedThrough(isEmpty(copy) ? position : 0));
+                long through = isEmpty(copy) ? position : 0;
+                tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(through));
+                if (through > 0) {
+                  ScrubStart.raise(tx, copy.stream().id(), through);
+                }
               }
             });
   }
