@@ -502,10 +502,11 @@ class FramedEventsTest {
   @CsvSource({"count-maps, E.A", "skip-maps, E.B"})
   void unlessThePolicySaysHowItsProducersCount(String counting, String meant) {
     String policy =
-        "{version: 2, message_indexes: %s, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}";
+        "{version: 2, message_indexes: %s, type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}"
+            .formatted(counting);
     String text =
         "syntax = \"proto3\"; message E { map<string, string> m = 1; message A {} message B {} }";
-    FramedStream stream = new FramedStream(policy.formatted(counting)).with(1, PROTOBUF, text);
+    FramedStream stream = new FramedStream(policy).with(1, PROTOBUF, text);
     List<Event> events =
         FramedStream.numbered(
             List.of(event(hex(1, "040000")), event(hex(1, "040002")), event(hex(1, "040004"))));

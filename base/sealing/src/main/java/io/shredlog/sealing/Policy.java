@@ -171,7 +171,9 @@ public final class Policy {
         Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
             .flatMap(entity -> entity.roles().stream())
             .anyMatch(role -> role.as() == PersonRule.Binary.BYTES);
-    return readsBytes || compiled.saysKeysAreFramed() || compiled.counting() != Counting.UNSAID ? Release.V0_3 : Release.V0_2;
+    return readsBytes || compiled.saysKeysAreFramed() || compiled.counting() != Counting.UNSAID
+        ? Release.V0_3
+        : Release.V0_2;
   }
 
   /** Whether ids that differ only in letter case are one person. */

@@ -38,7 +38,8 @@ public final class CopyListings {
   }
 
   /** Completes once the copy holds erasures up, unless the rows say that there is none. */
-  public CompletableFuture<Void> declare(String id, Function<Rows, Optional<PlaintextCopy>> copyIn) {
+  public CompletableFuture<Void> declare(
+      String id, Function<Rows, Optional<PlaintextCopy>> copyIn) {
     Image image = metadata.image();
     if (PlaintextCopy.isOutstanding(image, id)) {
       return Futures.done();

@@ -97,7 +97,7 @@ public final class Amendment {
    * @param quarantined whether the events may include some that were quarantined
    */
   public static Effect effect(CompiledPolicy earlier, CompiledPolicy later, boolean quarantined) {
-    boolean newlyRead = 
+    boolean newlyRead =
         quarantined
             && later.readsFraming()
             && (!earlier.readsFraming() || earlier.counting() != later.counting());

@@ -43,7 +43,15 @@ public final class PolicyParser {
 
   private CompiledPolicy policy(Yaml root) {
     Map<String, Yaml> fields =
-        root.fields("version", "unsure", "type", "entities", "not_ids", "ids", "unattributed", "message_indexes");
+        root.fields(
+            "version",
+            "unsure",
+            "type",
+            "entities",
+            "not_ids",
+            "ids",
+            "unattributed",
+            "message_indexes");
     Yaml stated = fields.get("version");
     version = stated == null ? 1 : Integer.parseInt(stated.oneOf("1", "2"));
     Yaml type = fields.get("type");

@@ -11,7 +11,7 @@ public enum Counting {
   COUNT_MAPS,
   SKIP_MAPS;
 
-  private record Counted(Schemas all, @Override Counting counting) implements Schemas {
+  private record Counted(Schemas all, Counting counting) implements Schemas {
     @Override
     public @Nullable Schema find(SchemaId id) {
       return all.find(id);

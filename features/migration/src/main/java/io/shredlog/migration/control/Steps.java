@@ -273,10 +273,7 @@ final class Steps {
     }
     OrderedPolicy next =
         last.amendedTo(
-            amended.text(),
-            stream.migrating(),
-            quarantined,
-            ScrubReach.of(tx, stream.id()));
+            amended.text(), stream.migrating(), quarantined, ScrubReach.of(tx, stream.id()));
     order(stream.amended(amended.text()), next);
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
