@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -177,6 +178,38 @@ class FieldOrderTest {
         event(framed(1, HexFormat.of().parseHex("0008112063" + "1801" + "7805" + "1001")));
 
     assertThat(stream.open(stream.seal(event))).isEqualTo(event);
+  }
+
+  @Test
+  void andSoDoesOneInAnotherMessageOfTheEvent() {
+    var random = new Random(13);
+    FramedStream stream =
+        new FramedStream(POLICY.replace("$.at]", "$.at, $.in.at]"))
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message R { int32 id = 1; bool a = 2; int32 at = 3; bool b = 4; R in = 5; }");
+    for (int round = 0; round < 1000; round++) {
+      String inner = someFields(random);
+      String outer = someFields(random, "0811", "2a%02x%s".formatted(inner.length() / 2, inner));
+      Event event = event(framed(1, HexFormat.of().parseHex("00" + outer)));
+
+      assertThat(stream.open(stream.seal(event))).as(outer).isEqualTo(event);
+    }
+  }
+
+  /** In numbered order or in none, with fields that the schema lacks anywhere among them. */
+  private static String someFields(Random random, String... more) {
+    var fields = new ArrayList<>(List.of(more));
+    Stream.of("1001", "1863", "2001").filter(_ -> random.nextInt(4) > 0).forEach(fields::add);
+    Collections.sort(fields);
+    if (random.nextBoolean()) {
+      Collections.shuffle(fields, random);
+    }
+    Stream.of("7005", "7806")
+        .filter(_ -> random.nextBoolean())
+        .forEach(unknown -> fields.add(random.nextInt(fields.size() + 1), unknown));
+    return String.join("", fields);
   }
 
   @Test

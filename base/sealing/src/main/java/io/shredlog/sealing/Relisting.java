@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relisting {
   private record Hole(int number, int place, int blankLength, boolean isStored) {}
+
+  /** A place in one stored message, from which any number of fields may be left out. */
+  private record Gap(int place, int level) {}
 
   private final PersonalSpans holes;
   private final List<Hole> added = new ArrayList<>();
@@ -47,7 +52,11 @@ final class Relisting {
     // The stored form has lost this many bytes before the turn that has been reached.
     int lost = holes.start(document.getFirst().number()) - document.getFirst().place();
     int passed = 0;
-    boolean anyTurn = document.stream().anyMatch(hole -> turn(hole) != null);
+    Set<Gap> reordered =
+        document.stream()
+            .filter(hole -> turn(hole) != null && holes.length(hole.number()) > 0)
+            .map(this::gapOf)
+            .collect(Collectors.toSet());
     for (Hole hole : document.stream().sorted(listed()).toList()) {
       Turn turn = turn(hole);
       for (; turn != null && passed < document.size(); passed++) {
@@ -60,18 +69,25 @@ final class Relisting {
       if (hole.isStored()) {
         envelopes.add(
             hole.number(), turn == null ? hole.place() : turn.at() - lost, hole.blankLength());
-        if (anyTurn && needsRank(hole)) {
+        if (needsRank(hole, reordered)) {
           envelopes.moveLastTo(hole.place(), hole.number() - document.getFirst().number());
         }
       }
     }
   }
 
-  /** A field that the schema lacks has no turn, but leaves no bytes to part those around it. */
-  private boolean needsRank(Hole hole) {
+  /**
+   * A field that the schema lacks has no turn, but leaves no bytes to part those around it. It has
+   * a rank only where they do, since the holes that have none are filled first.
+   */
+  private boolean needsRank(Hole hole, Set<Gap> reordered) {
     return holes.length(hole.number()) > 0
         && hole.blankLength() == 0
-        && (turn(hole) != null || holes.note(hole.number()).message() < 0);
+        && reordered.contains(gapOf(hole));
+  }
+
+  private Gap gapOf(Hole hole) {
+    return new Gap(hole.place(), holes.level(hole.number()));
   }
 
   /** At one place come the hole that ends there, and then those of no bytes, innermost first. */
