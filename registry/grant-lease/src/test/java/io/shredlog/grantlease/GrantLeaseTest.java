@@ -157,7 +157,14 @@ class GrantLeaseTest {
           call(UserRoutes.REVOKE, open("ada"));
           issued.set(call(UserRoutes.RESET, new Named("ben")));
         });
-    KEEPERS.forEach(world.network()::isolate);
+    // They are in reach for the recovery, which needs them, but their ledger is not.
+    world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                !method.startsWith("metadata.") && !method.equals("raft.disk") && (KEEPERS.contains(from) || KEEPERS.contains(to))
+                    ? null
+                    : Duration.ZERO);
 
     recover();
     world.runFor(Duration.ofSeconds(10));
@@ -181,6 +188,28 @@ class GrantLeaseTest {
     recover();
 
     world.runUntil("ada is served", () -> serves(3, "ada"));
+  }
+
+  @Test
+  void aRecoveryBringsNoPasswordBackHoweverManyResetsTheKeepersHaveMissed() {
+    String old = call(UserRoutes.RESET, new Named("ben")).token();
+    KEEPERS.forEach(keeper -> cluster.machine(keeper.value()).kill());
+    String latest = old;
+    for (int reset = 0; reset < 33; reset++) {
+      latest = call(UserRoutes.RESET, new Named("ben")).token();
+    }
+    world.runFor(Duration.ofSeconds(30));
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(10));
+    loseTheControllerAfter(() -> {});
+
+    recover();
+
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(serves(3, "ben")).isTrue();
+    var image = cluster.context(3).metadata().image();
+    assertThat(Users.principalOfToken(image, old)).isEmpty();
+    assertThat(Users.principalOfToken(image, latest)).contains("ben");
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * lacks some. Each has an id in the metadata, and a note with the keepers that says what was left.
  */
 public final class Revocations {
-  /** A note is deleted once there is a later one, so only the last few ids are looked for. */
+  /** A note that is older than these is known by its number. */
   private static final int IDS_KEPT = 32;
 
   private static final Table<Ids> IDS = new Table<>("revocations", Ids.class);
@@ -28,15 +28,16 @@ public final class Revocations {
   private static final StoredFormat<Note> FORMAT =
       new StoredFormat<>("SLRV", 1, Codec.cbor(Note.class));
 
-  /** Of one user's revocations, oldest first. */
-  record Ids(List<String> all) {}
+  /** Of one user's latest revocations, oldest first, with the last one's number. */
+  record Ids(List<String> all, long last) {}
 
   /**
    * A revocation.
    *
+   * @param number rises with each of the user's
    * @param left the user as it left them, unless they were removed
    */
-  public record Note(String user, String id, @Nullable User left) {
+  public record Note(String user, String id, long number, @Nullable User left) {
     /** Nothing for a note of a release before 0.3.0, which is one byte. */
     public static Optional<Note> read(byte[] content) {
       return content.length == 1
@@ -45,20 +46,30 @@ public final class Revocations {
     }
 
     public boolean isIn(Rows rows) {
-      return idsOf(rows, user).contains(id);
+      Ids ids = idsOf(rows, user);
+      return ids.all.contains(id) || number <= ids.last - IDS_KEPT;
     }
   }
 
   private Revocations() {}
 
   static void record(Transaction tx, String user, String id) {
-    List<String> ids = Stream.concat(idsOf(tx, user).stream(), Stream.of(id)).distinct().toList();
-    tx.put(IDS, user, new Ids(ids.subList(Math.max(0, ids.size() - IDS_KEPT), ids.size())));
+    record(tx, user, id, 0);
+  }
+
+  private static void record(Transaction tx, String user, String id, long leastNumber) {
+    Ids before = idsOf(tx, user);
+    if (!before.all.contains(id)) {
+      var kept = before.all.stream().skip(Math.max(0, before.all.size() + 1 - IDS_KEPT));
+      long number = Math.max(before.last + 1, leastNumber);
+      tx.put(IDS, user, new Ids(Stream.concat(kept, Stream.of(id)).toList(), number));
+    }
   }
 
   /** The note of a user's latest revocation. */
   public static byte[] noteOf(Rows rows, String user) {
-    return FORMAT.encode(new Note(user, idsOf(rows, user).getLast(), rows.get(User.TABLE, user)));
+    Ids ids = idsOf(rows, user);
+    return FORMAT.encode(new Note(user, ids.all.getLast(), ids.last, rows.get(User.TABLE, user)));
   }
 
   /** Whether the keepers' notes have been applied since the controller was last recovered. */
@@ -88,7 +99,7 @@ public final class Revocations {
         if (!makeAgain(tx, note, newest)) {
           spared.add(note.user);
         }
-        record(tx, note.user, note.id);
+        record(tx, note.user, note.id, note.number);
       }
     }
     tx.put(CHECKED, RECOVERIES, recoveries);
@@ -127,8 +138,8 @@ public final class Revocations {
     return recoveries == null ? 0 : recoveries;
   }
 
-  private static List<String> idsOf(Rows rows, String user) {
+  private static Ids idsOf(Rows rows, String user) {
     Ids ids = rows.get(IDS, user);
-    return ids == null ? List.of() : ids.all;
+    return ids == null ? new Ids(List.of(), 0) : ids;
   }
 }
