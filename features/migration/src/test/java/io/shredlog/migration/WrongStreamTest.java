@@ -1,5 +1,11 @@
 package io.shredlog.migration;
 
+import io.shredlog.records.EventBatch;
+import io.shredlog.cluster.GroupKind;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.env.NodeId;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -60,6 +66,39 @@ class WrongStreamTest {
       assertEquals(STREAM, alarm.stream());
       assertTrue(alarm.message().contains("node-" + quayside.leader(0) + " served it the old"));
     }
+  }
+
+  @Test
+  void aLeaderThatHearsOfNoMetadataGivesNoPlaintextAfterASealedConsumersCutover() {
+    var quayside = backfilled(65);
+    int leader = quayside.leader(0);
+    var controller = quayside.cluster.context(leader).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow();
+    if (controller.status().leading()) {
+      quayside.world.await(controller.transferLeadership(new NodeId(leader % 3 + 1)));
+      quayside.world.runFor(Duration.ofSeconds(1));
+    }
+    var deaf = new NodeId(leader);
+    var admin = quayside.cluster.context(leader % 3 + 1).admin();
+    quayside
+        .world
+        .network()
+        .intercept(
+            (from, _, method, reply) ->
+                method.startsWith("metadata.") && from.equals(deaf) && !reply
+                    ? null
+                    : Duration.ZERO);
+
+    quayside.world.await(admin.call("admin", MigrationRoutes.CUTOVER, Quayside.moving("archive")));
+
+    var want = new Fetch.Want(new PartitionId(STREAM, 0), 0, 1 << 16);
+    var reader = new Fetch.Reader("archive", true);
+    var fetch = new Fetch(reader, List.of(want), 1, 1 << 16, Duration.ofMillis(200));
+    Fetch.Part part = quayside.world.await(quayside.partitions(leader).fetch(fetch)).release().getFirst();
+    for (var batch : part.batches()) {
+      assertFalse(new EventBatch().read(batch).events().getFirst().valueText().contains(Orders.SECRET));
+    }
+    quayside.world.network().heal();
+    assertFalse(quayside.read("archive", 0, 0).getFirst().valueText().contains(Orders.SECRET));
   }
 
   @Test

@@ -110,7 +110,9 @@ final class PartitionGatherer {
   /** Takes what the cache has, up to a number of bytes. */
   void gather(long beat, int room, boolean firstInAnswer) {
     starved = false;
-    boolean serving = feed.partition.serves();
+    // The consumer may have been limited to the stored form without this node's knowing.
+    boolean mayShowTooMuch = policies > 0 && !route.stored() && feed.partition.mayBeOutdated();
+    boolean serving = feed.partition.serves() && !mayShowTooMuch;
     PartitionState state = feed.partition.state();
     if (!feed.partition.leads()) {
       outcome = Outcome.NOT_LEADER;

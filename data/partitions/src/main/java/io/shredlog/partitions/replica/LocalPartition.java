@@ -258,7 +258,7 @@ public final class LocalPartition implements Partition {
     return (policy == null ? 0 : policy.version()) < history().orderedVersion();
   }
 
-  /** Whether the stream may have been deleted without this node's knowing. */
+  /** Whether the stream may have been deleted, or a consumer moved, without this node's knowing. */
   public boolean mayBeOutdated() {
     return !host.node.metadata().isInformed();
   }

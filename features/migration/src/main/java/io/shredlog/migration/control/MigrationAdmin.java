@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
@@ -110,7 +111,7 @@ public final class MigrationAdmin {
     }
     String stream = request.stream();
     List<String> names = named.isEmpty() ? null : named;
-    return onceVerified(
+    CompletableFuture<MigrationStatus> moved = onceVerified(
         by,
         stream,
         recent.of(stream),
@@ -119,6 +120,18 @@ public final class MigrationAdmin {
                 steps.cutover(names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
         rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
         record);
+    return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
+  }
+
+  /** A leader that is cut off from the controller would go on giving such a consumer plaintext. */
+  private CompletableFuture<Void> enforceIfSealed(String name, @Nullable List<String> names) {
+    Rows rows = node.metadata().image();
+    StreamInfo stream = StreamInfo.require(rows, name);
+    boolean anySealed =
+        names == null
+            ? ConsumerInfo.of(rows, stream).stream().anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN)
+            : anyReadsSealed(rows, stream, names);
+    return anySealed ? timed(Part.SPREAD, node.metadata()::awaitEnforced) : Futures.done();
   }
 
   /** An open consumer gets the same bytes from either stream, so it can't tell when it moved. */
