@@ -63,6 +63,9 @@ public interface GroupHost {
    */
   boolean diskIsInDoubt();
 
+  /** Whether the keepers have had their say on whether the disk is an old copy. */
+  boolean diskIsScreened();
+
   /**
    * Durably ends the doubt. Call it once every replica that belongs here is past being unproven.
    */

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.keeper.ErasureState;
@@ -83,6 +87,33 @@ class RestoredTogetherTest {
     assertThat(site.visit("ben").names()).containsExactly("null", "BEN");
     site.erase("ben", ErasureState.ERASED);
     assertThat(site.kindsOfCopy()).isEmpty();
+  }
+
+  @Test
+  void aRestoredNodeThatIsDownHoldsErasuresUpForWhatALaterPolicyMadePersonal() {
+    Site sealed = Site.owner(2, Site.POLICY).visit("ada");
+    List<SimDisk> before = sealed.images();
+    sealed.migrate(Site.STRICTER, Step.READERS, Step.RETIRE);
+    sealed.sleep(Duration.ofSeconds(3));
+    assertThat(sealed.kindsOfCopy()).isEmpty();
+
+    sealed
+        .logNodes()
+        .forEach(node -> sealed.cluster.machine(node).replaceDisk(before.get(node - 1).copy()));
+    List.of(1, 2).forEach(sealed.cluster::start);
+    sealed.sleep(Duration.ofSeconds(15));
+    var admin = sealed.node().admin();
+    sealed.world.await(admin.call("admin", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
+    sealed.sleep(Duration.ofSeconds(5));
+
+    Image image = sealed.world.await(sealed.node().metadata().witnessed());
+    assertThat(image.all(PlaintextCopy.TABLE))
+        .extracting(PlaintextCopy::node)
+        .contains(new NodeId(3));
+
+    sealed.cluster.startAll();
+    sealed.recoverPartitions(1);
+    sealed.eventually("every disk is cleaned", () -> sealed.kindsOfCopy().isEmpty());
   }
 
   @Test

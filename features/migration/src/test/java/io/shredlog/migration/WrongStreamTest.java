@@ -1,19 +1,19 @@
 package io.shredlog.migration;
 
-import io.shredlog.records.EventBatch;
-import io.shredlog.cluster.GroupKind;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.Fetch;
-import io.shredlog.env.NodeId;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Consumers.View;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.env.NodeId;
 import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.EventBatch;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,8 @@ class WrongStreamTest {
   void aLeaderThatHearsOfNoMetadataGivesNoPlaintextAfterASealedConsumersCutover() {
     var quayside = backfilled(65);
     int leader = quayside.leader(0);
-    var controller = quayside.cluster.context(leader).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow();
+    var controller =
+        quayside.cluster.context(leader).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow();
     if (controller.status().leading()) {
       quayside.world.await(controller.transferLeadership(new NodeId(leader % 3 + 1)));
       quayside.world.runFor(Duration.ofSeconds(1));
@@ -93,9 +94,11 @@ class WrongStreamTest {
     var want = new Fetch.Want(new PartitionId(STREAM, 0), 0, 1 << 16);
     var reader = new Fetch.Reader("archive", true);
     var fetch = new Fetch(reader, List.of(want), 1, 1 << 16, Duration.ofMillis(200));
-    Fetch.Part part = quayside.world.await(quayside.partitions(leader).fetch(fetch)).release().getFirst();
+    Fetch.Part part =
+        quayside.world.await(quayside.partitions(leader).fetch(fetch)).release().getFirst();
     for (var batch : part.batches()) {
-      assertFalse(new EventBatch().read(batch).events().getFirst().valueText().contains(Orders.SECRET));
+      assertFalse(
+          new EventBatch().read(batch).events().getFirst().valueText().contains(Orders.SECRET));
     }
     quayside.world.network().heal();
     assertFalse(quayside.read("archive", 0, 0).getFirst().valueText().contains(Orders.SECRET));

@@ -162,7 +162,9 @@ class GrantLeaseTest {
         .network()
         .intercept(
             (from, to, method, _) ->
-                !method.startsWith("metadata.") && !method.equals("raft.disk") && (KEEPERS.contains(from) || KEEPERS.contains(to))
+                !method.startsWith("metadata.")
+                        && !method.equals("raft.disk")
+                        && (KEEPERS.contains(from) || KEEPERS.contains(to))
                     ? null
                     : Duration.ZERO);
 

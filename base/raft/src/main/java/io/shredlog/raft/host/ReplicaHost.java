@@ -109,6 +109,11 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
+  public boolean diskIsScreened() {
+    return counter.isScreened();
+  }
+
+  @Override
   public CompletableFuture<Void> trustDisk() {
     return counter.trust();
   }

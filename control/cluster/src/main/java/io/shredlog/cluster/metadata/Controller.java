@@ -29,9 +29,10 @@ import org.slf4j.LoggerFactory;
  * A replica of the metadata, which answers the other nodes while it leads.
  *
  * <p>A replica that an operator has recovered may lack the last changes, which other nodes have
- * seen and acted on. So it answers nobody until it has taken the newest image that any node has,
- * under a version above all earlier ones. It does the same when a node shows it an image that its
- * own {@link Lineage} lacks, as the keepers do after the controller was restored from images.
+ * seen and acted on. So it answers nobody until half of the keepers have answered, and it has taken
+ * the newest image that any node has, under a version above all earlier ones. It does the same when
+ * a node shows it an image that its own {@link Lineage} lacks, as the keepers do after the
+ * controller was restored from images.
  *
  * <p>Its log may also end in changes that a later leader replaced, and which the recovery commits
  * under versions that other changes had. So its own image is taken whole or not at all.
@@ -151,12 +152,34 @@ final class Controller {
     return Lineage.extend(base, client.cluster(), env.entropy().hex(8), term);
   }
 
+  /** The restart gives up every image that it lacks, so the keepers must have had their say. */
   private CompletableFuture<Void> goOnAfterRecovery(StoredImage seen, long inTerm) {
-    return loop.compose(
-        () ->
-            image().mayFollow(seen)
-                ? restartFrom(image(), inTerm)
-                : restartFrom(foundOld.isDone() ? mended(seen) : seen, inTerm));
+    var keepers = new KeepersWord(env, client.cluster());
+    boolean ownIsNewest = image().mayFollow(seen);
+    StoredImage newest = ownIsNewest ? image() : seen;
+    return keepers
+        .stampsOfHalf(newest)
+        .thenCompose(stamps -> keepers.beyond(newest, stamps))
+        .thenComposeAsync(
+            later -> {
+              if (later.isPresent()) {
+                return restartFromNewest(later.get(), inTerm);
+              }
+              if (ownIsNewest) {
+                return restartFrom(newest, inTerm);
+              }
+              if (!groups.diskIsScreened()) {
+                throw Refusal.unavailable("The keepers have yet to say whether this disk is old.");
+              }
+              return restartFrom(foundOld.isDone() ? mended(seen) : seen, inTerm);
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> restartFromNewest(StoredImage later, long inTerm) {
+    return client
+        .newestSince(later, image())
+        .thenComposeAsync(seen -> restartFrom(mended(seen), inTerm), loop);
   }
 
   private CompletableFuture<Void> goOnFrom(StoredImage later, long inTerm) {
@@ -169,9 +192,7 @@ final class Controller {
               }
               LOG.warn(
                   "The controller's metadata has gone back. It goes on from the newest that a node has.");
-              return client
-                  .newestSince(later, image())
-                  .thenComposeAsync(seen -> restartFrom(mended(seen), inTerm), loop);
+              return restartFromNewest(later, inTerm);
             });
   }
 

@@ -3,10 +3,13 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * What the keepers have seen of the metadata. They are never restored from images, so they can tell
  * when the controller has been.
  */
-record KeepersWord(Env env, String cluster) {
+public record KeepersWord(Env env, String cluster) {
   private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
 
@@ -43,6 +46,25 @@ record KeepersWord(Env env, String cluster) {
         .thenApply(_ -> stamps);
   }
 
+  /** The same, if half of them answer. Keepers of an earlier release give no stamp. */
+  CompletableFuture<Map<NodeId, Stamp>> stampsOfHalf(Image image) {
+    return stamps(image)
+        .thenApply(
+            stamps -> {
+              if (2 * stamps.size() < keepersIn(image).size()
+                  && Releases.allows(image, Release.V0_3)) {
+                throw Refusal.unavailable(
+                    "Half of the keepers must say whether they have newer metadata. Start them, on empty folders if their disks are lost, and try again.");
+              }
+              return stamps;
+            });
+  }
+
+  /** Refuses, retriably, unless half of an image's keepers answer. */
+  public CompletableFuture<?> requireHalf(Image image) {
+    return stampsOfHalf(image);
+  }
+
   CompletableFuture<Stamp> stampOf(NodeId keeper) {
     return env.rpc()
         .call(keeper, ControllerCalls.STAMP, new ControllerCalls.Since(cluster, 0), ASK_LIMIT);
@@ -50,14 +72,16 @@ record KeepersWord(Env env, String cluster) {
 
   /** An image that this one doesn't cover, if a keeper that answers has one. */
   CompletableFuture<Optional<StoredImage>> beyond(StoredImage image) {
-    return stamps(image)
-        .thenCompose(
-            stamps ->
-                stamps.entrySet().stream()
-                    .filter(said -> !Lineage.covers(image, said.getValue()))
-                    .findFirst()
-                    .map(said -> fetch(said.getKey()))
-                    .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    return stamps(image).thenCompose(stamps -> beyond(image, stamps));
+  }
+
+  /** The same, given their stamps. */
+  CompletableFuture<Optional<StoredImage>> beyond(StoredImage image, Map<NodeId, Stamp> stamps) {
+    return stamps.entrySet().stream()
+        .filter(said -> !Lineage.covers(image, said.getValue()))
+        .findFirst()
+        .map(said -> fetch(said.getKey()))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   private CompletableFuture<Optional<StoredImage>> fetch(NodeId keeper) {

@@ -146,17 +146,13 @@ public final class MetadataClient implements Metadata {
     return witnessed
         ? latest()
         : confirmed()
-            .thenCompose(image -> new KeepersWord(env, cluster).stamps(image))
+            .thenCompose(image -> new KeepersWord(env, cluster).stampsOfHalf(image))
             .thenCompose(
                 stamps -> confirmed().thenApply(image -> requireWitnessed(image, stamps.values())));
   }
 
   private Image requireWitnessed(StoredImage image, Collection<Stamp> stamps) {
-    // Keepers of an earlier release give no stamp.
-    boolean enough =
-        2 * stamps.size() >= KeepersWord.keepersIn(image).size()
-            || !Releases.allows(image, Release.V0_3);
-    if (!enough || !stamps.stream().allMatch(stamp -> Lineage.covers(image, stamp))) {
+    if (!stamps.stream().allMatch(stamp -> Lineage.covers(image, stamp))) {
       throw Refusal.unavailable(
           "Half of the keepers must confirm that the controller has the newest metadata. Start them, and try again.");
     }

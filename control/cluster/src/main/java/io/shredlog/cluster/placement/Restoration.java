@@ -32,6 +32,7 @@ public final class Restoration {
     }
     lacking.forEach(streamId -> LostOffsets.markAfresh(tx, streamId));
     relistDisks(tx, restored);
+    listOutdated(tx, restored);
   }
 
   /** The nodes that a group has left since may have its only replicas. */
@@ -74,6 +75,26 @@ public final class Restoration {
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
       if (copy.kind().equals(PlaintextCopy.DISK)) {
         tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+      }
+    }
+  }
+
+  /**
+   * A stream that had no plaintext in the images may have some by a later policy. Nothing says
+   * which policies a deleted one has had.
+   */
+  private static void listOutdated(Transaction tx, Rows restored) {
+    for (StreamInfo then : restored.all(StreamInfo.TABLE)) {
+      StreamInfo now = StreamInfo.withId(tx, then.id());
+      if (then.isOwn() || (now != null && now.oldestGeneration() == then.oldestGeneration())) {
+        continue;
+      }
+      for (StreamOnDisk holding :
+          restored.withPrefix(StreamOnDisk.TABLE, PlaintextCopy.prefixOf(then.id()))) {
+        NodeInfo node = NodeInfo.find(tx, holding.node());
+        if (node != null && holding.disk().equals(node.disk())) {
+          Placements.listRetired(tx, then, node, holding.disk());
+        }
       }
     }
   }

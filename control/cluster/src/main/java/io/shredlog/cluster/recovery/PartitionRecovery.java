@@ -2,6 +2,7 @@ package io.shredlog.cluster.recovery;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
@@ -9,6 +10,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.metadata.KeepersWord;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -182,7 +184,7 @@ public final class PartitionRecovery {
   }
 
   private CompletableFuture<Survey[]> recoverController() {
-    Rows rows = context.metadata().image();
+    Image rows = context.metadata().image();
     return Futures.all(
             rows.all(Placement.TABLE).stream()
                 .filter(placement -> placement.kind().role() == Role.CONTROLLER)
@@ -200,7 +202,11 @@ public final class PartitionRecovery {
                 throw Refusal.conflict(
                     "The controller and the audit trail each have a leader or a sound majority, so they need no recovery.");
               }
-              return Futures.all(lost.stream().map(this::recover).toList());
+              var keepers = new KeepersWord(context.env(), context.settings().clusterId());
+              boolean ofMetadata =
+                  lost.stream().anyMatch(one -> one.group().equals(GroupKind.CONTROLLER.group(0)));
+              CompletableFuture<?> safe = ofMetadata ? keepers.requireHalf(rows) : Futures.done();
+              return safe.thenCompose(_ -> Futures.all(lost.stream().map(this::recover).toList()));
             })
         .thenApply(recovered -> recovered.toArray(Survey[]::new));
   }

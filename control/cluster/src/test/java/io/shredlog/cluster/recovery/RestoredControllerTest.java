@@ -14,6 +14,7 @@ import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
@@ -87,6 +88,48 @@ class RestoredControllerTest {
 
     assertEveryNodeHas("since");
     world.await(cluster.context(1).metadata().witnessed());
+  }
+
+  @Test
+  void aRecoveryOfOneRestoredNodeIsRefusedUntilTheKeepersCanSayWhatItLacks() {
+    restoreOneNodeWithoutTheKeepers();
+
+    assertThatThrownBy(this::recover).hasMessageContaining("Half of the keepers");
+    KEEPERS.forEach(cluster::start);
+    cluster.awaitJoined();
+    recover();
+
+    assertThat(world.await(cluster.context(1).metadata().witnessed()).all(NOTES)).contains("since");
+  }
+
+  @Test
+  void aRecoveryThatTheKeepersLeaveWaitsForThem() {
+    restoreOneNodeWithoutTheKeepers();
+
+    var replica = cluster.context(1).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow();
+    world.await(replica.recoverAlone());
+    world.runFor(ofSeconds(20));
+    KEEPERS.forEach(cluster::start);
+    cluster.awaitJoined();
+    world.runFor(ofSeconds(5));
+
+    assertThat(world.await(cluster.context(1).metadata().witnessed()).all(NOTES)).contains("since");
+  }
+
+  private void restoreOneNodeWithoutTheKeepers() {
+    List<SimDisk> images = images();
+    note("since");
+    world.runFor(ofSeconds(3));
+    cluster.ids().forEach(id -> cluster.machine(id).cutPower());
+    cluster.machine(1).replaceDisk(images.getFirst());
+    cluster.start(1);
+    cluster.awaitJoined();
+    world.runFor(ofSeconds(10));
+  }
+
+  private void recover() {
+    var admin = cluster.context(1).admin();
+    world.await(admin.call("operator", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
@@ -32,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link MigrationRoutes}. */
 public final class MigrationAdmin {
@@ -111,15 +111,17 @@ public final class MigrationAdmin {
     }
     String stream = request.stream();
     List<String> names = named.isEmpty() ? null : named;
-    CompletableFuture<MigrationStatus> moved = onceVerified(
-        by,
-        stream,
-        recent.of(stream),
-        round ->
-            steps ->
-                steps.cutover(names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
-        rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
-        record);
+    CompletableFuture<MigrationStatus> moved =
+        onceVerified(
+            by,
+            stream,
+            recent.of(stream),
+            round ->
+                steps ->
+                    steps.cutover(
+                        names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
+            rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
+            record);
     return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
   }
 
@@ -129,7 +131,8 @@ public final class MigrationAdmin {
     StreamInfo stream = StreamInfo.require(rows, name);
     boolean anySealed =
         names == null
-            ? ConsumerInfo.of(rows, stream).stream().anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN)
+            ? ConsumerInfo.of(rows, stream).stream()
+                .anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN)
             : anyReadsSealed(rows, stream, names);
     return anySealed ? timed(Part.SPREAD, node.metadata()::awaitEnforced) : Futures.done();
   }
