@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Erases people now and then, and checks each state the moment that it is reported. */
 final class Eraser {
@@ -20,6 +22,8 @@ final class Eraser {
   private final Coverage coverage;
   private final Map<Integer, Set<Root>> rootsThatHeldKey = new HashMap<>();
   private List<String> waitingFor = List.of();
+  private @Nullable Lawsuit lawsuit;
+  private int lawsuits;
   private boolean stopped;
   private boolean resting;
 
@@ -34,16 +38,23 @@ final class Eraser {
     site.repeat(5000, this::chooseSomeone);
     site.repeat(300, this::request);
     site.repeat(200, this::poll);
+    if (site.world().random().nextInt(3) == 0) {
+      site.repeat(1000, this::litigate);
+    }
   }
 
   /** Chooses nobody more. */
   void stop() {
     stopped = true;
+    awaitLawsuit();
   }
 
   /** Has it choose nobody by itself for a while, or start again. */
   void rest(boolean rest) {
     resting = rest;
+    if (rest) {
+      awaitLawsuit();
+    }
   }
 
   /** Erases someone without the usual wait. */
@@ -64,10 +75,28 @@ final class Eraser {
     return "erasures " + truth.erasures() + " wait for " + waitingFor;
   }
 
+  private CompletableFuture<?> litigate() {
+    if (!isLitigating() && !resting && !stopped) {
+      lawsuit = new Lawsuit(site, lawsuits++);
+    }
+    return lawsuit == null || lawsuit.hasEnded() ? Futures.done() : lawsuit.proceed();
+  }
+
+  private boolean isLitigating() {
+    return lawsuit != null && !lawsuit.hasEnded();
+  }
+
+  private void awaitLawsuit() {
+    site.demand("a held person is erased", () -> !isLitigating(), () -> String.valueOf(lawsuit));
+  }
+
   private CompletableFuture<?> chooseSomeone() {
     // Some of them have not appeared in any event yet.
     if (!resting) {
-      erase(site.world().random().nextInt(Orders.peopleBy(truth.events()) + 3));
+      RandomGenerator random = site.world().random();
+      // The first people own the values that change hands.
+      boolean early = !truth.revisions().isPlain() && random.nextInt(3) == 0;
+      erase(random.nextInt(early ? Orders.FIRST_PEOPLE : Orders.peopleBy(truth.events()) + 3));
     }
     return Futures.done();
   }
@@ -139,6 +168,11 @@ final class Eraser {
     }
     if (state == ErasureState.ERASED) {
       inspector.checkDisks(false);
+      truth
+          .revisions()
+          .outOfReach(person)
+          .ifPresent(
+              secret -> site.violations().report("P5: erased, but under another key: " + secret));
     }
   }
 

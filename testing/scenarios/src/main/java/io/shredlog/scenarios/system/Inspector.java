@@ -6,7 +6,6 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimMachine;
-import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.custody.ShareFile;
 import io.shredlog.keeper.ledger.Root;
 import java.util.ArrayList;
@@ -45,21 +44,23 @@ final class Inspector {
             if (secret.event() >= truth.events()) {
               return;
             }
-            int person = secret.person();
-            if (truth.mustBeSealed(secret.event())) {
+            Revisions revisions = truth.revisions();
+            if (revisions.mustBeSealed(secret)) {
               report("P5: written in the clear", secret, path, machine);
             } else if (!excused
-                && truth.erasure(person) == ErasureState.ERASED
-                && !isListedAgain(machine, person)) {
+                && revisions
+                    .erasedOwner(secret)
+                    .filter(one -> !isListedAgain(machine, one))
+                    .isPresent()) {
               report("P3: reported erased, but on disk", secret, path, machine);
-            } else if (!excused && allSealed) {
+            } else if (!excused && allSealed && !revisions.mayStayClear(secret)) {
               report("retired, but on disk", secret, path, machine);
             }
           });
     }
   }
 
-  private void report(String broken, Sightings.Secret secret, String path, SimMachine machine) {
+  private void report(String broken, Orders.Secret secret, String path, SimMachine machine) {
     site.violations()
         .report(
             "%s: %s in %s on node %s; tombstone %d, %s"
@@ -88,9 +89,10 @@ final class Inspector {
 
   /** Whether the disk shows someone whose tombstone is at or before a position. */
   boolean showsErased(SimMachine machine, long through) {
-    var found = new ArrayList<Sightings.Secret>();
+    var found = new ArrayList<Orders.Secret>();
     sightings.forEach(machine, (_, secret) -> found.add(secret));
     return found.stream()
+        .filter(secret -> !truth.revisions().isRevised(secret))
         .map(secret -> truth.tombstone(secret.person()))
         .anyMatch(at -> at > 0 && at <= through);
   }

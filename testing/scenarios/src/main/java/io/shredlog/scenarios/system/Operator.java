@@ -7,6 +7,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -16,6 +17,7 @@ import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.scenarios.Coverage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ final class Operator {
       List.of("drop", "change", "repeat", "reorder", "corrupt", "expose", "miskey");
   private static final List<String> NEED_TWO = List.of("repeat", "reorder");
 
+  static final String AMENDED = "migration: amended in step ";
+
   private static final int REPLICAS = 3;
 
   private record Absence(Step step, Runnable finished) {}
@@ -37,6 +41,9 @@ final class Operator {
   private final Coverage coverage;
   private final RandomGenerator random;
   private final String plant;
+  private final Revisions revisions;
+  private final Plan plan;
+  private final Reviewer reviewer;
   private final int migrations;
   private MigrationStatus status = MigrationStatus.none(Orders.STREAM);
   private boolean planting;
@@ -57,13 +64,19 @@ final class Operator {
     planted = random.nextInt(4) == 0;
     planting = planted;
     mayRollBack = random.nextInt(3) == 0;
-    migrations = random.nextInt(10) == 0 ? 2 : 1;
+    revisions = truth.revisions();
+    plan = revisions.plan();
+    reviewer = new Reviewer(site, truth);
+    migrations = plan.migrations();
   }
 
   void start() {
     site.machines(Role.LOG).forEach(this::prepare);
     site.repeat(600, () -> site.admin(MigrationRoutes.STATUS, ORDERS).thenCompose(this::act));
     site.repeat(3000, this::writeOffLostDisks);
+    if (plan.quarantines()) {
+      site.repeat(3000, () -> isDone() ? reviewer.destroyKey() : Futures.done());
+    }
     if (site.machines(Role.LOG).size() > REPLICAS) {
       String last = site.members(Role.LOG).getLast().name();
       site.repeat(25_000, () -> moveReplicas(last));
@@ -129,12 +142,9 @@ final class Operator {
   }
 
   boolean isDone() {
-    return status.hasFinished(Step.RETIRE) && status.generation() == migrations;
-  }
-
-  /** Whether it will migrate the stream again, which seals every event afresh. */
-  boolean migratesTwice() {
-    return migrations > 1;
+    return status.hasFinished(Step.RETIRE)
+        && status.generation() == migrations
+        && reviewer.hasAssigned();
   }
 
   @Override
@@ -151,14 +161,17 @@ final class Operator {
       }
       absence = null;
     }
-    if (isDone() || absence != null || (!hurried && random.nextInt(8) > 0)) {
+    if (isDone() || absence != null || (!hurried && random.nextInt(plan.isPlain() ? 8 : 4) > 0)) {
       return Futures.done();
     }
     if (now.state() == MigrationStatus.State.PAUSED) {
       return order(MigrationRoutes.RESUME, ORDERS);
     }
     if (now.hasFinished(Step.RETIRE)) {
-      return begin(Step.READERS);
+      return reviewer.hasAssigned() ? begin(Step.READERS) : reviewer.assign();
+    }
+    if (isAmending(now)) {
+      return amend();
     }
     if (now.mismatches() > 0) {
       stopPlanting();
@@ -181,6 +194,33 @@ final class Operator {
             : Futures.done();
   }
 
+  private boolean isAmending(MigrationStatus now) {
+    return !revisions.amendment.hasEnded()
+        && (revisions.amendment.hasBegun() || now.step() == plan.amendIn());
+  }
+
+  /** It is refused while any consumer is on the new stream. */
+  private CompletableFuture<?> amend() {
+    revisions.amendment.begin();
+    return order(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Orders.STREAM, plan.amendment()))
+        .thenRun(
+            () -> {
+              revisions.amendment.end();
+              coverage.reached(AMENDED + Objects.requireNonNull(plan.amendIn()).word());
+            })
+        .exceptionallyCompose(
+            error -> {
+              Refusal refusal = Refusal.of(error);
+              if (refusal.getMessage().contains("migrate rollback")) {
+                return order(
+                    MigrationRoutes.ROLLBACK,
+                    new MigrationRoutes.Rollback(Orders.STREAM, null, null));
+              }
+              site.violations().require(refusal.retriable(), () -> "an amendment got " + refusal);
+              return Futures.done();
+            });
+  }
+
   private void observe(MigrationStatus now) {
     boolean wasRetired = status.hasFinished(Step.RETIRE);
     status = now;
@@ -189,6 +229,11 @@ final class Operator {
     }
     if (now.hasFinished(Step.WRITERS)) {
       truth.sealingBegan();
+    }
+    if (now.generation() > 1) {
+      endIf(now.hasFinished(Step.READERS), revisions.secondReaders);
+      endIf(now.hasFinished(Step.WRITERS), revisions.secondWriters);
+      endIf(now.hasFinished(Step.RETIRE), revisions.secondRetirement);
     }
     if (now.mismatches() > 0) {
       coverage.reached("migration: planted difference reported");
@@ -213,14 +258,25 @@ final class Operator {
     }
   }
 
+  private static void endIf(boolean finished, Revisions.Change change) {
+    if (finished) {
+      change.end();
+    }
+  }
+
   private CompletableFuture<?> begin(Step step) {
+    if (step == Step.READERS && status.generation() > 0) {
+      revisions.secondReaders.begin();
+    } else if (step == Step.RETIRE && status.generation() > 1) {
+      revisions.secondRetirement.begin();
+    }
     return switch (step) {
       case NONE -> Futures.done();
       case READERS ->
           order(
               MigrationRoutes.READERS,
               new MigrationRoutes.Readers(
-                  Orders.STREAM, Orders.POLICY + "# " + (status.generation() + 1), null));
+                  Orders.STREAM, plan.policy(status.generation() + 1), null));
       case WRITERS -> order(MigrationRoutes.WRITERS, ORDERS);
       case BACKFILL ->
           order(
@@ -237,7 +293,7 @@ final class Operator {
     };
   }
 
-  private <Q> CompletableFuture<?> order(Route<Q, MigrationStatus> route, Q request) {
+  private <Q> CompletableFuture<Void> order(Route<Q, MigrationStatus> route, Q request) {
     return site.admin(route, request).thenRun(() -> coverage.reached("migration: " + route.path()));
   }
 

@@ -5,6 +5,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,34 +16,40 @@ import java.util.regex.Pattern;
 final class Orders {
   static final String STREAM = "orders";
   static final String REFUND = "refund";
-  static final String POLICY =
-      """
-      type: $.type
-      entities:
-        order:
-          clear: [key, "header:copied-shredlog-sealed", $.type, $.buyer.id, $.seller.id]
-          people:
-            - id: $.buyer.id
-              owns: [$.buyer.name]
-            - id: $.seller.id
-              owns: [$.seller.name]
-        refund:
-          clear: [key, "header:copied-shredlog-sealed", $.type, $.buyer.id]
-          people:
-            - id: $.buyer.id
-              owns: [$.buyer.name]
-      """;
+
+  /** The personal fields. A stream's first policy may get the last three wrong. */
+  enum Field {
+    BUYER,
+    SELLER,
+    /** The buyer's, in some orders. */
+    CITY,
+    /** The courier's, in some refunds. */
+    PHONE,
+    /** What a call says about someone. */
+    NOTE
+  }
+
+  /** A personal value: whom it is about, and where. */
+  record Secret(int person, int event, Field field) {
+    String text() {
+      return SECRET_START + person + "-" + event + "-" + field;
+    }
+  }
 
   static final String SECRET_START = "secret-";
 
-  /** A personal value: whose it is, and in which event. */
-  static final Pattern SECRET = Pattern.compile(SECRET_START + "(\\d{1,9})-(\\d{1,9})-");
+  /** The text of a {@link Secret}. */
+  static final Pattern SECRET =
+      Pattern.compile(SECRET_START + "(\\d{1,9})-(\\d{1,9})-(BUYER|SELLER|CITY|PHONE|NOTE)");
 
   /** The header that holds a sealed record's envelopes. */
   static final String ENVELOPES = "shredlog-sealed";
 
   /** The people who are in the oldest events, and go on appearing. */
   static final int FIRST_PEOPLE = 30;
+
+  /** Calls end, since every one that is quarantined holds erasures up afresh. */
+  static final int CALLS_END = 1200;
 
   private Orders() {}
 
@@ -55,11 +62,41 @@ final class Orders {
     return number % 7 == 3;
   }
 
-  /** The buyer, then any seller. */
+  static boolean isCall(int number) {
+    return number % 41 == 19 && number < CALLS_END && !isRefund(number);
+  }
+
+  /** Those whom every policy finds in the event: the buyer, then any seller. */
   static List<Integer> peopleOf(int number) {
-    int buyer = Math.floorMod(number * 7919 + number / 3, peopleBy(number));
+    if (isCall(number)) {
+      return List.of();
+    }
     int seller = number % 5 == 0 ? peopleBy(number) - 1 : number % FIRST_PEOPLE;
-    return isRefund(number) ? List.of(buyer) : List.of(buyer, seller);
+    return isRefund(number) ? List.of(buyerOf(number)) : List.of(buyerOf(number), seller);
+  }
+
+  /** In a call, the caller. */
+  static int buyerOf(int number) {
+    return Math.floorMod(number * 7919 + number / 3, peopleBy(number));
+  }
+
+  /** The event's personal values, in their order. */
+  static List<Secret> secretsOf(int number) {
+    int other = number / 7 % FIRST_PEOPLE;
+    if (isCall(number)) {
+      return List.of(new Secret(other, number, Field.NOTE));
+    }
+    List<Integer> people = peopleOf(number);
+    var secrets = new ArrayList<>(List.of(new Secret(people.getFirst(), number, Field.BUYER)));
+    if (!isRefund(number)) {
+      if (number % 3 == 0) {
+        secrets.add(new Secret(people.getFirst(), number, Field.CITY));
+      }
+      secrets.add(new Secret(people.getLast(), number, Field.SELLER));
+    } else if (number % 3 > 0) {
+      secrets.add(new Secret(other, number, Field.PHONE));
+    }
+    return secrets;
   }
 
   static Event event(int number, long offset) {
@@ -104,28 +141,29 @@ final class Orders {
     return 1_700_000_000_000L + number;
   }
 
-  static String secret(int person, int number) {
-    return SECRET_START + person + "-" + number + "-";
+  /** The event's value, with null for those of its secrets. */
+  static String value(int number, List<Secret> hidden) {
+    var json = new StringBuilder();
+    for (Secret secret : secretsOf(number)) {
+      int id = secret.person();
+      String text = hidden.contains(secret) ? "null" : '"' + secret.text() + '"';
+      json.append(
+          switch (secret.field()) {
+            case BUYER ->
+                (isRefund(number) ? "{\"type\":\"refund\"," : "{\"type\":\"order\", ")
+                    + party("buyer", id, text);
+            case SELLER -> "," + party("seller", id, text);
+            case CITY -> ",\"city\":" + text;
+            case PHONE -> ",\"courier\":" + id + ",\"phone\":" + text;
+            case NOTE ->
+                "{\"type\":\"call\",\"from\":%d,\"about\":%d,\"note\":%s"
+                    .formatted(buyerOf(number), id, text);
+          });
+    }
+    return json.append('}').toString();
   }
 
-  /** The event's value, with null for those people's names. */
-  static String value(int number, List<Integer> hidden) {
-    List<Integer> people = peopleOf(number);
-    String buyer = party(people.getFirst(), number, hidden);
-    return isRefund(number)
-        ? "{\"type\":\"refund\",\"buyer\":" + buyer + "}"
-        : "{\"type\":\"order\", \"buyer\":"
-            + buyer
-            + ",\"seller\":"
-            + party(people.getLast(), number, hidden)
-            + "}";
-  }
-
-  private static String party(int id, int number, List<Integer> hidden) {
-    return "{\"id\":"
-        + id
-        + ",\"name\":"
-        + (hidden.contains(id) ? "null" : '"' + secret(id, number) + '"')
-        + "}";
+  private static String party(String role, int id, String name) {
+    return '"' + role + "\":{\"id\":" + id + ",\"name\":" + name + "}";
   }
 }

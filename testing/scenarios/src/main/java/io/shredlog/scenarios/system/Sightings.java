@@ -8,6 +8,7 @@ import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.EventBatch;
+import io.shredlog.scenarios.system.Orders.Secret;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.block.BlockReader;
 import java.nio.ByteBuffer;
@@ -30,9 +31,6 @@ final class Sightings {
 
   /** Only a block's key ids come out wrong. */
   private static final PersonHasher ANY_HASHER = new PersonHasher(new byte[16]);
-
-  /** A personal value: whose it is, and in which event. */
-  record Secret(int person, int event) {}
 
   private record Searched(String file, List<Secret> secrets) {}
 
@@ -94,9 +92,13 @@ final class Sightings {
         at >= 0;
         at = text.indexOf(Orders.SECRET_START, at + 1)) {
       if (found.region(at, text.length()).lookingAt()) {
-        var secret = new Secret(Integer.parseInt(found.group(1)), Integer.parseInt(found.group(2)));
+        var secret =
+            new Secret(
+                Integer.parseInt(found.group(1)),
+                Integer.parseInt(found.group(2)),
+                Orders.Field.valueOf(found.group(3)));
         // Damage might make a value read as someone else's.
-        if (Orders.peopleOf(secret.event()).contains(secret.person())) {
+        if (Orders.secretsOf(secret.event()).contains(secret)) {
           secrets.add(secret);
         }
       }

@@ -43,6 +43,7 @@ public final class SystemScenario implements Nemesis.Target {
   private final RegistryStagings registry;
   private final LogStagings log;
   private final Disasters disasters;
+  private final BackupTaker archivist;
   private boolean awaitsScrub;
 
   private SystemScenario(SimWorld world, Coverage coverage) {
@@ -81,6 +82,7 @@ public final class SystemScenario implements Nemesis.Target {
     registry = new RegistryStagings(cast, new KeyWatch(site, roots));
     log = new LogStagings(cast);
     disasters = new Disasters(cast);
+    archivist = new BackupTaker(site, truth, coverage);
   }
 
   /** Runs one seed. */
@@ -95,11 +97,17 @@ public final class SystemScenario implements Nemesis.Target {
             Arrays.stream(Trap.values()).map(Trap::label),
             Blackouts.required(),
             RoleCuts.required(),
+            Plan.AMENDABLE.stream().map(step -> Operator.AMENDED + step.word()),
             SlowMachines.required(),
             Stream.of(
                 Nemesis.OLD_DISK_OVERLAP,
                 Disasters.ONE_LONG_DEAD,
                 LENT,
+                Lawsuit.ENDED,
+                Lawsuit.OVERTAKEN,
+                Reviewer.ASSIGNED,
+                Reviewer.DESTROYED,
+                BackupTaker.INCREMENTAL,
                 "migration: retired",
                 "migration: retired again",
                 "migration: migrate/pause",
@@ -147,7 +155,7 @@ public final class SystemScenario implements Nemesis.Target {
 
   private void play() {
     begin();
-    var archivist = new BackupTaker(site, truth, coverage);
+    boolean backsUp = random.nextBoolean();
     for (int storm = 0; storm < STORMS; storm++) {
       if (storm > 0) {
         nemesis.takeImages();
@@ -155,8 +163,7 @@ public final class SystemScenario implements Nemesis.Target {
       sometimes(30, swaps::begin);
       sometimes(40, () -> cast.clients().gatherCrowd(operator::isCutOver));
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
-      // A second migration would make the backup count as plaintext, and hold erasures up.
-      boolean backUp = isSealing() && !operator.migratesTwice() && oneIn(3);
+      boolean backUp = backsUp && isSealing() && !oneIn(3);
       nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       cast.inspector().checkDisks(false);
       cast.recover();
@@ -249,6 +256,7 @@ public final class SystemScenario implements Nemesis.Target {
     operator.hurry();
     eraser.stop();
     site.demand("the migration ends", COMPLETION, operator::isDone, operator::toString);
+    archivist.catchUp();
     site.demand(
         "everyone is erased",
         COMPLETION,

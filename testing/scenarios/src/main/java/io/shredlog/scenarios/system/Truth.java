@@ -4,6 +4,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.records.Event;
 import io.shredlog.scenarios.Coverage;
 import io.shredlog.scenarios.Violations;
+import io.shredlog.scenarios.system.Orders.Secret;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,16 +23,21 @@ final class Truth {
   /** What a reader may be shown of living people. */
   enum View {
     OPEN,
+    /** As {@link #OPEN}, from a backup that was taken before some of the {@link Revisions}. */
+    OUTDATED,
     SEALED,
     EITHER
   }
 
   private static final Pattern KEY = Pattern.compile("k\\d{1,9}");
 
+  private static final Pattern SEALED_NAME = Pattern.compile("\"shredlog_3\":null}$");
+
   private record Place(int partition, long offset) {}
 
   private final Violations violations;
   private final Coverage coverage;
+  private final Revisions revisions;
   private final List<NavigableMap<Long, Integer>> logs = new ArrayList<>();
   private final Map<Integer, Place> places = new HashMap<>();
   private final Map<Integer, ErasureState> erasures = new LinkedHashMap<>();
@@ -46,9 +52,14 @@ final class Truth {
   Truth(int partitions, Violations violations, Coverage coverage) {
     this.violations = violations;
     this.coverage = coverage;
+    revisions = new Revisions(Plan.draw(violations.world().random()), this);
     for (int i = 0; i < partitions; i++) {
       logs.add(new TreeMap<>());
     }
+  }
+
+  Revisions revisions() {
+    return revisions;
   }
 
   int partitions() {
@@ -76,6 +87,14 @@ final class Truth {
   /** The migration is about to begin, so whatever has a place by now is plaintext. */
   void historyEnds() {
     history = Set.copyOf(places.keySet());
+  }
+
+  boolean isHistory(int number) {
+    return history.contains(number);
+  }
+
+  Set<Integer> placedEvents() {
+    return places.keySet();
   }
 
   /** The cluster has said that a policy is attached. */
@@ -111,6 +130,7 @@ final class Truth {
     }
     if (mustBeSealed(number)) {
       sealedPeople.addAll(Orders.peopleOf(number));
+      revisions.placedSealed(number);
     }
     Integer occupant = log(partition).putIfAbsent(offset, number);
     violations.require(
@@ -131,32 +151,42 @@ final class Truth {
     }
     int number = Integer.parseInt(key.substring(1));
     placed(partition, event.offset(), number);
-    var hidden = new ArrayList<Integer>();
-    for (int person : Orders.peopleOf(number)) {
+    var hidden = new ArrayList<Secret>();
+    for (Secret secret : Orders.secretsOf(number)) {
       Supplier<String> what =
-          () ->
-              "person %d in event %d at %d:%d, to %s"
-                  .formatted(person, number, partition, event.offset(), reader);
-      if (value.contains(Orders.secret(person, number))) {
-        violations.require(!isGone(person), () -> "P3: served erased " + what.get());
+          () -> "%s at %d:%d, to %s".formatted(secret.text(), partition, event.offset(), reader);
+      if (value.contains(secret.text())) {
+        violations.require(!revisions.mustHide(secret), () -> "P3: served erased " + what.get());
         violations.require(view != View.SEALED, () -> "a sealed reader was served " + what.get());
       } else {
-        hidden.add(person);
-        violations.require(
-            view != View.OPEN || erasures.containsKey(person),
-            () -> "P2: hid living " + what.get());
-        if (view == View.OPEN) {
+        hidden.add(secret);
+        if (view == View.OPEN || (view == View.OUTDATED && !revisions.isRevised(secret))) {
+          violations.require(revisions.mayHide(secret), () -> "P2: hid living " + what.get());
           coverage.reached("read: an erased person was masked");
         }
       }
     }
     boolean exact =
-        value.equals(Orders.value(number, hidden)) && event.timestamp() == Orders.timestamp(number);
+        isWritten(value, number, hidden) && event.timestamp() == Orders.timestamp(number);
     violations.require(
         exact, () -> "P1: %s got event %d changed: %s".formatted(reader, number, value));
     if (Orders.hasForgedEnvelope(number)) {
       checkForgery(reader, number, event);
     }
+  }
+
+  /** An undeclared field's name goes with its value, and all of an assigned event with its note. */
+  private boolean isWritten(String value, int number, List<Secret> hidden) {
+    String expected = Orders.value(number, hidden);
+    if (value.equals(expected) || hidden.isEmpty() || !revisions.isRevised(hidden.getLast())) {
+      return value.equals(expected);
+    }
+    boolean call = Orders.isCall(number);
+    return SEALED_NAME
+            .matcher(value)
+            .replaceFirst(call ? "\"note\":null}" : "\"phone\":null}")
+            .equals(expected)
+        || (call && value.equals("null") && revisions.assignment(number).hasBegun());
   }
 
   private void checkForgery(String reader, int number, Event event) {
