@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import java.util.List;
@@ -18,7 +19,10 @@ public record SourceStarts(List<Long> offsets) {
   /** The offset from which retention must keep a partition's events. */
   public static long of(Rows rows, String streamId, int partition) {
     SourceStarts starts = rows.get(TABLE, streamId);
-    return starts == null || partition >= starts.offsets.size()
+    PlaintextCopy source = rows.get(PlaintextCopy.TABLE, PlaintextCopy.idOfSource(streamId));
+    // After a takeover there may be no import to remove the row.
+    boolean gone = source != null && source.writtenOff() != null;
+    return starts == null || gone || partition >= starts.offsets.size()
         ? NONE
         : starts.offsets.get(partition);
   }

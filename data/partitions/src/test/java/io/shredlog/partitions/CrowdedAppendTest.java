@@ -1,5 +1,7 @@
 package io.shredlog.partitions;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.keeper.KeyInspector;
@@ -67,5 +69,26 @@ class CrowdedAppendTest {
     var log = LogWorld.sealedBy(POLLS);
     assertThat(log.offer(polls(15)).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.values("reader")).hasSize(15);
+  }
+
+  @Test
+  void batchesThatAreTooLargeTogetherAreAllRefusedToAClientThatMaySendThemAllAgain() {
+    var log = LogWorld.sealedBy("entities: {poll: {people: [{id: '$[*]', owns: ['$[*]']}]}}");
+    String voters =
+        IntStream.range(0, 900).mapToObj(String::valueOf).collect(Collectors.joining(",", "[", "]"));
+    var events = new EventBatch();
+    IntStream.range(0, 1100).forEach(n -> events.add(LogWorld.at(n, 0, voters)));
+    byte[] bytes = new BatchWriter(Compression.ZSTD).addAll(events).toArray();
+    var partition = new PartitionId("orders", 0);
+    List<Appender.Batch> request =
+        Stream.generate(() -> new Appender.Batch(partition, ByteBuffer.wrap(bytes.clone())))
+            .limit(6)
+            .toList();
+
+    List<Appender.Result> results = log.world.await(log.appender().append(request));
+
+    assertThat(results).map(Appender.Result::outcome).contains(Outcome.TOO_LARGE).doesNotContain(Outcome.OK);
+    assertThat(results.getLast().message()).contains("together");
+    assertThat(log.replica(log.leader()).state().endOffset()).isZero();
   }
 }

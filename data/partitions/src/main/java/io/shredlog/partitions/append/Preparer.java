@@ -66,6 +66,9 @@ final class Preparer {
           "The stream keeps events for a time, and one is stamped over an hour ahead. Timestamps are in milliseconds.");
   private static final Result TOO_LARGE_SEALED =
       Result.failed(Outcome.TOO_LARGE, "Sealed, the batch is too large. Send smaller ones.");
+  private static final Result TOO_LARGE_TOGETHER =
+      Result.failed(
+          Outcome.TOO_LARGE, "Sealed, the batches are too large together. Send smaller requests.");
   private static final Result UNTIMED =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -298,8 +301,11 @@ final class Preparer {
         weightBytes -= draft.plan.weightBytes();
         if (tooLarge || alone) {
           batch.reject(TOO_LARGE_SEALED);
-        } else {
+        } else if (batch.renumbers || batch.offer().origin() instanceof Origin.Stretch) {
           batch.postpone("Sealed, the request's batches are too large together. Try again.");
+        } else {
+          // kafkajs would send the whole request again, for ever, and nothing tells it from others.
+          batch.reject(TOO_LARGE_TOGETHER);
         }
         return true;
       }
