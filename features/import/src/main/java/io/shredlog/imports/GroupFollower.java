@@ -141,10 +141,11 @@ final class GroupFollower implements ImportTask {
 
   private Pass follow(Set<String> wanted) {
     moved.note(source.await(book.movedHere(row.stream())));
+    Set<String> copied = Set.copyOf(source.await(book.copiedHere(row.stream())));
     // After promotion the topic may go, and its positions with it, so none is withdrawn.
     Set<String> withdrawable =
         row.finalOffsets() == null
-            ? source.await(book.copiedHere(row.stream())).stream()
+            ? copied.stream()
                 .filter(group -> !moved.joined().has(group))
                 .collect(Collectors.toSet())
             : Set.of();
@@ -165,7 +166,7 @@ final class GroupFollower implements ImportTask {
     source.requireUnchanged(row);
     List<Committed> offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
     Set<String> due = new HashSet<>(wanted);
-    due.addAll(dueUnasked(offsets, withMembers));
+    due.addAll(dueUnasked(offsets, withMembers, copied));
     for (String group : source.await(book.follow(found, due))) {
       doubts.put(group, "Its position could not be stored here yet.");
     }
@@ -179,20 +180,20 @@ final class GroupFollower implements ImportTask {
 
   /**
    * The groups to write even if they have members here, for other streams. Such a write keeps a
-   * dead member alive, so one that is still reading at the source is written only now and then.
+   * dead member alive, so one that is still reading at the source is written only now and then,
+   * once it has a position here.
    */
-  private Set<String> dueUnasked(List<Committed> offsets, Set<String> withMembers) {
+  private Set<String> dueUnasked(
+      List<Committed> offsets, Set<String> withMembers, Set<String> copied) {
     List<Long> ends = row.finalOffsets();
-    if (ends == null) {
-      return Set.of();
-    }
     Set<String> due = offsets.stream().map(Committed::group).collect(Collectors.toSet());
     if (System.nanoTime() - allWrittenAtNanos > WRITE_ALL_NANOS) {
       allWrittenAtNanos = System.nanoTime();
       return due;
     }
     offsets.stream()
-        .filter(at -> withMembers.contains(at.group()) && at.offset() < ends.get(at.partition()))
+        .filter(at -> withMembers.contains(at.group()) && copied.contains(at.group()))
+        .filter(at -> ends == null || at.offset() < ends.get(at.partition()))
         .forEach(at -> due.remove(at.group()));
     return due;
   }

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.partitions.SourceStarts;
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -11,9 +12,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Carries an import that is not yet promoted through a backup, without its login. */
+/**
+ * Carries an import that is not yet promoted through a backup, without its login. Of a promoted one
+ * it carries only where retention must stop.
+ */
 public final class SavedImports implements CarriedRows {
-  private static final Codec<Import> CODEC = Codec.cbor(Import.class);
+  private record Saved(String streamId, @Nullable Import row, SourceStarts starts) {}
+
+  private static final Codec<Saved> CODEC = Codec.cbor(Saved.class);
   private static final String RESTORED =
       "The stream was restored from a backup. Run `shredlog stream import` again to go on or, if the source is gone, `shredlog stream promote --source-lost`.";
   private static final String UNSAVED =
@@ -25,10 +31,11 @@ public final class SavedImports implements CarriedRows {
   @Override
   public byte @Nullable [] save(Rows rows, StreamInfo stream) {
     Import row = Import.of(rows, stream.name());
+    SourceStarts starts = rows.get(SourceStarts.TABLE, stream.id());
     if (row == null || row.finalOffsets() != null) {
-      return null;
+      return starts == null ? null : CODEC.encode(new Saved(stream.id(), null, starts));
     }
-    return CODEC.encode(
+    var stopped =
         new Import(
             row.stream(),
             stream.id(),
@@ -40,7 +47,9 @@ public final class SavedImports implements CarriedRows {
             row.stoppedForGood(),
             null,
             row.groups(),
-            row.mismatchedType()));
+            row.mismatchedType());
+    return CODEC.encode(
+        new Saved(stream.id(), stopped, starts == null ? new SourceStarts(row.startOffsets()) : starts));
   }
 
   @Override
@@ -51,7 +60,7 @@ public final class SavedImports implements CarriedRows {
   @Override
   public void restoreUnsaved(
       Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
-    putIfAbsent(tx, unsaved(stream, source, startOffsets));
+    putIfAbsent(tx, new Saved(stream.id(), unsaved(stream, source, startOffsets), new SourceStarts(startOffsets)));
   }
 
   static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {
@@ -73,9 +82,14 @@ public final class SavedImports implements CarriedRows {
         null);
   }
 
-  private static void putIfAbsent(Transaction tx, Import row) {
-    if (tx.get(Import.TABLE, row.stream()) == null) {
+  private static void putIfAbsent(Transaction tx, Saved saved) {
+    Import row = saved.row;
+    if (row != null) {
+      if (tx.get(Import.TABLE, row.stream()) != null) {
+        return;
+      }
       tx.put(Import.TABLE, row.stream(), row);
     }
+    tx.put(SourceStarts.TABLE, saved.streamId, saved.starts);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.partitions.SourceStarts;
@@ -16,7 +17,11 @@ record SourceStartWatch(SourceTopic source, LedPartitions led, Metadata metadata
   public void step() throws InterruptedException {
     Import row = led.row();
     String streamId = Objects.requireNonNull(row.streamId());
-    if (led.now().containsKey(0) && !LostOffsets.marked(metadata.image(), streamId)) {
+    Image image = metadata.image();
+    // A takeover marks a stream too, but leaves it a row.
+    boolean sourceLost =
+        LostOffsets.marked(image, streamId) && image.get(SourceStarts.TABLE, streamId) == null;
+    if (led.now().containsKey(0) && !sourceLost) {
       List<Long> earliest = source.offsets(row.startOffsets().size(), OffsetSpec.earliest());
       source.requireUnchanged(row);
       List<Long> ends = row.finalOffsets();

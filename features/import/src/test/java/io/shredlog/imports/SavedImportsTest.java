@@ -1,5 +1,11 @@
 package io.shredlog.imports;
 
+import io.shredlog.partitions.SourceStarts;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Transaction;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Rows;
@@ -11,10 +17,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SavedImportsTest {
+  private static final String ID = "ab".repeat(16);
   private static final StreamInfo STREAM =
       new StreamInfo(
           "orders",
-          "ab",
+          ID,
           1,
           StreamInfo.Contents.PLAINTEXT,
           null,
@@ -29,7 +36,7 @@ class SavedImportsTest {
   private static final Import FOLLOWING =
       new Import(
           "orders",
-          "ab",
+          ID,
           7,
           new Import.Address("kafka:9092", "old", new SealedSettings("import/1", "AA==", "AQ==")),
           "topic",
@@ -40,24 +47,59 @@ class SavedImportsTest {
           Import.Groups.UNTOLD,
           null);
 
-  private static Rows with(Import row) {
-    return new Rows() {
-      @Override
-      public <V> V get(Table<V> table, String key) {
-        return table.type().cast(table.equals(Import.TABLE) ? row : STREAM);
-      }
+  private static final class Tables implements Transaction {
+    private final Map<List<Object>, Object> rows = new HashMap<>();
 
-      @Override
-      public <V> List<V> withPrefix(Table<V> table, String prefix) {
-        throw new UnsupportedOperationException();
-      }
-    };
+    Tables() {
+      put(StreamInfo.TABLE, STREAM.name(), STREAM);
+    }
+
+    @Override
+    public <V> V get(Table<V> table, String key) {
+      return table.type().cast(rows.get(List.of(table, key)));
+    }
+
+    @Override
+    public <V> List<V> withPrefix(Table<V> table, String prefix) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <V> void put(Table<V> table, String key, V row) {
+      rows.put(List.of(table, key), row);
+    }
+
+    @Override
+    public void delete(Table<?> table, String key) {
+      rows.remove(List.of(table, key));
+    }
+
+    @Override
+    public Rows unchecked() {
+      return this;
+    }
+
+    @Override
+    public void hurry() {}
+  }
+
+  private static Tables with(Import row) {
+    var tables = new Tables();
+    tables.put(Import.TABLE, row.stream(), row);
+    tables.put(SourceStarts.TABLE, STREAM.id(), new SourceStarts(List.of(5L)));
+    return tables;
+  }
+
+  private static Tables afterATakeover(Rows old) {
+    var heir = new Tables();
+    var imports = new SavedImports();
+    Optional.ofNullable(imports.save(old, STREAM)).ifPresent(saved -> imports.restore(heir, saved));
+    return heir;
   }
 
   @Test
   void anImportIsSavedStoppedAndWithoutItsLogin() {
-    Import saved =
-        Codec.cbor(Import.class).decode(new SavedImports().save(with(FOLLOWING), STREAM));
+    Import saved = Import.of(afterATakeover(with(FOLLOWING)), "orders");
 
     assertThat(Import.refusesAppends(with(saved), "orders")).isTrue();
     assertThat(saved.source()).isEqualTo(new Import.Address("kafka:9092", "old", null));
@@ -69,7 +111,7 @@ class SavedImportsTest {
   void aPromotedOneIsNotSaved() {
     Import promoted = FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD);
 
-    assertThat(new SavedImports().save(with(promoted), STREAM)).isNull();
+    assertThat(Import.of(afterATakeover(with(promoted)), "orders")).isNull();
   }
 
   @Test
@@ -81,7 +123,22 @@ class SavedImportsTest {
     assertThat(Import.refusesAppends(with(row), "orders")).isTrue();
     assertThat(row.source()).isEqualTo(new Import.Address("a:1,b:2", "old", null));
     assertThat(row.stopped()).contains("stream import", "stream promote");
-    Import resumed = row.following("ab", row.source(), "first");
-    assertThat(resumed.following("ab", row.source(), "second").topicId()).isEqualTo("first");
+    Import resumed = row.following(ID, row.source(), "first");
+    assertThat(resumed.following(ID, row.source(), "second").topicId()).isEqualTo("first");
+  }
+
+  @Test
+  void retentionStillStopsWhereTheSourceBeganUntilThatIsWrittenOff() {
+    Import promoted = FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD);
+    assertThat(SourceStarts.of(afterATakeover(with(FOLLOWING)), ID, 0)).isEqualTo(5);
+    Tables heir = afterATakeover(afterATakeover(with(promoted)));
+    assertThat(SourceStarts.of(heir, ID, 0)).isEqualTo(5);
+
+    String id = promoted.copyId();
+    heir.put(
+        PlaintextCopy.TABLE,
+        id,
+        new PlaintextCopy(id, PlaintextCopy.IMPORT_SOURCE, "", "orders", null, null, null, 0, "gone"));
+    assertThat(SourceStarts.of(heir, ID, 0)).isEqualTo(SourceStarts.NONE);
   }
 }

@@ -566,6 +566,37 @@ class ImportFaultsTest extends Importing {
     }
   }
 
+  @Test
+  void aGroupThatHasMembersHereKeepsItsPositionWhenTheSourceIsLost() throws Exception {
+    shredlog.run("stream", "create", "arrived", "--partitions", 1, "--plaintext");
+    write(Account.on(cluster, "w"), "arrived", 0, 1);
+    TopicPartition partition = create("doomed", 1);
+    write(kafka.account("w"), "doomed", 0, 100);
+    commitAtSource("ledger", partition, 40);
+    try (var consumer = Account.on(cluster, "ledger").consumer()) {
+      consumer.subscribe(List.of("arrived"));
+      Polls.records(consumer, 1);
+      importTopic("doomed");
+      awaitCaughtUp("doomed");
+      commitAtSource("ledger", partition, 60);
+      // Asking for the position by name would copy it.
+      try (var admin = Account.on(cluster, "tool").admin()) {
+        Program.await(
+            () -> {
+              var all = admin.listConsumerGroupOffsets("ledger").partitionsToOffsetAndMetadata();
+              var at = all.toCompletionStage().toCompletableFuture().join().get(partition);
+              return at != null && at.offset() == 60;
+            },
+            () -> "its position");
+      }
+      source.deleteTopics(List.of("doomed")).all().get();
+
+      shredlog.run("stream", "promote", "doomed", "--source-lost", "--yes");
+
+      assertThat(committedHere("ledger", partition)).isEqualTo(60);
+    }
+  }
+
   private static String importAsUser(String topic) {
     return shredlog
         .run(
