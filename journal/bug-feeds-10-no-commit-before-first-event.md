@@ -1,17 +1,23 @@
-# feeds-10: a filtered kafkajs consumer has no commit until its first wanted event
+# feeds-10: a filtered kafkajs consumer had no commit until its first wanted event
 
 **Found by** the tester of clients and connectors (a model).
 
 **How it showed.** A new group with default settings and `--types refund` passed 30 orders, and restarted. A refund came meanwhile, and it never got that. With no filter it does.
 
-**Cause.** It is moved over unwanted events by markers. By its source, kafkajs commits past those only if it has an `autoCommitInterval` or a threshold. With no commit it starts at the end again, as it would on a Kafka topic that held only the refunds.
+**Cause.** It is moved over unwanted events by markers. By its source, kafkajs commits past those only if it has an `autoCommitInterval` or a threshold. With no commit it starts at the end again.
 
-**Still open.** No change of the server was made. These were weighed:
+**Fix.** Told that it is out of range, kafkajs commits -1 or -2 for its group, which says where the group begins. So a filtered member with no commit is given a position that every leader calls out of range, and that commit is stored as the log's end or start when it asked (`FirstPositions`).
+It is known by its assigner's name, and only the connection that joined the group is answered so. No other client or tool sees that position.
+
+These were weighed and not built:
 
 - Answering OffsetFetch with the log's end as it was when the group first asked. The request doesn't say whether the group starts at the beginning or the end, so one that starts at the beginning and crashes early would skip all of history.
 - Committing for the group where it fetches. A fetch names a consumer and no group, and one consumer may have several groups at different positions.
 - Sending it a record to commit. It would hand that to the program.
+- Answering a heartbeat with a rebalance, on which kafkajs commits what it has passed. It then begins each idle partition at the end again, and skips what came in between.
 
-The manual names the setting that avoids it. The finder's script passes with `autoCommitInterval: 1000`.
+**Test.** `StockClientsTest.aFilteredKafkajsGroupCommitsWhereItBeginsAndMissesNothingAfterARestart`. The finder's script passed unchanged.
 
-**Test.** `testing/bugs/feeds/feeds-10.py`, which is expected to fail.
+**Cost.** kafkajs logs an error and makes a commit once for each partition. Until its first wanted event, a consumer with `autoCommit: false` sends the same requests as one without. So a filtered one that never commits now resumes where its group began, and not at the end: it repeats events, where the other lost them.
+
+A group with an assigner of its own is not known for kafkajs, and a commit on an import that isn't promoted would end the following of its source. Both still need `autoCommitInterval`. So does a connection that is made again between joining and asking, until the next rebalance.

@@ -1,4 +1,4 @@
-// Usage: (produce CODEC | consume) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -24,14 +24,14 @@ async function produce(codec, topic) {
   await producer.disconnect()
 }
 
-async function consume(topic) {
+async function consume(topic, fromBeginning = true) {
   const consumer = kafka.consumer({ groupId: NAME, maxWaitTimeInMs: 200 })
   process.on('SIGTERM', () => consumer.disconnect())
   await consumer.connect()
-  await consumer.subscribe({ topic, fromBeginning: true })
+  await consumer.subscribe({ topic, fromBeginning })
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
 }
 
 const [action, ...rest] = process.argv.slice(2)
-const actions = { produce, consume }
+const actions = { produce, consume, follow: topic => consume(topic, false) }
 actions[action](...rest)

@@ -9,6 +9,7 @@ import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.EmbeddedCoordinator;
+import io.shredlog.kafka.groups.FirstPositions;
 import io.shredlog.kafka.groups.GroupAdminApi;
 import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.MembershipApi;
@@ -99,7 +100,6 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAdminApi(node, guard).apis());
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
-    shared.addAll(new MembershipApi(node, gate).apis());
     shared.addAll(new GroupAdminApi(node, gate).apis());
     var late = new LateChanges(node);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
@@ -107,7 +107,9 @@ public final class KafkaService implements AutoCloseable {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
-          apis.addAll(new OffsetsApi(node, gate, offsets).apis());
+          var first = new FirstPositions(node);
+          apis.addAll(new MembershipApi(node, gate, first).apis());
+          apis.addAll(new OffsetsApi(node, gate, offsets, first).apis());
           apis.replaceAll(late::guard);
           return apis;
         };

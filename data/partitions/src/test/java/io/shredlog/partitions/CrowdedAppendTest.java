@@ -1,7 +1,5 @@
 package io.shredlog.partitions;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.keeper.KeyInspector;
@@ -12,8 +10,10 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CrowdedAppendTest {
@@ -75,7 +75,9 @@ class CrowdedAppendTest {
   void batchesThatAreTooLargeTogetherAreAllRefusedToAClientThatMaySendThemAllAgain() {
     var log = LogWorld.sealedBy("entities: {poll: {people: [{id: '$[*]', owns: ['$[*]']}]}}");
     String voters =
-        IntStream.range(0, 900).mapToObj(String::valueOf).collect(Collectors.joining(",", "[", "]"));
+        IntStream.range(0, 900)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(",", "[", "]"));
     var events = new EventBatch();
     IntStream.range(0, 1100).forEach(n -> events.add(LogWorld.at(n, 0, voters)));
     byte[] bytes = new BatchWriter(Compression.ZSTD).addAll(events).toArray();
@@ -87,7 +89,10 @@ class CrowdedAppendTest {
 
     List<Appender.Result> results = log.world.await(log.appender().append(request));
 
-    assertThat(results).map(Appender.Result::outcome).contains(Outcome.TOO_LARGE).doesNotContain(Outcome.OK);
+    assertThat(results)
+        .map(Appender.Result::outcome)
+        .contains(Outcome.TOO_LARGE)
+        .doesNotContain(Outcome.OK);
     assertThat(results.getLast().message()).contains("together");
     assertThat(log.replica(log.leader()).state().endOffset()).isZero();
   }

@@ -1,12 +1,12 @@
 package io.shredlog.imports;
 
-import io.shredlog.partitions.SourceStarts;
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
+import io.shredlog.partitions.SourceStarts;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,7 +49,8 @@ public final class SavedImports implements CarriedRows {
             row.groups(),
             row.mismatchedType());
     return CODEC.encode(
-        new Saved(stream.id(), stopped, starts == null ? new SourceStarts(row.startOffsets()) : starts));
+        new Saved(
+            stream.id(), stopped, starts == null ? new SourceStarts(row.startOffsets()) : starts));
   }
 
   @Override
@@ -60,7 +61,10 @@ public final class SavedImports implements CarriedRows {
   @Override
   public void restoreUnsaved(
       Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
-    putIfAbsent(tx, new Saved(stream.id(), unsaved(stream, source, startOffsets), new SourceStarts(startOffsets)));
+    putIfAbsent(
+        tx,
+        new Saved(
+            stream.id(), unsaved(stream, source, startOffsets), new SourceStarts(startOffsets)));
   }
 
   static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {

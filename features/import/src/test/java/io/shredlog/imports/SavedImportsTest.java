@@ -1,19 +1,18 @@
 package io.shredlog.imports;
 
-import io.shredlog.partitions.SourceStarts;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Transaction;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.env.Codec;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.partitions.SourceStarts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class SavedImportsTest {
@@ -138,7 +137,8 @@ class SavedImportsTest {
     heir.put(
         PlaintextCopy.TABLE,
         id,
-        new PlaintextCopy(id, PlaintextCopy.IMPORT_SOURCE, "", "orders", null, null, null, 0, "gone"));
+        new PlaintextCopy(
+            id, PlaintextCopy.IMPORT_SOURCE, "", "orders", null, null, null, 0, "gone"));
     assertThat(SourceStarts.of(heir, ID, 0)).isEqualTo(SourceStarts.NONE);
   }
 }

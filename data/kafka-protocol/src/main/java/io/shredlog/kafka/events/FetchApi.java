@@ -9,6 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.groups.FirstPositions;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Batches;
 import io.shredlog.kafka.wire.Reply;
@@ -92,6 +93,9 @@ public final class FetchApi {
     List<Fetch.Want> wants = new ArrayList<>();
     for (var topic : data.topics()) {
       for (var partition : topic.partitions()) {
+        if (partition.fetchOffset() == FirstPositions.NOWHERE) {
+          return completedFuture(Reply.of(outOfRange(topic.topic(), partition)));
+        }
         if (Topics.hasPartition(image, topic.topic(), partition.partition())) {
           wants.add(
               new Fetch.Want(
@@ -138,6 +142,13 @@ public final class FetchApi {
                                 otherwise)
                             : denial(data),
                     answer::stillValid));
+  }
+
+  /** kafkajs reads nothing of an answer but its first error. */
+  private static ApiMessage outOfRange(String topic, FetchRequestData.FetchPartition partition) {
+    var alone = new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition));
+    return reply(
+        new FetchRequestData().setTopics(List.of(alone)), List.of(), Errors.OFFSET_OUT_OF_RANGE);
   }
 
   private Fetch.Part forClient(Fetch.Part part, Image image) {

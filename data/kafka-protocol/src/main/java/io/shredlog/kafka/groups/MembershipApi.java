@@ -46,9 +46,12 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 public final class MembershipApi {
   private final NodeContext node;
   private final GroupGate gate;
+  private final FirstPositions first;
   private final GroupCoordinator kafka;
 
-  public MembershipApi(NodeContext node, GroupGate gate) {
+  /** Each connection needs its own. */
+  public MembershipApi(NodeContext node, GroupGate gate, FirstPositions first) {
+    this.first = first;
     this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -118,6 +121,7 @@ public final class MembershipApi {
   }
 
   private CompletableFuture<ApiMessage> join(Request<JoinGroupRequest> request) {
+    first.note(request);
     var data = request.body().data();
     return gate.pass(
         request,

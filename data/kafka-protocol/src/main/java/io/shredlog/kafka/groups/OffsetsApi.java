@@ -55,12 +55,14 @@ public final class OffsetsApi {
   private final NodeContext node;
   private final Guard guard;
   private final GroupGate gate;
+  private final FirstPositions first;
   private final CommittedOffsets book;
   private final GroupAudit audit;
   private final GroupCoordinator kafka;
 
   /** Each connection needs its own. */
-  public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book) {
+  public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book, FirstPositions first) {
+    this.first = first;
     this.node = node;
     this.guard = gate.guard();
     this.book = book;
@@ -163,7 +165,15 @@ public final class OffsetsApi {
               Uuid.ZERO_UUID, name, index, guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED));
         } else if (!Topics.hasPartition(image, name, index)) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        } else if (partition.committedOffset() == FirstPositions.NOWHERE) {
+          response.addPartition(Uuid.ZERO_UUID, name, index, Errors.NONE);
         } else {
+          partition.setCommittedOffset(
+              first.resolve(
+                  request.body().data().groupId(),
+                  StreamInfo.require(image, name),
+                  index,
+                  partition.committedOffset()));
           kept.partitions().add(partition.setCommittedLeaderEpoch(CommittedOffsets.OWN));
         }
       }
@@ -213,7 +223,8 @@ public final class OffsetsApi {
                             ? all(request, group)
                             : some(request, group)
                                 .thenCompose(this::fromFirstNotice)
-                                .thenCompose(found -> awaitImport(request, found)))
+                                .thenCompose(found -> awaitImport(request, found))
+                                .thenCompose(found -> askForFirstPositions(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -289,6 +300,13 @@ public final class OffsetsApi {
       }
     }
     return after(reached, found);
+  }
+
+  /** A full coordinator would refuse the commit, which ends the consumer. */
+  private CompletableFuture<OffsetFetchResponseGroup> askForFirstPositions(
+      Request<?> request, OffsetFetchResponseGroup found) {
+    return after(
+        gate.coordinator().isFull() ? List.of() : first.ask(request.consumer(), found), found);
   }
 
   private static void requireReached(long position, long end) {

@@ -65,6 +65,12 @@ enum StockClient {
     return new Program(account.scratch(), command, account.environment(), List.of());
   }
 
+  /** As {@link #consume}, for kafkajs in a group that begins at the end, as it does by default. */
+  static Program kafkajsFollowing(Account account, String topic) {
+    return new Program(
+        account.scratch(), KAFKAJS.script("follow", topic), account.environment(), List.of());
+  }
+
   /** Starts kcat printing each value on a line, until it has reached the end of every partition. */
   static Program kcatToTheEnd(Account account, String topic, String... options) {
     List<String> command = kcat(account, "-Ceq", "-t", topic);

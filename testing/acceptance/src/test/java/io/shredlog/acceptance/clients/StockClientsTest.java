@@ -3,11 +3,13 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -136,6 +138,38 @@ class StockClientsTest extends SharedCluster {
 
     tool("TopicCommand", "--delete --topic tools");
     assertThat(tool("TopicCommand", "--list")).doesNotContain("tools");
+  }
+
+  @Test
+  void aFilteredKafkajsGroupCommitsWhereItBeginsAndMissesNothingAfterARestart() throws Exception {
+    Path policy = Orders.policyIn(cluster.scratch());
+    int partitions = 8;
+    Shredlog shredlog = cluster.shredlog();
+    shredlog.run("stream", "create", "rare", "--partitions", partitions, "--policy", policy);
+    for (String name : List.of("rare-new", "rare-all")) {
+      shredlog.run(
+          "consumer", "set", name, "--stream", "rare", "--reads", "sealed", "--types", "refund");
+    }
+    Account account = Account.on(cluster, "rare-new");
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "w").admin()) {
+      List<String> refunds =
+          IntStream.range(0, 2 * partitions).mapToObj(n -> Orders.refund("w", n)).toList();
+      for (int n = 0; n < partitions; n++) {
+        producer.send(new ProducerRecord<>("rare", n, null, refunds.get(n))).get();
+      }
+      Program first = track(StockClient.kafkajsFollowing(account, "rare"));
+      Program.await(() -> committed(admin, "rare-new") == partitions, () -> "its first positions");
+      assertThat(first.stop()).isEmpty();
+      for (int n = 0; n < partitions; n++) {
+        producer.send(new ProducerRecord<>("rare", n, null, refunds.get(partitions + n))).get();
+      }
+
+      assertThat(track(StockClient.kafkajsFollowing(account, "rare")).awaitLines(partitions))
+          .containsExactlyInAnyOrderElementsOf(refunds.subList(partitions, refunds.size()));
+      Program all = track(StockClient.KAFKAJS.consume(Account.on(cluster, "rare-all"), "rare"));
+      assertThat(all.awaitLines(refunds.size())).containsExactlyInAnyOrderElementsOf(refunds);
+    }
   }
 
   private static long committed(Admin admin, String group) {
