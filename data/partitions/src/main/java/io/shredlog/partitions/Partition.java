@@ -94,6 +94,16 @@ public interface Partition {
   List<Long> assignedOffsets();
 
   /**
+   * An event that was assigned.
+   *
+   * @param event a batch with it alone, sealed under its owners' keys; empty if it is stored so
+   */
+  record Assignment(int generation, long offset, List<KeyId> owners, byte[] event) {}
+
+  /** In order. */
+  List<Assignment> assignments();
+
+  /**
    * Rises whenever this replica may have taken an assignment. What was worked out of its events
    * under a lower number may give one of them to the wrong people.
    */

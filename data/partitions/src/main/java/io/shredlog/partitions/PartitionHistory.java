@@ -74,6 +74,14 @@ public interface PartitionHistory {
   }
 
   /**
+   * Whether a recovery has taken back the assignment of a quarantined event. The replica serves
+   * nobody until it has that again. Any thread may ask, for every fetch.
+   */
+  default boolean lacksAssignments() {
+    return false;
+  }
+
+  /**
    * What to scrub from plaintext that is sent to another replica.
    *
    * @param next the version that follows this replica's newest, if one has been ordered

@@ -238,11 +238,11 @@ public final class LocalPartition implements Partition {
 
   /**
    * Whether this replica surely leads, and so knows of every committed event and policy, and has
-   * every policy that the metadata has.
+   * every policy and assignment that the metadata has.
    */
   public boolean serves() {
     // The lease is asked first: the state is then as new as what it vouches for.
-    return leads() && replica().hasLeaderLease() && !lacksPolicy();
+    return leads() && replica().hasLeaderLease() && !lacksPolicy() && !history().lacksAssignments();
   }
 
   /**
@@ -396,6 +396,13 @@ public final class LocalPartition implements Partition {
   @Override
   public List<Long> assignedOffsets() {
     return machine.assignments().all().stream().map(Control.Assign::offset).toList();
+  }
+
+  @Override
+  public List<Assignment> assignments() {
+    return machine.assignments().all().stream()
+        .map(one -> new Assignment(one.generation(), one.offset(), one.owners(), one.batch()))
+        .toList();
   }
 
   @Override

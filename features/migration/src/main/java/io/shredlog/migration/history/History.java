@@ -15,6 +15,7 @@ import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.ScrubStart;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class History implements PartitionHistory {
   private record Builds(List<BackfillState> builds) {}
 
+  /** All that decides whether an assignment is lacking, but for the start, which only rises. */
+  private record Assignments(long savedVersion, long changes, int generation) {}
+
   private static final StoredFormat<Builds> SNAPSHOT =
       new StoredFormat<>("MHIS", 1, Codec.cbor(Builds.class));
   private static final Duration DAMAGE_ALARM_LASTS = Duration.ofMinutes(10);
@@ -51,6 +55,7 @@ public final class History implements PartitionHistory {
   // Replaced on the replica's loop, and read from anywhere.
   private volatile List<BackfillState> builds = List.of();
   private volatile boolean closed;
+  private volatile @Nullable Assignments lastComplete;
 
   /** {@code onChange} runs on the replica's loop after each change, and must be quick. */
   public History(NodeContext node, Partition partition, Consumer<History> onChange) {
@@ -236,6 +241,24 @@ public final class History implements PartitionHistory {
   public int orderedVersion() {
     OrderedPolicy ordered = OrderedPolicy.find(node.metadata().image(), streamId());
     return ordered == null ? 0 : ordered.policy().version();
+  }
+
+  @Override
+  public boolean lacksAssignments() {
+    Image image = node.metadata().image();
+    if (image.sizeOf(SavedAssignment.TABLE) == 0) {
+      return false;
+    }
+    var now =
+        new Assignments(
+            image.versionOf(SavedAssignment.TABLE),
+            partition.assignmentChanges(),
+            partition.state().generation());
+    if (!now.equals(lastComplete) && !SavedAssignment.lackedBy(partition, image).isEmpty()) {
+      return true;
+    }
+    lastComplete = now;
+    return false;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.ExportRoutes.Exported;
@@ -21,6 +22,7 @@ import io.shredlog.migration.export.EventText;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
@@ -30,7 +32,9 @@ import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -54,7 +58,10 @@ public final class QuarantineReview {
   private final Partitions partitions;
   private final HeldSchemas schemas;
   private final Histories histories;
+  private final AssignmentKeeper keeper;
   private CompletableFuture<?> noting = Futures.done();
+  private CompletableFuture<?> pruning = Futures.done();
+  private final Set<GroupId> reconciling = new HashSet<>();
 
   public QuarantineReview(NodeContext node, Keys keys, Partitions partitions, Histories histories) {
     this.partitions = partitions;
@@ -62,11 +69,18 @@ public final class QuarantineReview {
     this.keys = keys;
     this.schemas = new HeldSchemas(node.metadata());
     this.histories = histories;
+    this.keeper = new AssignmentKeeper(node, Ledger.connect(node), this::eventsOf);
   }
 
   public void start() {
     Loop loop = node.env().threads().sharedLoop();
-    loop.every(Duration.ofSeconds(1), this::noteEarlierAssignments);
+    loop.every(
+        Duration.ofSeconds(1),
+        () -> {
+          noteEarlierAssignments();
+          histories.all().forEach(history -> reconcile(history, loop));
+          prune();
+        });
     node.admin()
         .serve(
             QuarantineRoutes.LIST,
@@ -81,9 +95,55 @@ public final class QuarantineReview {
     onLeader(
         ASSIGN,
         (events, request) ->
-            events.assign(
-                request.place().offset(),
-                request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList()));
+            events
+                .assign(
+                    request.place().offset(),
+                    request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList())
+                .thenCompose(_ -> save(request)));
+  }
+
+  private CompletableFuture<Nothing> save(Request request) {
+    return Futures.done()
+        .thenCompose(
+            _ ->
+                keeper.save(
+                    histories.require(request.group()).partition(), request.place().offset()))
+        .handle(
+            (_, error) -> {
+              if (error != null) {
+                throw Refusal.timedOut(
+                    "The event is assigned, but a recovery may undo that. Run the command again.");
+              }
+              return Nothing.NOTHING;
+            });
+  }
+
+  private void reconcile(History history, Loop loop) {
+    Partition partition = history.partition();
+    if (partition.replica().hasLeaderLease()
+        && (history.lacksAssignments() || !partition.assignedOffsets().isEmpty())
+        && reconciling.add(history.group())) {
+      node.alarms()
+          .watch(
+              "keep the assignments of " + partition.id(),
+              Futures.done().thenCompose(_ -> keeper.reconcile(partition)))
+          .whenCompleteAsync((_, _) -> reconciling.remove(history.group()), loop);
+    }
+  }
+
+  private void prune() {
+    if (pruning.isDone() && node.metadata().image().sizeOf(SavedAssignment.TABLE) > 0) {
+      pruning = node.alarms().watch("drop assigned events that are retired", keeper.prune());
+    }
+  }
+
+  private QuarantinedEvents eventsOf(Partition partition) {
+    return eventsOf(partition, keysOf(node.metadata().image(), partition.streamId()));
+  }
+
+  private QuarantinedEvents eventsOf(Partition partition, List<KeyId> quarantineKeys) {
+    return new QuarantinedEvents(
+        node.env(), keys, new EventText(schemas), partition, quarantineKeys);
   }
 
   private void noteEarlierAssignments() {
@@ -107,7 +167,7 @@ public final class QuarantineReview {
     if (search.from() != null) {
       return ask(LIST, rows, stream, search.from(), List.of());
     }
-    int partitions = keysOf(rows, stream).isEmpty() ? 0 : stream.partitions();
+    int partitions = keysOf(rows, stream.id()).isEmpty() ? 0 : stream.partitions();
     List<Place> places =
         IntStream.range(0, partitions).mapToObj(p -> new Place(stream.name(), p, 0, null)).toList();
     return CompletableFuture.completedFuture(new Found(List.of(), places));
@@ -140,7 +200,7 @@ public final class QuarantineReview {
                     + "` first.");
           }
           return ask(ASSIGN, rows, stream, place, to.ids())
-              .thenCompose(_ -> stopLending(stream, keysOf(rows, stream)));
+              .thenCompose(_ -> stopLending(stream, keysOf(rows, stream.id())));
         });
   }
 
@@ -192,13 +252,13 @@ public final class QuarantineReview {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
     }
     GroupId group = stream.group(place.partition());
-    var request = new Request(group, keysOf(rows, stream), place, ids);
+    var request = new Request(group, keysOf(rows, stream.id()), place, ids);
     return node.leaders().call(group, method, request, PER_TRY, LIMIT);
   }
 
-  private static List<KeyId> keysOf(Rows rows, StreamInfo stream) {
+  private static List<KeyId> keysOf(Rows rows, String streamId) {
     return Quarantines.listed(rows).stream()
-        .filter(copy -> stream.id().equals(copy.streamId()))
+        .filter(copy -> streamId.equals(copy.streamId()))
         .map(Quarantines::keyOf)
         .toList();
   }
@@ -222,7 +282,6 @@ public final class QuarantineReview {
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
-    return new QuarantinedEvents(
-        node.env(), keys, new EventText(schemas), partition, request.quarantineKeys());
+    return eventsOf(partition, request.quarantineKeys());
   }
 }

@@ -1,6 +1,7 @@
 package io.shredlog.migration.quarantine;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -159,10 +160,33 @@ final class QuarantinedEvents {
                 throw Refusal.conflict(
                     "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
               }
-              plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, people.clear());
-              MissingSchemas.requireNone(plan);
-              return keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK);
+              return commit(offset, owners);
             })
+        .whenComplete((_, _) -> people.clear())
+        .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  /** Repeats an assignment that a recovery took back. An event that is gone keeps its owners. */
+  CompletableFuture<Void> assignAgain(long offset, List<KeyId> owners) {
+    return Futures.done()
+        .thenCompose(_ -> open(offset))
+        .thenCompose(_ -> commit(offset, owners))
+        .whenComplete((_, _) -> people.clear())
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof Refusal refusal
+                        && refusal.kind() == Refusal.Kind.NOT_FOUND
+                    ? partition.commands().assign(state.generation(), offset, owners, new byte[0])
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Seals the event that is open in the page under its owners' keys, and has the log take it. */
+  private CompletableFuture<Void> commit(long offset, List<KeyId> owners) {
+    StreamRules rules = partition.rules(Objects.requireNonNull(state.policy()));
+    var plan = new SealPlan();
+    plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, people.clear());
+    MissingSchemas.requireNone(plan);
+    return keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.BULK)
         .thenComposeAsync(
             _ -> {
               plan.seal(env.entropy(), single.clear());
@@ -171,9 +195,7 @@ final class QuarantinedEvents {
                   .assign(
                       state.generation(), offset, owners, BatchWriter.uncompressed(single, offset));
             },
-            env.threads().bulk())
-        .whenComplete((_, _) -> people.clear())
-        .thenApply(_ -> Nothing.NOTHING);
+            env.threads().bulk());
   }
 
   /** Leaves the opened event alone in the page. */
