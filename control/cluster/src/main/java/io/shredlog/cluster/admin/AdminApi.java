@@ -1,5 +1,6 @@
 package io.shredlog.cluster.admin;
 
+import io.shredlog.cluster.audit.OwedEvents;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's admin operations. The HTTP server and the simulator both call them through this. */
 public final class AdminApi {
   private final Map<String, Operation<?, ?>> operations = new ConcurrentSkipListMap<>();
+  private final OwedEvents owed = new OwedEvents();
 
   /**
    * Does one operation, on a thread that it must not block. The caller has the route's grant, and
@@ -48,6 +50,11 @@ public final class AdminApi {
     if (operations.putIfAbsent(operation.route().path(), operation) != null) {
       throw new IllegalStateException("two handlers for " + operation.route().path());
     }
+  }
+
+  /** The records of operations that this node has yet to give the audit trail. */
+  public OwedEvents owed() {
+    return owed;
   }
 
   /** Whether a route has a {@link RecordingHandler}. */

@@ -84,7 +84,7 @@ public final class AuditTrail {
             (_, position) ->
                 PendingEvents.whenAllMoved(node)
                     .thenCompose(_ -> node.leaders().call(GROUP, READ, position)));
-    OwedEvents.resume(node);
+    node.admin().owed().resume(node);
     if (node.self().has(Role.CONTROLLER)) {
       PendingEvents.start(node);
     }

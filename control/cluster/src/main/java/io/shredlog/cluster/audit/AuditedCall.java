@@ -120,7 +120,7 @@ public final class AuditedCall {
 
   /**
    * Makes a change that must not wait for the trail. It is on this node's disk before it is made,
-   * and goes to the trail as soon as that answers.
+   * and goes to the trail as soon as that answers. It is refused, retriably, if too many wait.
    *
    * @param succeeded whether a reply says that the change was made
    */
@@ -133,11 +133,14 @@ public final class AuditedCall {
       Predicate<R> succeeded) {
     var call = new AuditedCall(node, principal, operation);
     details.forEach(call::show);
-    return call.owing(change, succeeded);
+    long bytes = OwedEvents.bytesOf(details);
+    return Futures.done()
+        .thenRun(() -> node.admin().owed().reserve(principal, bytes))
+        .thenCompose(_ -> call.owing(bytes, change, succeeded));
   }
 
   private <R> CompletableFuture<R> owing(
-      Supplier<CompletableFuture<R>> change, Predicate<R> succeeded) {
+      long reserved, Supplier<CompletableFuture<R>> change, Predicate<R> succeeded) {
     AuditTrail.Event asked = event("asked");
     return OwedEvents.keep(node, asked)
         .thenRun(Errand::requireWanted)
@@ -145,7 +148,7 @@ public final class AuditedCall {
         .whenComplete(
             (reply, error) -> {
               String outcome = error == null && !succeeded.test(reply) ? "refused" : outcome(error);
-              OwedEvents.pay(node, asked)
+              node.admin().owed().pay(node, asked, reserved)
                   .thenCompose(_ -> recordContinuations())
                   .thenRun(() -> record(outcome));
             });
@@ -178,7 +181,7 @@ public final class AuditedCall {
     var call = new AuditedCall(node, principal, route, request);
     if (route.equals(PartitionRecovery.RECOVER_CONTROLLER) || route.equals(Vouching.VOUCH)) {
       // It is what makes the trail writable again, so it can only be recorded afterwards.
-      return call.owing(() -> node.admin().call(principal, route, request), _ -> true);
+      return call.owing(0, () -> node.admin().call(principal, route, request), _ -> true);
     }
     if (node.admin().recordsItself(route)) {
       return call.recordedWithChange(route, request);
