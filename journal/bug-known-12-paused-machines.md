@@ -17,11 +17,14 @@
 - A log node reads the steady clocks of up to seven other nodes each second. Before it sends events, an offset, keys or an export, one of them must answer a round that began after the request came (`Wakefulness`). If that clock has run further than its own, it confirms nothing for 5 s, by when every lease from before has run out. No lease had to change.
 - The reader library asks a node for its position in the ledger in each call, and borrows the call's keys afresh if it is behind.
 
-Confirming each partition's leadership was weighed instead. It costs a round for each partition, and misses a leader whose group could elect no other meanwhile. Asking the keepers would put every fetch of a large cluster on them.
+Confirming each partition's leadership was weighed instead. It costs a round for each partition, and misses a leader whose group could elect no other meanwhile.
+
+**Witnesses that were paused too.** At first any one witness was enough, and it might have been paused with the node. But no erasure or revocation outlasts a lease unless most of the keepers are awake. So half of the keepers must now answer each round, or all that the node has heard in the last 6 s.
+A large cluster's nodes space their rounds by 0.05 ms for each node, which bounds the keepers' load.
 
 **Tests.** `PausedMachineTest`, and `SealedReaderTest.aReaderWhoseClockStoodStillOpensNobodyErasedMeanwhile`. `cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys` now has a reader that trusts its clock, since any other stops at once. It has still not been shown on virtual machines.
 
-**Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that hears none of its witnesses sends no events until it has been so for 5 s. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
+**Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that loses touch with most of the keepers sends no events for up to 6 s, even those that need no key, unless it sees that their processes have stopped. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
 
 | records a second, with every key cached | asking in each call | trusting the clock |
 |---|---|---|
@@ -30,4 +33,4 @@ Confirming each partition's leadership was weighed instead. It costs a round for
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**Still open.** A node is misled if the witness that answers first was paused with it, and its clock stopped too. Waiting for a majority of the keepers would close that, at the price of putting every fetch on them. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.
+**Still open.** A node is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.

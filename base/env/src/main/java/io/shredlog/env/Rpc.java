@@ -12,9 +12,12 @@ public interface Rpc {
   /** The largest encoded request or reply. */
   int MAX_MESSAGE_BYTES = 128 << 20;
 
-  /** Gives a node's {@link Clock#nanos}. Every node answers it from release 0.3.0 on. */
-  Method<Nothing, Long> STEADY_TIME =
-      Method.of("clock.steady", Method.Lane.CONTROL, Nothing.class, Long.class);
+  /** A reading of {@link Clock#nanos}. Only those of one {@code run} of a node can be compared. */
+  record SteadyTime(long run, long nanos) {}
+
+  /** Every node answers it from release 0.3.0 on. */
+  Method<Nothing, SteadyTime> STEADY_TIME =
+      Method.of("clock.steady", Method.Lane.CONTROL, Nothing.class, SteadyTime.class);
 
   /** Answers a method's requests. Throwing a {@link Refusal} is the same as failing with it. */
   @FunctionalInterface

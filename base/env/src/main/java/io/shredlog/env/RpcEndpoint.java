@@ -71,9 +71,10 @@ public final class RpcEndpoint implements Rpc {
     this.carrier = carrier;
     this.timers = timers;
     this.faults = faults;
-    this.nextId = new AtomicLong(entropy.nextLong());
+    long run = entropy.nextLong();
+    this.nextId = new AtomicLong(run);
     this.clock = clock;
-    serve(STEADY_TIME, (_, _) -> CompletableFuture.completedFuture(clock.nanos()));
+    serve(STEADY_TIME, (_, _) -> CompletableFuture.completedFuture(new SteadyTime(run, clock.nanos())));
   }
 
   @Override
@@ -95,7 +96,7 @@ public final class RpcEndpoint implements Rpc {
     var result = new CompletableFuture<R>();
     CompletableFuture<R> answered =
         call(to, STEADY_TIME, Nothing.NOTHING, timeout)
-            .thenApply(OptionalLong::of)
+            .thenApply(time -> OptionalLong.of(time.nanos()))
             .exceptionally(RpcEndpoint::ofEarlierRelease)
             .thenCompose(
                 theirs -> {

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.stream.Stream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: a round is confirmed only if a witness's clock, read in that round, has run no
  * further than this one's since a reading that was itself confirmed. Once it has run further, none
  * is confirmed until every lease from before has run out.
+ *
+ * <p>A witness may have been paused too. But no lease is outlasted unless most of the keepers are
+ * awake, so half of them must be among a round's witnesses, or all that this node has lately heard.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -36,6 +40,10 @@ public final class Wakefulness {
   private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(1);
   private static final Duration ASK_ALL_AFTER = Duration.ofMillis(20);
   private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** A large cluster's nodes ask less often, so that the keepers get 20,000 rounds a second at most. */
+  private static final long GAP_A_NODE_NANOS = 50_000;
+
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long NO_ROUND = 0;
@@ -44,22 +52,26 @@ public final class Wakefulness {
   /**
    * A witness's clock, and when it was asked for.
    *
+   * @param round the one in which it was read
    * @param firstRound the last round that had begun when the witness was first heard, or -1 if that
    *     needs no confirming
    * @param firstNanos when that was
    */
-  private record Reading(long theirNanos, long askedNanos, long firstRound, long firstNanos) {}
+  private record Reading(Rpc.SteadyTime theirs, long askedNanos, long round, long firstRound, long firstNanos) {}
 
   private record Waiter(long mark, long sinceNanos, CompletableFuture<Void> awake) {}
 
   private final Env env;
   private final Metadata metadata;
+  private final KeeperDirectory directory;
   private final Loop loop;
   private final long leaseNanos;
   private final Map<NodeId, Reading> readings = new HashMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<NodeId> witnesses = List.of();
-  private @Nullable NodeId quickest;
+  private List<NodeId> keepers = List.of();
+  private List<NodeId> quickest = List.of();
+  private long gapNanos = ROUND_GAP_NANOS;
   private int spare;
   private volatile long rounds;
   private long confirmed;
@@ -76,6 +88,7 @@ public final class Wakefulness {
   public Wakefulness(NodeContext node, Duration lease) {
     env = node.env();
     metadata = node.metadata();
+    directory = node.leaders().keepers();
     loop = env.threads().controlLoop();
     leaseNanos = lease.toNanos();
     doubtedUntilNanos = env.clock().nanos();
@@ -114,21 +127,21 @@ public final class Wakefulness {
   private void askSoon() {
     if (awaited == NO_ROUND && !waiters.isEmpty()) {
       awaited = ROUND_DUE;
-      long rest = begunNanos + ROUND_GAP_NANOS - env.clock().nanos();
+      long rest = begunNanos + gapNanos - env.clock().nanos();
       loop.after(Duration.ofNanos(Math.max(0, rest)), this::askForWaiters);
     }
   }
 
-  /** One witness is enough, so the rest are asked only if the quickest is slow. */
+  /** Those who were enough last time are asked, and the rest only if they are slow. */
   private void askForWaiters() {
-    NodeId first;
+    List<NodeId> first;
     long round;
     synchronized (this) {
       first = quickest;
       round = beginRound();
       awaited = round;
     }
-    ask(first == null ? witnesses : List.of(first), round);
+    ask(first.isEmpty() ? witnesses : first, round);
     loop.after(ASK_ALL_AFTER, () -> giveUpOn(round));
   }
 
@@ -142,7 +155,7 @@ public final class Wakefulness {
       while (!waiters.isEmpty() && now - waiters.peek().sinceNanos > PATIENCE_NANOS) {
         late.add(waiters.remove());
       }
-      quickest = null;
+      quickest = List.of();
       awaited = NO_ROUND;
       askSoon();
     }
@@ -150,7 +163,7 @@ public final class Wakefulness {
     late.forEach(waiter -> waiter.awake.completeExceptionally(refusal));
   }
 
-  /** The nearest by id in other zones, and one more that changes for as long as it is silent. */
+  /** The keepers, the nearest by id in other zones, and one more that changes for as long as it is silent. */
   private void chooseAndAsk() {
     Image image = metadata.image();
     NodeInfo self = NodeInfo.find(image, env.self());
@@ -174,8 +187,13 @@ public final class Wakefulness {
       }
       chosen.add(rest.get(spare % rest.size()));
     }
-    witnesses = chosen;
-    ask(chosen, beginRound());
+    List<NodeId> hosts = directory.hosts();
+    synchronized (this) {
+      keepers = hosts;
+      gapNanos = Math.max(ROUND_GAP_NANOS, GAP_A_NODE_NANOS * others.size());
+    }
+    witnesses = Stream.concat(chosen.stream(), hosts.stream()).distinct().toList();
+    ask(witnesses, beginRound());
   }
 
   private synchronized boolean isSilent(NodeId witness) {
@@ -206,13 +224,13 @@ public final class Wakefulness {
     }
   }
 
-  /** It may come back on another machine, with another clock. */
+  /** One that has stopped is not waited for. */
   private synchronized void forget(NodeId witness) {
     readings.remove(witness);
   }
 
   /** Gives those who need wait no longer. */
-  private synchronized List<Waiter> heard(NodeId witness, long theirs, long round, long asked) {
+  private synchronized List<Waiter> heard(NodeId witness, Rpc.SteadyTime theirs, long round, long asked) {
     long now = env.clock().nanos();
     Reading last = readings.get(witness);
     if (last != null && asked - last.askedNanos < 0) {
@@ -225,25 +243,29 @@ public final class Wakefulness {
       freshRound = round;
       readings.clear();
     }
-    if (afresh || last == null || theirs - last.theirNanos < 0) {
-      readings.put(witness, new Reading(theirs, asked, round == freshRound ? -1 : rounds, now));
+    if (afresh || last == null || theirs.run() != last.theirs.run()) {
+      readings.put(witness, new Reading(theirs, asked, round, round == freshRound ? -1 : rounds, now));
       return List.of();
     }
-    readings.put(witness, new Reading(theirs, asked, last.firstRound, last.firstNanos));
+    readings.put(witness, new Reading(theirs, asked, round, last.firstRound, last.firstNanos));
     long own = now - last.askedNanos;
     // Clocks run within a tenth of each other's rate.
-    if (theirs - last.theirNanos > own + own / 8 + SLACK_NANOS) {
+    if (theirs.nanos() - last.theirs.nanos() > own + own / 8 + SLACK_NANOS) {
       if (now - doubtedUntilNanos >= 0) {
         LOG.warn("This node's clock has stood still, so it waits for its leases to run out.");
       }
       doubtedUntilNanos = now + leaseNanos;
     }
-    boolean trusted = confirmed > last.firstRound || now - last.firstNanos >= leaseNanos;
-    if (!trusted || now - doubtedUntilNanos < 0 || round <= confirmed) {
+    if (!isTrusted(last, now) || now - doubtedUntilNanos < 0 || round <= confirmed) {
+      return List.of();
+    }
+    List<NodeId> inTouch = keepersInTouch(now);
+    List<NodeId> vouching = inTouch.stream().filter(keeper -> wasReadIn(keeper, round)).toList();
+    if (vouching.size() < Math.min(inTouch.size(), Math.ceilDiv(keepers.size(), 2))) {
       return List.of();
     }
     confirmed = round;
-    quickest = witness;
+    quickest = vouching.isEmpty() ? List.of(witness) : vouching;
     List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
     if (round >= awaited) {
@@ -251,5 +273,25 @@ public final class Wakefulness {
     }
     askSoon();
     return ready;
+  }
+
+  private boolean isTrusted(Reading reading, long now) {
+    return confirmed > reading.firstRound || now - reading.firstNanos >= leaseNanos;
+  }
+
+  /** A keeper may have renewed a lease until it was next asked. */
+  private List<NodeId> keepersInTouch(long now) {
+    return keepers.stream().filter(keeper -> isInTouch(readings.get(keeper), now)).toList();
+  }
+
+  private boolean isInTouch(@Nullable Reading last, long now) {
+    return last != null
+        && isTrusted(last, now)
+        && now - last.askedNanos < leaseNanos + ASK_ALL_EVERY.toNanos();
+  }
+
+  private boolean wasReadIn(NodeId witness, long round) {
+    Reading last = readings.get(witness);
+    return last != null && last.round >= round;
   }
 }

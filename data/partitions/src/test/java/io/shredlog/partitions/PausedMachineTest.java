@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import java.util.stream.Stream;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,7 +67,6 @@ class PausedMachineTest {
   }
 
   @Test
-  @KnownBug("known-12")
   void aNodeIsNotVouchedForByAWitnessThatWasPausedWithIt() {
     var log = LogWorld.sealed(1);
     log.world.runFor(Duration.ofSeconds(3));
@@ -82,6 +82,45 @@ class PausedMachineTest {
 
     assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
         .hasMessageContaining("paused");
+  }
+
+  @Test
+  void norByAKeeperThatWasPausedWithIt() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    List<SimMachine> paused = Stream.of(1, 2, 101).map(log.cluster::machine).toList();
+    paused.forEach(SimMachine::pause);
+    paused.forEach(machine -> machine.driftClock(1e-6));
+    log.world
+        .network()
+        .intercept(
+            (from, _, _, _) ->
+                paused.contains(log.cluster.machine(from.value()))
+                    ? Duration.ZERO
+                    : Duration.ofMillis(100));
+    log.world.runFor(Duration.ofSeconds(20));
+    paused.forEach(machine -> machine.driftClock(1));
+    paused.forEach(SimMachine::resume);
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
+        .hasMessageContaining("paused");
+  }
+
+  @Test
+  void aWitnessThatComesBackWithAClockThatIsFarAheadMakesNobodyDoubt() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    SimMachine moved = log.cluster.machine(2);
+    moved.cutPower();
+    moved.driftClock(1000);
+    log.world.runFor(Duration.ofSeconds(1));
+    moved.driftClock(1);
+    log.cluster.start(2);
+
+    for (int step = 0; step < 30; step++) {
+      log.world.runFor(Duration.ofMillis(100));
+      log.world.await(log.partitions(1).confirmAwake());
+    }
   }
 
   private static List<String> servedOnWaking(double clockRateWhilePaused) {
