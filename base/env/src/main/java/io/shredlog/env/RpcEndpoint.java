@@ -74,7 +74,9 @@ public final class RpcEndpoint implements Rpc {
     long run = entropy.nextLong();
     this.nextId = new AtomicLong(run);
     this.clock = clock;
-    serve(STEADY_TIME, (_, _) -> CompletableFuture.completedFuture(new SteadyTime(run, clock.nanos())));
+    serve(
+        STEADY_TIME,
+        (_, _) -> CompletableFuture.completedFuture(new SteadyTime(run, clock.nanos())));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.shredlog.cluster;
 
-import java.util.stream.Stream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,9 @@ public final class Wakefulness {
   private static final Duration ASK_ALL_AFTER = Duration.ofMillis(20);
   private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** A large cluster's nodes ask less often, so that the keepers get 20,000 rounds a second at most. */
+  /**
+   * A large cluster's nodes ask less often, so that the keepers get 20,000 rounds a second at most.
+   */
   private static final long GAP_A_NODE_NANOS = 50_000;
 
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -57,7 +59,8 @@ public final class Wakefulness {
    *     needs no confirming
    * @param firstNanos when that was
    */
-  private record Reading(Rpc.SteadyTime theirs, long askedNanos, long round, long firstRound, long firstNanos) {}
+  private record Reading(
+      Rpc.SteadyTime theirs, long askedNanos, long round, long firstRound, long firstNanos) {}
 
   private record Waiter(long mark, long sinceNanos, CompletableFuture<Void> awake) {}
 
@@ -163,7 +166,10 @@ public final class Wakefulness {
     late.forEach(waiter -> waiter.awake.completeExceptionally(refusal));
   }
 
-  /** The keepers, the nearest by id in other zones, and one more that changes for as long as it is silent. */
+  /**
+   * The keepers, the nearest by id in other zones, and one more that changes for as long as it is
+   * silent.
+   */
   private void chooseAndAsk() {
     Image image = metadata.image();
     NodeInfo self = NodeInfo.find(image, env.self());
@@ -230,7 +236,8 @@ public final class Wakefulness {
   }
 
   /** Gives those who need wait no longer. */
-  private synchronized List<Waiter> heard(NodeId witness, Rpc.SteadyTime theirs, long round, long asked) {
+  private synchronized List<Waiter> heard(
+      NodeId witness, Rpc.SteadyTime theirs, long round, long asked) {
     long now = env.clock().nanos();
     Reading last = readings.get(witness);
     if (last != null && asked - last.askedNanos < 0) {
@@ -244,7 +251,8 @@ public final class Wakefulness {
       readings.clear();
     }
     if (afresh || last == null || theirs.run() != last.theirs.run()) {
-      readings.put(witness, new Reading(theirs, asked, round, round == freshRound ? -1 : rounds, now));
+      readings.put(
+          witness, new Reading(theirs, asked, round, round == freshRound ? -1 : rounds, now));
       return List.of();
     }
     readings.put(witness, new Reading(theirs, asked, round, last.firstRound, last.firstNanos));

@@ -36,7 +36,8 @@ class OwedEventsTest {
     world.runFor(Duration.ofSeconds(20));
     var admin = cluster.context(1).admin();
     var trail = world.await(admin.call("admin", AuditTrail.LIST, new AuditTrail.Position(0)));
-    assertThat(trail.events().stream().map(AuditTrail.Event::request).distinct()).hasSize(made.get());
+    assertThat(trail.events().stream().map(AuditTrail.Event::request).distinct())
+        .hasSize(made.get());
     assertThat(cluster.context(1).env().disk().list("audit-owed")).isEmpty();
     change("runaway");
   }

@@ -1,7 +1,7 @@
 package io.shredlog.cluster.admin;
 
-import io.shredlog.cluster.audit.OwedEvents;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.audit.OwedEvents;
 import io.shredlog.env.Refusal;
 import java.util.Collection;
 import java.util.Map;

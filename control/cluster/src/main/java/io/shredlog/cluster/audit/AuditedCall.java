@@ -148,7 +148,9 @@ public final class AuditedCall {
         .whenComplete(
             (reply, error) -> {
               String outcome = error == null && !succeeded.test(reply) ? "refused" : outcome(error);
-              node.admin().owed().pay(node, asked, reserved)
+              node.admin()
+                  .owed()
+                  .pay(node, asked, reserved)
                   .thenCompose(_ -> recordContinuations())
                   .thenRun(() -> record(outcome));
             });

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's audit events whose operations can't wait for the trail. Each is on the node's disk from
- * before its operation until the trail has it. Thread-safe.
+ * One node's audit events whose operations can't wait for the trail. Each is on the node's disk
+ * from before its operation until the trail has it. Thread-safe.
  */
 public final class OwedEvents {
   private static final String FOLDER = "audit-owed";

@@ -111,8 +111,27 @@ public final class OffsetsApi {
             allowed.groupId(),
             () ->
                 audit.commit(
-                    request, allowed, () -> kafka.commitOffsets(request, allowed, NO_CACHING)))
+                    request,
+                    allowed,
+                    () -> storedFor(request, allowed),
+                    () -> kafka.commitOffsets(request, allowed, NO_CACHING)))
         .thenApply(committed -> response.merge(committed).build().data());
+  }
+
+  private CompletableFuture<OffsetFetchResponseGroup> storedFor(
+      Request<?> request, OffsetCommitRequestData commit) {
+    var wanted = new OffsetFetchRequestGroup().setGroupId(commit.groupId());
+    for (var topic : commit.topics()) {
+      var partitions = topic.partitions().stream().map(one -> one.partitionIndex()).toList();
+      wanted
+          .topics()
+          .add(
+              new OffsetFetchRequestTopics()
+                  .setName(topic.name())
+                  .setTopicId(topic.topicId())
+                  .setPartitionIndexes(partitions));
+    }
+    return kafka.fetchOffsets(request, wanted, false);
   }
 
   /** Whether a commit only replaces offsets, with no more than a little growth of their notes. */

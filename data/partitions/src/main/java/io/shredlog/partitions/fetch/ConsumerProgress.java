@@ -102,6 +102,10 @@ public final class ConsumerProgress {
     }
   }
 
+  synchronized long reach() {
+    return searchedTo;
+  }
+
   synchronized boolean fetchedSince(long nanos) {
     return fetchedNanos >= nanos;
   }

@@ -79,6 +79,12 @@ public final class FetchPath {
     return audiences.computeIfAbsent(partition, _ -> new RecentConsumers());
   }
 
+  /** See {@link RecentConsumers#reachOf}. */
+  public long reachOf(PartitionId id, String consumer) {
+    LocalPartition partition = replicas.find(id);
+    return partition == null ? -1 : audience(partition).reachOf(consumer);
+  }
+
   /** The route that a fetch's consumer has now for each of its streams. For any thread. */
   Map<String, Consumers.Route> routes(Fetch fetch) {
     Map<String, Consumers.Route> routes = new HashMap<>();

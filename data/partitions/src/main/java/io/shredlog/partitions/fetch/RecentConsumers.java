@@ -24,6 +24,12 @@ public final class RecentConsumers {
     return progress;
   }
 
+  /** The furthest offset that a consumer has asked for or been served up to, or -1. */
+  public synchronized long reachOf(String consumer) {
+    ConsumerProgress progress = byName.get(consumer);
+    return progress == null ? -1 : progress.reach();
+  }
+
   /** Where those who have fetched since a time stand, in order. */
   long[] positionsSince(long nanos) {
     return all().stream()

@@ -3,7 +3,6 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,22 +10,45 @@ import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
 /** What Kafka's clients do to a group's offsets from outside it is on the audit trail. */
 class GroupAuditTest extends SharedCluster {
   @Test
-  void aToolsChangesAreAllRecordedAndAConsumersCommitsOnce() throws Exception {
+  void aToolsChangesAreAllRecordedAndAConsumersProgressOnce() throws Exception {
     cluster.shredlog().run("stream", "create", "s", "--partitions", 2, "--no-personal-data");
     var first = new TopicPartition("s", 0);
     var second = new TopicPartition("s", 1);
-    Map<String, Object> own = Map.of("bootstrap.servers", cluster.bootstrap(), "group.id", "own");
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", cluster.bootstrap()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      for (int event = 0; event < 5; event++) {
+        producer.send(new ProducerRecord<>("s", 1, null, new byte[1])).get();
+      }
+    }
+    Map<String, Object> own =
+        Map.of(
+            "bootstrap.servers",
+            cluster.bootstrap(),
+            "group.id",
+            "own",
+            "enable.auto.commit",
+            false);
     try (var consumer =
         new KafkaConsumer<>(own, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       consumer.assign(List.of(second));
-      for (int offset = 1; offset <= 5; offset++) {
+      consumer.seek(second, 0);
+      while (consumer.position(second) < 5) {
+        consumer.poll(Duration.ofMillis(100));
+      }
+      for (int offset : List.of(1, 2, 3, 5, 5, 4, 60)) {
         consumer.commitSync(Map.of(second, new OffsetAndMetadata(offset)));
       }
     }
@@ -42,15 +64,14 @@ class GroupAuditTest extends SharedCluster {
     Program.await(
         () ->
             trail().lines().filter(line -> line.matches(".*done.*group=(own|billing).*")).count()
-                >= 5,
+                >= 7,
         GroupAuditTest::trail);
     assertThat(trail())
-        .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1")
-        .doesNotContain("s/1@2");
+        .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1", "s/1@4", "s/1@60")
+        .doesNotContain("s/1@2", "s/1@3", "s/1@5");
   }
 
   @Test
-  @KnownBug("access-9")
   void aToolsSecondResetOverOneConnectionIsRecordedWhateverItsName() throws Exception {
     cluster.shredlog().run("stream", "create", "t", "--partitions", 1, "--no-personal-data");
     Map<String, Object> named = Map.of("bootstrap.servers", cluster.bootstrap(), "client.id", "ui");
