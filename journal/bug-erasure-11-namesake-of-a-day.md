@@ -17,5 +17,13 @@ Their holds and erasures of the customer were on the day's id too, and the first
 Marking each expiry with a further tombstone was considered, and would not have told the expiries of earlier releases.
 The tests are `AmendmentTest.whatAnEarlierReleaseSealedUnderADaysKeyIsMaskedAndHoldsItsNamesakesErasure` and `aNamesakeWhomAnEarlierReleaseErasedStaysErasedAndADaysExpiryErasesNone`, and `SpellingsTest.anEarlierHoldOnACustomerNamedLikeADayKeepsThem`.
 
-**Still open.** The erasure does not destroy the day's key, which would empty that day's notices. So a record that a `sealed` consumer kept from before the migration still opens, until those notices expire, or for ever if the day has none. `SpellingsTest.erasureDestroysTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay` shows that the key lives on.
-Until the migration, the customer's old values also go if that day's notices expire first.
+**The key itself.** The erasure first left the day's key alone, so a record that a `sealed` consumer had kept still opened, for ever if the day had no notices. It now destroys that key too, and the case-blind one (`NamesakeKeys`). First it destroys the day's secret, which makes later notices pass over that day.
+The tests are `SpellingsTest.erasureDestroysTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay` and `ErasureTopicTest.oneWhoHasAComingDaysKeyIsAnnouncedOnceAndThatDaysNoticesGoUnderAnother`.
+
+**A day that has notices** keeps its key until they expire, nine days at most. Nothing better can exist:
+
+1. The earlier release sealed the customer's values and that day's notices under one key, and consumers and backups have copies of both.
+2. Destroying it now empties notices that must stay readable for seven days, so consumers miss other people's purges.
+3. Keeping it past those days, for a customer who lives, keeps erased people's ids readable. So until the migration, their old values go with the notices.
+
+Meanwhile the cluster masks the customer, and their erasure waits at `key-destroyed` for the migration and for [the consumers' kept records](bug-hunch-20-kept-records-sealed-wrongly.md).

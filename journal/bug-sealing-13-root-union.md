@@ -14,5 +14,7 @@
 
 **What 0.2.0 stored** has the wrong branch as its placeholder, and the right entity type. A node now puts the type's branch back whenever it opens such an event for someone erased (`ErasedBranches`), so consumers and later migrations get it right. The test is `EarlierReleaseTest.anErasedValueOfAUnionGetsItsBranchBack`.
 
-**Still open.** The reader library gives the stored placeholder until the stream is migrated again, and for ever from a copy that a consumer has kept. It has no schema, and the record has nothing else of the branch, so no fix can exist there. The type that it reports is right. An event of the type `*` doesn't say which branch it had either.
-`EarlierReleaseTest.soItDoesWhereThereIsNoSchema` shows it.
+**The reader library** still gave the stored placeholder, and an earlier argument held that it must, since it has no schema. But the cluster has. The library now asks a node what a wholly erased value of that schema and type reads as, and remembers the answer (`Blanks`, and `reader/blank`).
+The tests are `EarlierReleaseTest.soItDoesForAReaderThatHasNoSchemaAndAsksTheCluster` and `SealedReaderTest.aFramedValueThatIsWhollyErasedReadsAsTheClusterSays`. It costs one call for each such schema and type. `ReaderLibraryTest` has it on real processes. A kept record names no stream, so the answer needs one that still has the type, and all that do must agree.
+
+**What nothing can tell.** 0.2.0 stored an event of the type `*` with the shortest branch and no other trace of its own, outside the envelope whose key is gone. Every reader gets that branch.

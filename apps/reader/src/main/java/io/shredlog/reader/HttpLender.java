@@ -2,6 +2,7 @@ package io.shredlog.reader;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.sealing.lending.Lending;
+import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
@@ -60,6 +61,11 @@ final class HttpLender implements Lender {
         request,
         KeyReply.class,
         request.ids().length == 0 ? RENEWAL_TIMEOUT : KEYS_TIMEOUT);
+  }
+
+  @Override
+  public Blank blank(Blank stored) {
+    return post(Lending.BLANK_PATH, stored, Blank.class, KEYS_TIMEOUT);
   }
 
   private <R> R post(String path, Object body, Class<R> reply, Duration timeout) {

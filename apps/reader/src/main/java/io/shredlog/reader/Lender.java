@@ -1,5 +1,6 @@
 package io.shredlog.reader;
 
+import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
@@ -10,6 +11,8 @@ interface Lender extends AutoCloseable {
   Renewed renew(Renewal renewal);
 
   KeyReply keys(KeyRequest request);
+
+  Blank blank(Blank stored);
 
   @Override
   default void close() {}

@@ -45,12 +45,14 @@ public final class SealedReader implements AutoCloseable {
   private final boolean trustsClock;
   private final LeasedKeys keys;
   private final Renewer renewer;
+  private final Blanks blanks;
   private final Opening opening = new Opening();
   private final KeyBatch people = new KeyBatch();
 
   SealedReader(Lender lender, Clock clock, Duration patience, int cachedKeys, boolean trustsClock) {
     this.trustsClock = trustsClock;
     this.lender = lender;
+    this.blanks = new Blanks(lender);
     this.clock = clock;
     this.patience = patience;
     this.keys = new LeasedKeys(clock, cachedKeys);
@@ -134,7 +136,7 @@ public final class SealedReader implements AutoCloseable {
     long deadline = clock.nanos() + patience.toNanos();
     while (true) {
       try {
-        return openOnce();
+        return blanks.mend(openOnce(), opening::type);
       } catch (ReaderException e) {
         if (!e.retriable()
             || clock.nanos() - deadline >= 0

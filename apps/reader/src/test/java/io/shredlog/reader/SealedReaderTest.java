@@ -16,13 +16,17 @@ import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
+import io.shredlog.sealing.schema.Schema;
+import io.shredlog.sealing.schema.Type;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -46,6 +50,7 @@ class SealedReaderTest {
     long nanos;
     boolean cutOff;
     int keysLent;
+    int blanksAsked;
     boolean lendsQuarantineKey;
     byte[] withheld;
 
@@ -99,6 +104,13 @@ class SealedReaderTest {
               tombstones.size(),
               rekeyed.isEmpty() ? null : true,
               request.askFirstKeys() == null ? null : first));
+    }
+
+    @Override
+    public Blank blank(Blank stored) {
+      reach();
+      blanksAsked++;
+      return new Blank(stored.type(), stored.value() + "00", stored.schemaHeader());
     }
 
     void resolve(KeyBatch batch) {
@@ -158,10 +170,14 @@ class SealedReaderTest {
   }
 
   private Event seal(Event event) {
+    return seal(RULES, event);
+  }
+
+  private Event seal(StreamRules rules, Event event) {
     var plan = new SealPlan();
     var keys = new KeyBatch();
     var sealed = new EventBatch();
-    plan.scan(RULES, EventBatch.of(List.of(event)), Form.PRODUCED, keys);
+    plan.scan(rules, EventBatch.of(List.of(event)), Form.PRODUCED, keys);
     cluster.resolve(keys);
     plan.seal(new Random(1), sealed);
     return sealed.event(0);
@@ -169,6 +185,25 @@ class SealedReaderTest {
 
   private Event open(Event event) {
     return reader.openEvents(List.of(event)).getFirst();
+  }
+
+  @Test
+  void aFramedValueThatIsWhollyErasedReadsAsTheClusterSays() {
+    var record = new Type(Type.Kind.RECORD, "Note");
+    Schema schema = Schema.avro(record.add(new Type.Member("by", new Type(Type.Kind.STRING, ""))));
+    var policy = Policy.parse("{version: 2, entities: {note: {people: [{id: $.by, owns: $}]}}}");
+    var rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).with(_ -> schema);
+    var note = new Event(0, 0, null, HexFormat.of().parseHex("00000000010261"), List.of());
+    Event sealed = seal(rules, note);
+    assertThat(open(sealed)).isEqualTo(note);
+
+    cluster.erase("a");
+    reader.renewer().renew();
+
+    assertThat(List.of(open(sealed), open(sealed)))
+        .map(event -> HexFormat.of().formatHex(event.value()))
+        .containsOnly("000000000100" + "00");
+    assertThat(cluster.blanksAsked).isOne();
   }
 
   @Test

@@ -8,13 +8,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.lending.Lending.Blank;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,11 +51,16 @@ class EarlierReleaseTest {
   }
 
   @Test
-  @KnownBug("sealing-13")
-  void soItDoesWhereThereIsNoSchema() {
-    List<Event> due = typed.erase("1").mask(List.of(ORDER), Form.PRODUCED);
+  void soItDoesForAReaderThatHasNoSchemaAndAsksTheCluster() {
+    Event due = typed.erase("1").mask(List.of(ORDER), Form.PRODUCED).getFirst();
+    var opened = EventBatch.of(List.of(ORDER, typed.open(orderWithTheShortestBranch())));
 
-    assertThat(typed.open(List.of(orderWithTheShortestBranch()))).isEqualTo(due);
+    Map<Integer, Blank> asked = ErasedBranches.blanksIn(opened, _ -> "Order");
+
+    assertThat(asked).containsOnlyKeys(1);
+    assertThat(ErasedBranches.mend(typed.rules, asked.get(1)).value())
+        .isEqualTo(HexFormat.of().formatHex(due.value()))
+        .isNotEqualTo(asked.get(1).value());
   }
 
   @Test

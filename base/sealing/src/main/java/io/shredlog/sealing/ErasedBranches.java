@@ -1,12 +1,24 @@
 package io.shredlog.sealing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.schema.Framing;
 import io.shredlog.sealing.schema.Payload;
+import io.shredlog.sealing.schema.Schemas;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * shortest branch as its placeholder, and the right one as its entity type.
  */
 public final class ErasedBranches {
+  /** Only a value's shortest branch can need mending. */
+  private static final int LONGEST_BLANK_BYTES = 64 << 10;
+
+  private static final HexFormat HEX = HexFormat.of();
+
   private final StreamRules rules;
   private final Classifier classifier;
   private final JsonTape spare = new JsonTape();
@@ -51,6 +68,55 @@ public final class ErasedBranches {
     return copied > 0;
   }
 
+  /** By event, the framed values that are wholly gone. It needs no policy and no schema. */
+  public static Map<Integer, Blank> blanksIn(EventBatch opened, IntFunction<String> storedTypes) {
+    var blanks = new HashMap<Integer, Blank>();
+    var value = new Payload(Schemas.NONE, false);
+    var spare = new JsonTape();
+    for (int event = 0; event < opened.count(); event++) {
+      int headers = OwnHeaders.producerHeaders(opened, event, Form.MASKED);
+      if (headers == opened.headerCount(event)) {
+        continue;
+      }
+      value.locate(opened, event);
+      if (value.encoding() != Payload.Encoding.PLAIN
+          && opened.valueLength(event) <= LONGEST_BLANK_BYTES
+          && isWhollyGone(opened, event, headers, spare)) {
+        blanks.put(event, blankOf(opened.event(event), storedTypes.apply(event)));
+      }
+    }
+    return blanks;
+  }
+
+  private static Blank blankOf(Event event, String type) {
+    String header =
+        event.headers().reversed().stream()
+            .filter(one -> one.name().equals(Framing.VALUE_HEADER_NAME))
+            .flatMap(one -> Stream.ofNullable(one.value()))
+            .findFirst()
+            .map(HEX::formatHex)
+            .orElse(null);
+    return new Blank(type, HEX.formatHex(Objects.requireNonNull(event.value())), header);
+  }
+
+  /**
+   * What an open consumer of a stream with those rules gets for a value that was stored so.
+   *
+   * @throws IllegalArgumentException if it is not in hexadecimal
+   */
+  public static Blank mend(StreamRules rules, Blank stored) {
+    var headers = new ArrayList<Event.Header>();
+    if (stored.schemaHeader() != null) {
+      headers.add(new Event.Header(Framing.VALUE_HEADER_NAME, HEX.parseHex(stored.schemaHeader())));
+    }
+    headers.add(new Event.Header(new String(OwnHeaders.ERASED, UTF_8), "[\"$\"]".getBytes(UTF_8)));
+    var one = EventBatch.of(List.of(new Event(0, 0, null, HEX.parseHex(stored.value()), headers)));
+    var mended = new EventBatch();
+    return rules.policy().compiled().typedBySchema() && mend(rules, one, _ -> stored.type(), mended)
+        ? blankOf(mended.event(0), stored.type())
+        : stored;
+  }
+
   private static void copy(EventBatch events, int from, int to, EventBatch out) {
     for (int event = from; event < to; event++) {
       out.add(events, event);
@@ -61,7 +127,7 @@ public final class ErasedBranches {
     Payload value = classifier.value;
     value.locate(events, event);
     Entity stored = rules.policy().compiled().byName().get(storedType);
-    if (stored == null || !value.isUnion() || !isWhollyGone(events, event, headers)) {
+    if (stored == null || !value.isUnion() || !isWhollyGone(events, event, headers, spare)) {
       return null;
     }
     // Another place may have given the type, and the branch is then none of its business.
@@ -81,7 +147,7 @@ public final class ErasedBranches {
     return new Event(old.offset(), old.timestamp(), old.key(), bytes, old.headers());
   }
 
-  private boolean isWhollyGone(EventBatch events, int event, int headers) {
+  private static boolean isWhollyGone(EventBatch events, int event, int headers, JsonTape spare) {
     var gone =
         new ErasedPaths(
             events, event, OwnHeaders.find(events, event, headers, OwnHeaders.ERASED), spare);

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -140,6 +141,18 @@ final class Publisher {
             workers);
   }
 
+  /** Someone who is named like a day may have that day's id, and then their own. */
+  private static boolean isAnnouncedNext(Page page, Tombstones tombstones, int index) {
+    String id = page.ids.get(new KeyId(tombstones.hi(index), tombstones.lo(index)));
+    return id != null
+        && id.startsWith(PersonHasher.DAY_KIND)
+        && IntStream.range(index + 1, tombstones.size())
+            .mapToObj(next -> new KeyId(tombstones.hi(next), tombstones.lo(next)))
+            .filter(key -> !key.caseBlind())
+            .limit(1)
+            .anyMatch(key -> id.equals(page.ids.get(key)));
+  }
+
   private static Appender.Load loadOf(Page page, Tombstones tombstones) {
     var events = new EventBatch();
     for (int i = 0; i < tombstones.size(); i++) {
@@ -148,7 +161,9 @@ final class Publisher {
       Notice notice = run.context().notice();
       var key = new KeyId(tombstones.hi(i), tombstones.lo(i));
       // A run may have only case-blind ids, and a commit must be able to reach its end.
-      if (notice != null && (!key.caseBlind() || position == run.through())) {
+      if (notice != null
+          && ((!key.caseBlind() && !isAnnouncedNext(page, tombstones, i))
+              || position == run.through())) {
         events.add(Topic.eventOf(position, page.ids.get(key), run, notice.secret()));
       }
     }

@@ -13,16 +13,24 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.schemas.HeldSchemas;
+import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.lending.Lending;
+import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +56,14 @@ public final class LendingHandler {
           KeyRequest.class,
           KeyReply.class);
 
+  static final Route<Blank, Blank> BLANK =
+      Route.query(
+          Lending.BLANK_PATH,
+          "Tells a reader library what a wholly erased value reads as.",
+          Grant.OPEN,
+          Blank.class,
+          Blank.class);
+
   private static final Duration POLL_EVERY = Duration.ofMillis(20);
   private static final int POLLS = 20;
   private static final int LONGEST_HOLDER = 64;
@@ -69,11 +85,42 @@ public final class LendingHandler {
     node.admin().serve(RENEW, this::renew);
     node.admin()
         .serve(
+            BLANK,
+            (_, stored) ->
+                node.metadata()
+                    .recent()
+                    .thenApplyAsync(_ -> mend(stored), node.env().threads().bulk()));
+    node.admin()
+        .serve(
             KEYS,
             (principal, request) ->
                 node.metadata()
                     .recent()
                     .thenComposeAsync(_ -> lend(principal, request), workersFor(request)));
+  }
+
+  /** A kept record doesn't say which stream it is from, so all that have its type must agree. */
+  private Blank mend(Blank stored) {
+    if (!keys.leased()) {
+      throw unavailable();
+    }
+    if (!Stream.of(stored.value(), Objects.requireNonNullElse(stored.schemaHeader(), ""))
+        .allMatch(hex -> hex.length() % 2 == 0 && hex.chars().allMatch(HexFormat::isHexDigit))) {
+      throw Refusal.invalid("Give the value and the header in hexadecimal.");
+    }
+    PersonHasher hasher = keys.hasher();
+    var schemas = new HeldSchemas(node.metadata());
+    List<Blank> answers =
+        node.metadata().image().all(StreamInfo.TABLE).stream()
+            .flatMap(stream -> Stream.ofNullable(stream.policy()))
+            .distinct()
+            .map(Policy::parse)
+            .filter(policy -> policy.readsFraming() && policy.types().contains(stored.type()))
+            .map(policy -> new StreamRules(policy, hasher, hasher.quarantine("", 0)))
+            .map(rules -> ErasedBranches.mend(rules.with(schemas), stored))
+            .distinct()
+            .toList();
+    return answers.size() == 1 ? answers.getFirst() : stored;
   }
 
   private CompletableFuture<Renewed> renew(String principal, Renewal renewal) {

@@ -82,7 +82,7 @@ public final class ErasureHandler {
         checkGoal(Objects.requireNonNullElse(request.until(), ErasureState.ACCEPTED));
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
     return people
-        .name(request.ids())
+        .nameForErasure(request.ids(), new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
                 commands

@@ -1,6 +1,7 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.ErasureState;
@@ -128,6 +129,42 @@ public final class People {
     return name(ids, position -> position < 0);
   }
 
+  /** The same for an erasure, which also takes the keys that earlier releases gave a namesake. */
+  CompletableFuture<Named> nameForErasure(List<String> ids, NamesakeKeys namesakes) {
+    return name(ids)
+        .thenCompose(
+            named ->
+                hasher()
+                    .thenComposeAsync(
+                        h -> withKeysOfNamesakes(h, named, namesakes),
+                        node.env().threads().live()));
+  }
+
+  private CompletableFuture<Named> withKeysOfNamesakes(
+      PersonHasher hasher, Named named, NamesakeKeys keys) {
+    List<String> namesakes = namesakesAmong(hasher, named.typed);
+    if (namesakes.isEmpty()) {
+      return CompletableFuture.completedFuture(named);
+    }
+    return Futures.all(namesakes.stream().map(id -> keys.toDestroy(hasher, parse(id))).toList())
+        .thenCombine(
+            earlierIdsInUse(hasher, namesakes),
+            (doomed, inUse) -> {
+              var earlier = new HashMap<String, List<KeyId>>();
+              for (int n = 0; n < namesakes.size(); n++) {
+                List<KeyId> requested = inUse.getOrDefault(namesakes.get(n), List.of());
+                earlier.put(
+                    namesakes.get(n),
+                    Stream.concat(requested.stream(), doomed.get(n).stream()).distinct().toList());
+              }
+              return name(hasher, named.typed, named.spelt, earlier);
+            });
+  }
+
+  private static List<String> namesakesAmong(PersonHasher hasher, List<String> ids) {
+    return ids.stream().filter(id -> !hasher.earlierIdsOfNamesake(parse(id)).isEmpty()).toList();
+  }
+
   /** The same for a hold, which is too late for someone who was erased in quotes. */
   CompletableFuture<Named> nameForHold(List<String> ids) {
     return name(ids, position -> position != 0);
@@ -185,8 +222,7 @@ public final class People {
   private CompletableFuture<Map<String, List<KeyId>>> earlierIdsInUse(
       PersonHasher hasher, List<String> ids) {
     var inUse = new HashMap<String, List<KeyId>>();
-    List<String> namesakes =
-        ids.stream().filter(id -> !hasher.earlierIdsOfNamesake(parse(id)).isEmpty()).toList();
+    List<String> namesakes = namesakesAmong(hasher, ids);
     List<KeyId> keys =
         namesakes.stream().flatMap(id -> hasher.earlierIdsOfNamesake(parse(id)).stream()).toList();
     if (keys.isEmpty()) {

@@ -4,7 +4,6 @@ import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -122,7 +121,21 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug("erasure-11")
+  void aHoldKeepsTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay() {
+    String namesake = "shredlog-notices:2026-03-01";
+    registry.enrol(SimRegistry.BEFORE_030 + namesake);
+    registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(namesake), "case-1"));
+
+    assertThat(registry.erase(ERASED, namesake).state()).isEqualTo(ErasureState.HELD);
+    assertThat(registry.living()).hasSize(1);
+
+    registry.call(
+        ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(namesake), "case-1"));
+    registry.until("they are erased", () -> registry.stateOf(namesake) == ERASED);
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
   void erasureDestroysTheKeyThatAnEarlierReleaseGaveACustomerNamedLikeADay() {
     String namesake = "shredlog-notices:2026-03-01";
     registry.enrol(SimRegistry.BEFORE_030 + namesake, SimRegistry.BEFORE_030 + "ada", namesake);

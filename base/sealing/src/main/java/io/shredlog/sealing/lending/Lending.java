@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lending {
   public static final String RENEW_PATH = "reader/renew";
   public static final String KEYS_PATH = "reader/keys";
+  public static final String BLANK_PATH = "reader/blank";
 
   /** How long a lease lasts, counted from when it was asked for. */
   public static final Duration LEASE = Duration.ofSeconds(5);
@@ -36,6 +37,15 @@ public final class Lending {
    */
   public record Renewed(
       boolean granted, byte[] erased, boolean dropAll, long position, byte @Nullable [] withheld) {}
+
+  /**
+   * A framed value that is wholly erased, as it is stored or, in the answer, as it is to be read.
+   *
+   * @param type the entity type that it was stored with
+   * @param value in hexadecimal, with any prefix that names its schema
+   * @param schemaHeader in hexadecimal, the header that names its schema instead
+   */
+  public record Blank(String type, String value, @Nullable String schemaHeader) {}
 
   /**
    * Asks for keys.

@@ -11,8 +11,10 @@ import java.util.UUID;
  * its file.
  */
 public final class Framing {
+  public static final String VALUE_HEADER_NAME = "__value_schema_id";
+
   static final byte[] KEY_HEADER = "__key_schema_id".getBytes(StandardCharsets.UTF_8);
-  static final byte[] VALUE_HEADER = "__value_schema_id".getBytes(StandardCharsets.UTF_8);
+  static final byte[] VALUE_HEADER = VALUE_HEADER_NAME.getBytes(StandardCharsets.UTF_8);
 
   private static final int NUMBERED_BYTES = 1 + Integer.BYTES;
   private static final int GUID_BYTES = 1 + 2 * Long.BYTES;

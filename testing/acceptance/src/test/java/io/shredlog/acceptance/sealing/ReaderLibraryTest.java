@@ -14,6 +14,7 @@ import io.shredlog.reader.SealedReader;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,36 @@ class ReaderLibraryTest {
 
       shredlog.run("quarantine", "destroy", "notices", "--yes");
       assertThat(reader.openEvents(archive).getFirst().headerText("shredlog-erased")).isNull();
+    }
+  }
+
+  @Test
+  void anErasedValueThatWasStoredWithAnotherBranchOfItsUnionGetsItsOwn() throws Exception {
+    String union =
+        """
+        [{"type":"record","name":"Order","fields":[{"name":"user","type":"long"},{"name":"street","type":"string"}]},
+         {"type":"record","name":"Ping","fields":[{"name":"at","type":"long"}]}]""";
+    shredlog.run("schema", "add", "--id", 1, "--type", "avro", shelf.file("union.avsc", union));
+    // With no type, a policy stores the shortest branch, as release 0.2.0 did under any.
+    String policy = "version: 2\nentities: {Order: {people: [{id: $.user, owns: [$]}]}}\n";
+    shredlog.run(
+        "stream", "create", "orders", "--partitions", 1, "--policy", shelf.file("a.yaml", policy));
+    shredlog.run("consumer", "set", "admin", "--stream", "orders", "--reads", "sealed");
+    var orders = new Shelf(cluster, "orders");
+    byte[] order = HexFormat.of().parseHex("0000000001" + "00" + "924e" + "0278");
+    orders.append(List.of(new Event(0, 0, null, order, List.of())));
+    List<Event> archive = Shelf.events(orders.read("archive", 1));
+    shredlog.run("stream", "delete", "orders", "--yes");
+    shredlog.run(
+        "stream", "create", "typed", "--policy", shelf.file("b.yaml", policy + "type: schema"));
+
+    shredlog.run("erase", "5001", "--yes", "--until", "key-destroyed", "--timeout", 30);
+
+    try (var reader = SealedReader.connect(settings)) {
+      assertThat(archive.getFirst().value()).asHexString().isEqualTo("0000000001" + "0200");
+      assertThat(reader.openEvents(archive).getFirst().value())
+          .asHexString()
+          .isEqualTo("0000000001" + "000000");
     }
   }
 
