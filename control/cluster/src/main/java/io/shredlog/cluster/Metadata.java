@@ -72,7 +72,8 @@ public interface Metadata {
 
   /**
    * Starts a duty, on the loop, whenever this node becomes the controller's leader, and cancels it
-   * there when that ends. Two may briefly overlap, so they act through {@link #transact}.
+   * there when that ends. Two may briefly overlap, so they act through {@link #transact}. That
+   * leader may not be a log node: what only those start needs {@code LogDuty}.
    */
   void whileLeading(Loop loop, Duty duty);
 

@@ -29,6 +29,11 @@ public interface RestoreGuard {
     return Futures.done();
   }
 
+  /** Tells a later takeover of the stream's retention, which its backups may lack. */
+  default CompletableFuture<?> noteRetention(String streamId) {
+    return Futures.done();
+  }
+
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
 

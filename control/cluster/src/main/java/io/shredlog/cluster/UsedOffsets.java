@@ -22,6 +22,20 @@ public record UsedOffsets(String name, long end, long order) {
 
   private static final String ALL = "all";
 
+  /** By stream id, how many of its partitions have their source's offsets. */
+  private static final Table<Integer> IMPORTED = new Table<>("imported-partitions", Integer.class);
+
+  /** Notes that groups bring positions in a stream's partitions, in the empty ones too. */
+  public static void noteImport(Transaction tx, StreamInfo stream) {
+    tx.put(IMPORTED, stream.id(), stream.partitions());
+  }
+
+  /** Whether a partition goes on from its source's offsets, whatever {@link #firstIn} says. */
+  public static boolean isImported(Rows rows, String streamId, int partition) {
+    Integer partitions = rows.get(IMPORTED, streamId);
+    return partitions != null && partition < partitions;
+  }
+
   /** Where a stream puts each partition's first event, unless it skips lost offsets of its own. */
   public static long firstIn(Rows rows, String name, String streamId) {
     Long floor = rows.get(FLOOR, ALL);

@@ -16,6 +16,8 @@ public record View(
   public enum Masking {
     /** All that may be theirs. */
     ALL,
+    /** That, and all that it would quarantine: whose that is may be known only elsewhere. */
+    AND_QUARANTINED,
     /** As a scrub does: an event that awaits an amendment keeps its values. For an open view. */
     BUT_FINDINGS,
     /** Nothing, so only what their keys sealed is gone. For a sealed generation. */

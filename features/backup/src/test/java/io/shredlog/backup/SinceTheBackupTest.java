@@ -11,10 +11,12 @@ import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -242,6 +244,65 @@ class SinceTheBackupTest {
         .hasMessageContaining("wants type 'refund'");
     want(heir, List.of());
     assertThat(heir.names()).containsExactly("ADA");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupFromBeforeThePolicyShowsAQuarantinedEventOnlyIfNoneWasAssigned(boolean assigns) {
+    Site owner = Site.owner(13, null).visit("ada");
+    owner.tryAppend(List.of("about ben"));
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    if (assigns) {
+      assignToBen(owner);
+    }
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    String expected = assigns ? null : "about ben";
+
+    Site heir = owner.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(2));
+    assertThat(heir.read().getLast().valueText()).isEqualTo(expected);
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store);
+    assertThat(heir.read().getLast().valueText()).isEqualTo(expected);
+    heir.migrate(QUARANTINING, Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.read().getLast().valueText()).isEqualTo(expected);
+    assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+  }
+
+  @Test
+  void aLongerRetentionIsConfirmedOnlyOnceATakeoverWouldKeepIt() {
+    Site owner = Site.owner(14, POLICY).visit("ada");
+    retain(owner, 60_000);
+    owner.backUp(store);
+    var longer = new Streams.Alteration(STREAM, null, 0L, null, null, null);
+    List<NodeId> keepers = owner.settings.foundersWith(Role.KEEPER);
+    keepers.forEach(keeper -> owner.cluster.machine(keeper.value()).kill());
+
+    assertThatThrownBy(
+            () -> owner.world.await(owner.node().admin().call("ann", StreamRoutes.ALTER, longer)))
+        .hasMessageContaining("takeover");
+
+    owner.cluster.startAll();
+    owner.call(StreamRoutes.ALTER, longer);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(StreamInfo.require(heir.node().metadata().image(), STREAM).retentionMillis())
+        .isZero();
+  }
+
+  @Test
+  void backupsAndDrillsHearOfALaterPolicyWhereTheControllerIsNoLogNode() {
+    Site owner = Site.withOwnController(15).withStream(POLICY).visit("ada", "ben");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    owner.migrate(Site.STRICTER, Step.READERS, Step.RETIRE);
+
+    owner.eraseAndSeeHeld("ben");
+
+    assertThat(owner.kindsOfCopy()).containsExactlyInAnyOrder("backup", "drill");
+    assertThat(drill.hasAlarm("drill-outdated")).isTrue();
+    assertThat(drill.restoreAndTakeOver(store).read().getLast().valueText()).doesNotContain("Hull");
   }
 
   private static void want(Site site, List<String> types) {

@@ -144,6 +144,25 @@ final class Site implements AdminCalls, JobHost {
     return new Site(world, ClusterSettings.local("owner", 3, 4, 9092, false), segmentBytes);
   }
 
+  /** A cluster whose controller is a fourth node, with no other role. */
+  static Site withOwnController(long seed) {
+    List<NodeInfo> founders =
+        ClusterSettings.local("", 4, 4, 9092, false).founders().stream()
+            .map(
+                n ->
+                    n.has(Role.KEEPER)
+                        ? n
+                        : changed(
+                            n,
+                            n.id().value(),
+                            n.id().value() == 4
+                                ? List.of(Role.CONTROLLER)
+                                : List.of(Role.LOG, Role.KEY_SHARD)))
+            .toList();
+    return new Site(
+        new SimWorld(seed), new ClusterSettings("owner", 3, 3, false, founders), SEGMENT_BYTES);
+  }
+
   Site withStream(String policy) {
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
     world.await(node().streams().create(new Streams.NewStream(STREAM, 2, contents, policy, 0, 0)));
@@ -155,7 +174,7 @@ final class Site implements AdminCalls, JobHost {
     int firstId = 10 * world.machines().size() + 1000;
     List<NodeInfo> nodes =
         ClusterSettings.local("", 3, 0, firstId, false).founders().stream()
-            .map(n -> renumbered(n, firstId + n.id().value()))
+            .map(n -> changed(n, firstId + n.id().value(), n.roles()))
             .toList();
     List<NodeInfo> keepers = settings.founders().stream().filter(n -> n.has(Role.KEEPER)).toList();
     var site =
@@ -172,11 +191,11 @@ final class Site implements AdminCalls, JobHost {
     return site;
   }
 
-  private static NodeInfo renumbered(NodeInfo n, int id) {
+  private static NodeInfo changed(NodeInfo n, int id, List<Role> roles) {
     return new NodeInfo(
         new NodeId(id),
         n.name(),
-        n.roles(),
+        roles,
         n.zone(),
         n.host(),
         n.peerPort(),
@@ -189,6 +208,11 @@ final class Site implements AdminCalls, JobHost {
   private Optional<Services> start(NodeContext node, long segmentBytes) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
+      return Optional.empty();
+    }
+    if (!node.self().has(Role.LOG)) {
+      ErasureService.watch(node);
+      MigrationService.coordinate(node);
       return Optional.empty();
     }
     Keys keys = KeyService.start(node);

@@ -11,6 +11,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
@@ -172,6 +173,7 @@ final class ImportAdmin {
     }
     Import following = row.following(stream.id(), address, topicId);
     tx.put(Import.TABLE, stream.name(), following);
+    UsedOffsets.noteImport(tx, stream);
     if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
       tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));
     }

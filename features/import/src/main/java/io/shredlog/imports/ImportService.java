@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import io.shredlog.kafka.KafkaService;
@@ -43,7 +44,7 @@ public final class ImportService implements KafkaService.Imports {
     node.streams().findMirrorsBy(Import::refusesAppends);
     ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
-    node.metadata().whileLeading(loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
+    LogDuty.start(node, loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
   }
 
   @Override

@@ -151,8 +151,18 @@ public final class StreamCatalog implements Streams {
                           (after.topicSettings().equals(before.topicSettings())
                                   ? Futures.done()
                                   : metadata.awaitEnforced())
+                              .thenCompose(_ -> noteRetention(change, before, after))
                               .thenCompose(_ -> awaitUsable(altered)));
             });
+  }
+
+  /** One that changes nothing may be the repeat of one that was not noted. */
+  private CompletableFuture<?> noteRetention(
+      Alteration change, StreamInfo before, StreamInfo after) {
+    boolean named = change.retentionMillis() != null || change.retentionBytes() != null;
+    boolean onlyShorter =
+        StreamLimits.keepsLess(before, after) && !StreamLimits.keepsLess(after, before);
+    return named && !onlyShorter ? restoreGuard.noteRetention(after.id()) : Futures.done();
   }
 
   private StreamInfo alter(

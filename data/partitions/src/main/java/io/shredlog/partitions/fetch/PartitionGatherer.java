@@ -202,8 +202,13 @@ final class PartitionGatherer {
 
   private View view(PartitionState state) {
     int generation = Math.max(route.generation(), state.oldestGeneration());
-    boolean quarantine = route.quarantine() && (generation == 0 || !feed.withholdsQuarantine());
-    return new View(generation, !route.stored(), quarantine, types);
+    boolean withholds = policies > 0 && feed.withholdsQuarantine();
+    return new View(
+        generation,
+        !route.stored(),
+        route.quarantine() && !withholds,
+        types,
+        withholds ? View.Masking.AND_QUARANTINED : View.Masking.ALL);
   }
 
   /** What it has gathered. */

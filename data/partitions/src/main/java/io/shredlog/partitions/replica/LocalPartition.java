@@ -507,7 +507,8 @@ public final class LocalPartition implements Partition {
               host.producerRoom,
               host::count,
               LocalPartition.this::firstSkipsFrom,
-              () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId));
+              () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId),
+              () -> UsedOffsets.isImported(host.node.metadata().image(), streamId, id.index()));
       trimmer =
           new Trimmer(
               host.node,

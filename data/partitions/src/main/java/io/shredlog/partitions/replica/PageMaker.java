@@ -237,6 +237,10 @@ final class PageMaker {
             }
             page.swap();
           }
+          if (order.view().masking() == View.Masking.AND_QUARANTINED) {
+            Withholding.withholdFindings(plan, page.events(), page.spare());
+            page.swap();
+          }
           ErasureGuard both = opened == null ? ticket : new BothGuards(opened, ticket);
           return finish(plan::type, guard.apply(both));
         });

@@ -62,6 +62,7 @@ final class Sequencer {
   private final OffsetAge usualIdle = new OffsetAge();
   private final LongUnaryOperator firstSkipsFrom;
   private final LongSupplier usedByName;
+  private final BooleanSupplier imported;
 
   /** The windows of producers that have uncommitted batches. */
   private final Map<Long, ProducerWindow> uncommitted = new HashMap<>();
@@ -80,7 +81,9 @@ final class Sequencer {
       ProducerBudget room,
       IntSupplier replicasHere,
       LongUnaryOperator firstSkipsFrom,
-      LongSupplier usedByName) {
+      LongSupplier usedByName,
+      BooleanSupplier imported) {
+    this.imported = imported;
     this.usedByName = usedByName;
     this.room = room;
     this.replicasHere = replicasHere;
@@ -332,7 +335,7 @@ final class Sequencer {
 
   /** Passes over the offsets at which consumers of a deleted stream may still stand. */
   void beginIfEmpty() {
-    long offset = draft.endOffset() == 0 ? usedByName.getAsLong() : 0;
+    long offset = draft.endOffset() == 0 && !imported.getAsBoolean() ? usedByName.getAsLong() : 0;
     if (offset > 0) {
       propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
       propose(new Control.Begin(offset));

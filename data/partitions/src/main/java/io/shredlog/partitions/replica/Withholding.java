@@ -28,6 +28,21 @@ final class Withholding {
         .anyMatch(event -> Opening.isQuarantined(sealed, event));
   }
 
+  /** Appends masked events, less what their plan finds nobody to own. */
+  static void withholdFindings(SealPlan plan, EventBatch masked, EventBatch out) {
+    var again = new SealPlan();
+    var one = new EventBatch();
+    for (int event = 0; event < masked.count(); event++) {
+      if (plan.nameless(event) || plan.mayHideSomeone(event)) {
+        one.clear().add(masked, event);
+        again.scan(plan.rules(), one, Form.MASKED, new KeyBatch());
+        again.withhold(0, out);
+      } else {
+        out.add(masked, event);
+      }
+    }
+  }
+
   /** Appends what the reader gets, given the newer policy's plan of the page as it opens whole. */
   void mask(SealPlan newer, EventBatch whole, EventBatch out) {
     var masked = new EventBatch();

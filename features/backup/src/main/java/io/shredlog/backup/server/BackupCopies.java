@@ -8,6 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
@@ -47,10 +48,10 @@ final class BackupCopies {
     this.ledger = keys.tables().ledger();
   }
 
-  /** Has the controller's leader review the account. A review that fails is simply repeated. */
+  /** Has the account kept under review. A review that fails is simply repeated. */
   void start() {
     Loop loop = node.env().threads().controlLoop();
-    node.metadata().whileLeading(loop, () -> keepReviewing(loop));
+    LogDuty.start(node, loop, () -> keepReviewing(loop));
   }
 
   /**

@@ -11,6 +11,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.quarantine.Quarantines;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,7 +29,7 @@ public final class BackupService {
     var revoker = new Revoker(node, keys, copies);
     var backups = new Backups(node, keys, cipher, copies, revoker, imports);
     var drills = new Drills(node, tables, imports);
-    var takeover = new Takeover(node, tables, copies, drills);
+    var takeover = new Takeover(node, tables, copies, drills, new Quarantines(node, keys));
     copies.start();
     revoker.start();
     new DrillWatch(node, keys).start();

@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Ledger;
@@ -143,6 +144,24 @@ final class DrillWatch implements RestoreGuard {
                     ledger,
                     List.<BackupFact>copyOf(
                         QuarantineInBackups.due(catalogue, node.metadata().image()))));
+  }
+
+  @Override
+  public CompletableFuture<?> noteRetention(String streamId) {
+    if (keys.readOnly()) {
+      return Futures.done();
+    }
+    Ledger ledger = keys.tables().ledger();
+    CompletableFuture<?> noted =
+        Catalogue.read(ledger)
+            .thenCombine(node.metadata().latest(), StreamNotes::new)
+            .thenCompose(notes -> Catalogue.write(ledger, notes.dueRetention(streamId)));
+    return loop.within(PATIENCE, noted, "")
+        .exceptionally(
+            _ -> {
+              throw Refusal.timedOut(
+                  "The retention is in force, but the keepers have not noted it, so a takeover would go back to a backup's. Run this again once they answer.");
+            });
   }
 
   /** Whether a stream is not masked by its policy among those. */

@@ -15,8 +15,10 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.sealing.Policy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,6 +36,21 @@ final class QuarantineInBackups {
   private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
 
   private QuarantineInBackups() {}
+
+  /**
+   * The streams that are yet to be sealed by a later policy, under which events may have been
+   * assigned. Their quarantine keys must be listed for {@link #withholdAssigned}.
+   */
+  static List<StreamInfo> assignedUnderLaterPolicy(Rows rows, Catalogue catalogue, String backup) {
+    Set<String> whole = unassignedSince(catalogue, backup);
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> stream.migrating() && !whole.contains(stream.id()))
+        .filter(
+            stream ->
+                catalogue.has(new AssignedSince(backup, stream.id()))
+                    || Policy.parse(Objects.requireNonNull(stream.policy())).quarantines())
+        .toList();
+  }
 
   /** A takeover's step, once it has listed the old cluster's copies. */
   static void withholdAssigned(Transaction tx, Catalogue catalogue, String backup) {
@@ -54,7 +71,6 @@ final class QuarantineInBackups {
   static List<BackupFact> factsOf(
       String backup, String cluster, Rows rows, List<StreamInfo> streams) {
     return streams.stream()
-        .filter(stream -> stream.policy() != null)
         .<BackupFact>map(stream -> factOf(backup, cluster, rows, stream))
         .toList();
   }

@@ -5,6 +5,7 @@ import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.keeper.Ledger;
@@ -15,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Destroys backups' secrets. A secret is gone once that is committed, but is noted as revoked, and
- * frees erasures, only after a change of the root. That can take as long as keepers are away, so
- * the controller's leader finishes whatever has begun.
+ * frees erasures, only after a change of the root. That can take as long as keepers are away, so a
+ * {@link LogDuty} finishes whatever has begun.
  */
 final class Revoker {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
@@ -39,7 +40,7 @@ final class Revoker {
 
   void start() {
     Loop loop = node.env().threads().controlLoop();
-    node.metadata().whileLeading(loop, () -> loop.every(LOOK_EVERY, () -> sweepIfDue(loop)));
+    LogDuty.start(node, loop, () -> loop.every(LOOK_EVERY, () -> sweepIfDue(loop)));
   }
 
   /** Destroys the secrets of all of a backup's streams. */

@@ -37,16 +37,28 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       List<Held> held = copies.get(stream.id());
       if (held != null) {
         due.addAll(due(stream, held));
-        var retained =
-            new BackupFact.Retained(stream.id(), stream.retentionMillis(), stream.retentionBytes());
-        if (!catalogue.has(retained)) {
-          due.add(retained);
-        }
+        due.addAll(retention(stream));
       }
     }
     catalogue.all(Begun.class).forEach(backup -> due.addAll(shownSound(backup)));
     due.addAll(QuarantineInBackups.due(catalogue, rows));
     return due;
+  }
+
+  /** What it lacks of one stream's retention. */
+  List<BackupFact> dueRetention(String streamId) {
+    StreamInfo stream = StreamInfo.withId(rows, streamId);
+    boolean saved =
+        catalogue.all(Begun.class).stream()
+            .flatMap(backup -> backup.held().stream())
+            .anyMatch(held -> held.streamId().equals(streamId));
+    return stream != null && saved ? retention(stream) : List.of();
+  }
+
+  private List<BackupFact> retention(StreamInfo stream) {
+    var retained =
+        new BackupFact.Retained(stream.id(), stream.retentionMillis(), stream.retentionBytes());
+    return catalogue.has(retained) ? List.of() : List.of(retained);
   }
 
   /** What the searches of the streams themselves have shown of a backup. */

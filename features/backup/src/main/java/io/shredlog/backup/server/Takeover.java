@@ -35,8 +35,15 @@ final class Takeover {
   private final Ledger ledger;
   private final BackupCopies copies;
   private final Drills drills;
+  private final Quarantines quarantines;
 
-  Takeover(NodeContext node, KeyTables tables, BackupCopies copies, Drills drills) {
+  Takeover(
+      NodeContext node,
+      KeyTables tables,
+      BackupCopies copies,
+      Drills drills,
+      Quarantines quarantines) {
+    this.quarantines = quarantines;
     this.node = node;
     this.tables = tables;
     this.ledger = tables.ledger();
@@ -191,8 +198,18 @@ final class Takeover {
   private CompletableFuture<Void> prepareStreams(Catalogue catalogue, Identity identity) {
     BackupFact.OffsetEra era = OffsetEras.forTakeover(catalogue, identity);
     return Catalogue.write(ledger, era)
+        .thenCompose(_ -> node.metadata().latest())
+        .thenCompose(rows -> listQuarantineKeys(rows, catalogue))
         .thenCompose(_ -> node.metadata().transact(tx -> beginLastStep(tx, catalogue, era.era())))
         .thenCompose(this::sealNewEvents);
+  }
+
+  private CompletableFuture<?> listQuarantineKeys(Rows rows, Catalogue catalogue) {
+    return Futures.all(
+        QuarantineInBackups.assignedUnderLaterPolicy(rows, catalogue, Drills.mark(rows).backup())
+            .stream()
+            .map(stream -> quarantines.declare(stream.id(), quarantines.currentKey(stream.id())))
+            .toList());
   }
 
   /** Gives the streams that are masked by a later policy. */

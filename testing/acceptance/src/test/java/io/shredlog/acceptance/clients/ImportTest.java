@@ -337,6 +337,20 @@ class ImportTest extends Importing {
     assertThat(read(Account.on(cluster, "r"), "orphan", 1, 51)).hasSize(51);
   }
 
+  @Test
+  void anEmptyPartitionOfASecondImportKeepsItsGroupsPositionInRange() throws Exception {
+    create("retried", 2);
+    write(kafka.account("w"), "retried", 0, 10);
+    importTopic("retried");
+    awaitCaughtUp("retried");
+    shredlog.run("stream", "delete", "retried", "--yes");
+    importTopic("retried");
+    awaitCaughtUp("retried");
+    shredlog.run("stream", "promote", "retried", "--yes");
+
+    assertThat(write(Account.on(cluster, "w"), "retried", 1, 3)).isZero();
+  }
+
   private static int load(String topic, AtomicBoolean stopping) {
     int count = 0;
     var failure = new AtomicReference<Exception>();
