@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +47,44 @@ class StoppedForAnImageTest {
 
     assertThat(world.await(cluster.context(3).metadata().latest()).all(NOTES))
         .containsAll(acknowledged ? List.of("old", "new") : List.of("old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsCommittedOutOfTheKeepersSightOutlivesTheImageOfOne(boolean restartsAgain) {
+    note(1, "old");
+    world.runFor(ofSeconds(10));
+    world.await(cluster.context(2).groups().close());
+    cluster.machine(2).kill();
+    world.runFor(ofSeconds(3));
+    SimDisk image = cluster.machine(2).disk().copy();
+    List<NodeId> keepers = cluster.ids().stream().filter(id -> id > 3).map(NodeId::new).toList();
+    world.network().partition(List.of(new NodeId(2)), keepers);
+    cluster.start(2);
+    world.runFor(ofSeconds(20));
+    cluster.machine(3).kill();
+    world.runFor(ofSeconds(5));
+    note(1, "new");
+    world.runFor(ofSeconds(8));
+    cluster.machine(1).kill();
+    cluster.machine(2).kill();
+    cluster.machine(2).replaceDisk(image);
+    world.network().heal();
+    cluster.start(2);
+    world.runFor(ofSeconds(60));
+    if (restartsAgain) {
+      cluster.machine(2).kill();
+      cluster.start(2);
+    }
+    cluster.start(3);
+    world.runFor(ofSeconds(20));
+
+    assertThat(cluster.context(3).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow().status().leader())
+        .isNull();
+    cluster.start(1);
+    world.runFor(ofSeconds(20));
+    assertThat(world.await(cluster.context(3).metadata().latest()).all(NOTES))
+        .containsExactlyInAnyOrder("old", "new");
   }
 
   private void note(int node, String text) {

@@ -1,5 +1,6 @@
 package io.shredlog.raft.host;
 
+import java.util.Objects;
 import io.shredlog.env.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,17 +12,23 @@ import java.util.stream.Stream;
  * @param heard those whose replicas it has heard in the last few seconds
  * @param harmless so many of them and the node are short of a majority in each of its groups,
  *     however those shrink
+ * @param circles the other voters of each of its groups, by number, with no set twice
  */
-record Company(List<NodeId> peers, List<NodeId> heard, int harmless) {
-  static final Company NONE = new Company(List.of(), List.of(), Integer.MAX_VALUE);
+record Company(List<NodeId> peers, List<NodeId> heard, int harmless, List<List<Integer>> circles) {
+  static final Company NONE = new Company(List.of(), List.of(), Integer.MAX_VALUE, List.of());
+
+  /** Earlier releases stored no circles. */
+  Company {
+    circles = Objects.requireNonNullElse(circles, List.of());
+  }
 
   Company and(Company other) {
     return new Company(
-        union(peers, other.peers), union(heard, other.heard), Math.min(harmless, other.harmless));
+        union(peers, other.peers), union(heard, other.heard), Math.min(harmless, other.harmless), Stream.concat(circles.stream(), other.circles.stream()).distinct().toList());
   }
 
   Company withNoneHeard() {
-    return new Company(peers, List.of(), harmless);
+    return new Company(peers, List.of(), harmless, circles);
   }
 
   List<NodeId> all() {

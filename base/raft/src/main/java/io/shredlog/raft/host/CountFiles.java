@@ -19,7 +19,7 @@ import java.util.Optional;
 final class CountFiles {
   private static final String PATH = "disk-count";
   private static final List<String> SPARES = List.of("disk-count.even", "disk-count.odd");
-  private static final int SPARE_BYTES = 4096;
+  private static final int SPARE_BYTES = 16 << 10;
   private static final StoredFormat<StoredCount> FORMAT =
       new StoredFormat<>("SLDC", 1, Codec.cbor(StoredCount.class));
 

@@ -355,7 +355,9 @@ final class DiskCounter {
     rollbacks = Math.max(rollbacks, answer.rollbacks());
     // Counting goes on during the doubt, so an old disk may have passed the count that it lacks.
     boolean overtaken = !judged && answer.trustedCount() > stored.trustedCount();
-    if (answer.earlierCount() > run.foundCount() || overtaken) {
+    if (!judged && stored.lacks(answer.earlierRun(), answer.earlierCount())) {
+      recordRollback(node, Math.max(answer.trustedCount(), answer.earlierCount()));
+    } else if (answer.earlierCount() > run.foundCount() || overtaken) {
       recordRollback(node, answer.trustedCount());
     }
     if (answer.earlierCount() >= stored.count()) {

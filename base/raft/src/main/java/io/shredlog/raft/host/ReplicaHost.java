@@ -46,6 +46,9 @@ public final class ReplicaHost implements GroupHost {
   private volatile Predicate<GroupId> reopener = _ -> false;
   private volatile long tickedAtNanos;
 
+  /** Closed replicas' peers matter to the next start. */
+  private volatile Company atClosing = Company.NONE;
+
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
       Env env,
@@ -192,6 +195,7 @@ public final class ReplicaHost implements GroupHost {
   @Override
   public CompletableFuture<Void> close() {
     marks.close();
+    atClosing = company().withNoneHeard();
     var closing =
         replicas.values().stream()
             .map(
@@ -238,6 +242,10 @@ public final class ReplicaHost implements GroupHost {
   }
 
   private Company company() {
+    return presentCompany().and(atClosing);
+  }
+
+  private Company presentCompany() {
     long since = env.clock().nanos() - LATELY_NANOS;
     return new Company(
         List.copyOf(peers()),
@@ -249,7 +257,16 @@ public final class ReplicaHost implements GroupHost {
         replicas.values().stream()
             .mapToInt(HostedReplica::harmlessPeers)
             .min()
-            .orElse(Integer.MAX_VALUE));
+            .orElse(Integer.MAX_VALUE),
+        replicas.values().stream().map(this::otherVoters).filter(voters -> !voters.isEmpty()).distinct().toList());
+  }
+
+  private List<Integer> otherVoters(Replica<?> replica) {
+    return replica.status().membership().voters().stream()
+        .filter(voter -> !voter.equals(env.self()))
+        .map(NodeId::value)
+        .sorted()
+        .toList();
   }
 
   private void noteCommitted(CommitMarks into) {

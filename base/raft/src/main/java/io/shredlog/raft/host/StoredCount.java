@@ -1,5 +1,8 @@
 package io.shredlog.raft.host;
 
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 
 /**
@@ -12,6 +15,7 @@ import java.util.Objects;
  * @param refuted while in doubt, an outsider has shown it to be old, so nobody can vouch for it
  * @param everOld it was once shown to be old, though no new era may have begun
  * @param run the run that wrote it; 0 after a clean stop, and before release 0.3.0
+ * @param doubtedRuns the runs that have begun since the doubt did, or null if those are not known
  */
 record StoredCount(
     long count,
@@ -22,14 +26,17 @@ record StoredCount(
     boolean refuted,
     boolean everOld,
     Company company,
-    long run) {
+    long run,
+    @Nullable List<Long> doubtedRuns) {
+  private static final int MOST_RUNS = 64;
+
   /** Release 0.1.0 stored no company. */
   StoredCount {
     company = Objects.requireNonNullElse(company, Company.NONE);
   }
 
   static StoredCount first(long count, long era) {
-    return new StoredCount(count, era, 0, false, 0, false, false, Company.NONE, 0);
+    return new StoredCount(count, era, 0, false, 0, false, false, Company.NONE, 0, List.of());
   }
 
   long eraOfPartitions() {
@@ -40,17 +47,34 @@ record StoredCount(
     long from = Math.max(0, count);
     long trusted = inDoubt ? trustedCount : from;
     return new StoredCount(
-        from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun);
+        from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun, runsWith(newRun));
+  }
+
+  private @Nullable List<Long> runsWith(long newRun) {
+    if (!inDoubt) {
+      return List.of(newRun);
+    }
+    return doubtedRuns == null || doubtedRuns.size() >= MOST_RUNS
+        ? null
+        : Stream.concat(doubtedRuns.stream(), Stream.of(newRun)).toList();
+  }
+
+  /** Whether that count, from that run, is of a state that this disk has never been in. */
+  boolean lacks(long otherRun, long otherCount) {
+    return otherRun != 0
+        && otherCount > trustedCount
+        && doubtedRuns != null
+        && !doubtedRuns.contains(otherRun);
   }
 
   StoredCount stopped() {
     return new StoredCount(
-        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0);
+        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0, doubtedRuns);
   }
 
   StoredCount next(Company now) {
     return new StoredCount(
-        count + 1, era, partitionEra, inDoubt, trustedCount, refuted, everOld, now, run);
+        count + 1, era, partitionEra, inDoubt, trustedCount, refuted, everOld, now, run, doubtedRuns);
   }
 
   StoredCount atLeast(long least) {
@@ -63,17 +87,17 @@ record StoredCount(
         refuted,
         everOld,
         company,
-        run);
+        run, doubtedRuns);
   }
 
   StoredCount judged(long judgedEra) {
-    return new StoredCount(count, judgedEra, partitionEra, false, 0, false, everOld, company, run);
+    return new StoredCount(count, judgedEra, partitionEra, false, 0, false, everOld, company, run, List.of());
   }
 
   /** A witness has heard that count from a later state of the disk. */
   StoredCount shownOld(long laterCount, long newPartitionEra) {
     long accountedFor = Math.max(trustedCount, laterCount);
     return new StoredCount(
-        count, era, newPartitionEra, inDoubt, accountedFor, inDoubt, true, company, run);
+        count, era, newPartitionEra, inDoubt, accountedFor, inDoubt, true, company, run, doubtedRuns);
   }
 }

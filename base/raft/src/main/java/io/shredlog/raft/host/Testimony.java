@@ -86,12 +86,20 @@ final class Testimony {
         && witnesses.stream().filter(answered::contains).count() >= answersNeeded(witnesses.size())
         // Those that seem to have stopped together may have been seconds apart.
         && witnesses.stream().filter(atCut.running::contains).allMatch(remembering::contains)
+        && eachGroupAnswered()
         && (endWasSeen || enoughPartnersAnswered());
   }
 
   /** If the last run ended in a cut of all power, the nodes that had stopped well before it. */
   Set<NodeId> longDead() {
     return Set.copyOf(atCut.stopped());
+  }
+
+  // A later run may have been hidden from most witnesses. It then joined a group only once every
+  // other voter had heard of it.
+  private boolean eachGroupAnswered() {
+    return lastRun.circles().stream()
+        .allMatch(voters -> voters.stream().map(NodeId::new).anyMatch(answered::contains));
   }
 
   // The last run may have gone on behind a cut. Whoever committed anything with it was told so.

@@ -1,5 +1,6 @@
 package io.shredlog.raft.host;
 
+import io.shredlog.env.Futures;
 import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
@@ -96,6 +97,7 @@ final class Witness {
    *     running since that fell silent
    * @param cut given to a disk in doubt, if the witness vouches because everything stopped together
    * @param runCount the highest that it has heard from this very run; 0 before release 0.3.0
+   * @param earlierRun the run that reported the earlier count, or 0 if that is not known
    */
   record Answer(
       long earlierCount,
@@ -104,14 +106,15 @@ final class Witness {
       boolean vouches,
       @Nullable Roll silence,
       @Nullable Roll cut,
-      long runCount) {
-    Answer withRunCount(long count) {
-      return new Answer(earlierCount, trustedCount, rollbacks, vouches, silence, cut, count);
+      long runCount,
+      long earlierRun) {
+    Answer withRuns(long count, long earlier) {
+      return new Answer(earlierCount, trustedCount, rollbacks, vouches, silence, cut, count, earlier);
     }
 
     /** From a witness that vouches for any disk of which it knows no higher count. */
     static Answer former(long earlierCount) {
-      return new Answer(earlierCount, 0, 0, true, null, null, 0);
+      return new Answer(earlierCount, 0, 0, true, null, null, 0, 0);
     }
   }
 
@@ -142,7 +145,7 @@ final class Witness {
    *
    * @param silentNanos when an earlier run fell silent, unless that was seen to be its end
    */
-  private record Arrival(long run, long earlierCount, Gap gap, @Nullable Long silentNanos) {}
+  private record Arrival(long run, long earlierRun, long earlierCount, Gap gap, @Nullable Long silentNanos) {}
 
   private final Env env;
   private final Loop loop;
@@ -156,13 +159,18 @@ final class Witness {
   // Were found not to be running just after their latest reports.
   private final Set<Integer> ended = new TreeSet<>();
 
+  private final Map<Integer, CompletableFuture<Void>> runsSaved = new TreeMap<>();
+
   private long rollbacks;
   private List<Integer> running = List.of();
   private @Nullable Roll lastStop;
   private long awakeNanos;
   private long roundNanos;
   private boolean changed;
-  private boolean saving;
+  private CompletableFuture<Void> saving = Futures.done();
+
+  /** A save that has yet to look at what is known. */
+  private @Nullable CompletableFuture<Void> nextSave;
 
   /** Blocks on the disk. */
   Witness(Env env) {
@@ -179,12 +187,23 @@ final class Witness {
     loop.every(PERIOD, this::round);
   }
 
+  /** A run relies on having been heard of, so the first answer waits until that is saved. */
   CompletableFuture<Answer> hear(NodeId from, Report report) {
-    return loop.submit(
+    return loop.compose(
         () -> {
+          long run = report.run().id();
+          boolean isNews = lastHeard(from.value(), report.disk()).run() != run;
           Answer answer = answer(from.value(), report);
           Heard known = lastHeard(from.value(), report.disk());
-          return answer.withRunCount(known.run() == report.run().id() ? known.count() : 0);
+          if (known.run() != run) {
+            return CompletableFuture.completedFuture(answer.withRuns(0, known.run()));
+          }
+          Arrival arrival = arrivals.get(from.value());
+          long earlierRun = arrival == null || arrival.run() != run ? 0 : arrival.earlierRun();
+          if (isNews) {
+            runsSaved.put(from.value(), save());
+          }
+          return runsSaved.getOrDefault(from.value(), Futures.done()).thenApply(_ -> answer.withRuns(known.count(), earlierRun));
         });
   }
 
@@ -220,7 +239,7 @@ final class Witness {
         return withoutVouching(known.count(), known);
       }
       Gap gap = gapBefore(node, report, known);
-      arrivals.put(node, new Arrival(run, known.count(), gap, silenceBefore(node, report.run())));
+      arrivals.put(node, new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report.run())));
       if (known.count() > report.run().foundCount()
           || (report.inDoubt() && known.trustedCount() > report.trustedCount())) {
         rollbacks++;
@@ -246,11 +265,11 @@ final class Witness {
         true,
         silentNanos == null ? null : rollSince(silentNanos),
         arrival.gap() == Gap.SHARED ? lastStop : null,
-        0);
+        0, 0);
   }
 
   private Answer withoutVouching(long earlierCount, Heard known) {
-    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null, 0);
+    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null, 0, 0);
   }
 
   private @Nullable Long silenceBefore(int node, Run run) {
@@ -347,7 +366,7 @@ final class Witness {
     List<Integer> now = rollSince(env.clock().nanos()).running();
     changed |= !now.equals(running);
     running = now;
-    if (changed && !saving) {
+    if (changed) {
       save();
     }
   }
@@ -371,17 +390,26 @@ final class Witness {
     return sinceNanos - silentSince < SILENCE_NANOS;
   }
 
-  private void save() {
+  /** Completes after a save of all that is known now. A full disk must not stop it. */
+  private CompletableFuture<Void> save() {
+    if (nextSave == null) {
+      nextSave = saving.thenComposeAsync(_ -> write(), loop);
+      saving = nextSave;
+    }
+    return nextSave;
+  }
+
+  private CompletableFuture<Void> write() {
+    nextSave = null;
     changed = false;
-    saving = true;
     var stored = new Stored(new TreeMap<>(nodes), running, rollbacks);
-    env.threads()
+    return env.threads()
         .disk()
         .run(() -> FORMAT.write(env.disk(), PATH, stored))
-        .whenCompleteAsync(
-            (_, error) -> {
-              saving = false;
-              changed |= error != null;
+        .exceptionallyAsync(
+            _ -> {
+              changed = true;
+              return null;
             },
             loop);
   }
