@@ -1,5 +1,8 @@
 package io.shredlog.reader;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.Blank;
@@ -7,7 +10,6 @@ import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -73,14 +75,15 @@ final class HttpLender implements Lender {
     String url = settings.admin().get(asked);
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + "/v1/" + path))
-            .timeout(timeout)
             .header("Authorization", "Bearer " + settings.token())
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)))
             .build();
     ReaderException failure;
+    // A request's own timeout ends with the answer's headers.
+    var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> response = exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       if (response.statusCode() == 200) {
         R result = JSON.readValue(response.body(), reply);
         Arrays.fill(response.body(), (byte) 0);
@@ -89,7 +92,7 @@ final class HttpLender implements Lender {
       String message = JSON.readTree(response.body()).path("message").asString("no reason given");
       failure =
           new ReaderException(url + " refused: " + message, response.statusCode() >= 500, null);
-    } catch (IOException e) {
+    } catch (ExecutionException | TimeoutException e) {
       failure = new ReaderException(url + " does not answer.", true, e);
     } catch (JacksonException e) {
       // The exception may quote the reply, which may hold keys.
@@ -97,6 +100,8 @@ final class HttpLender implements Lender {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new ReaderException("Interrupted.", false, e);
+    } finally {
+      exchange.cancel(true);
     }
     node.compareAndSet(asked, (asked + 1) % settings.admin().size());
     throw failure;
