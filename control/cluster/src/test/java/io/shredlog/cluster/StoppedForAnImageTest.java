@@ -1,7 +1,5 @@
 package io.shredlog.cluster;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import io.shredlog.envsim.SimWorld;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes and four keepers. The witnesses see node 2 stop, but not that it starts again. */
 class StoppedForAnImageTest {
@@ -79,7 +79,14 @@ class StoppedForAnImageTest {
     cluster.start(3);
     world.runFor(ofSeconds(20));
 
-    assertThat(cluster.context(3).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow().status().leader())
+    assertThat(
+            cluster
+                .context(3)
+                .groups()
+                .find(GroupKind.CONTROLLER.group(0))
+                .orElseThrow()
+                .status()
+                .leader())
         .isNull();
     cluster.start(1);
     world.runFor(ofSeconds(20));

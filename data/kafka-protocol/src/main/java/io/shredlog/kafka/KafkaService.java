@@ -91,7 +91,7 @@ public final class KafkaService implements AutoCloseable {
       throw new IllegalArgumentException("a secure cluster's listener needs TLS");
     }
     var guard = new Guard(node.metadata(), grants);
-    var coordinator = new EmbeddedCoordinator(node, guard);
+    var coordinator = new EmbeddedCoordinator(node, guard, partitions::confirmAwake);
     var offsets = new CommittedOffsets(node, coordinator);
     Imports imports = startImports.apply(offsets);
     var gate = new GroupGate(coordinator, guard, imports.voucher(), node.streams());
@@ -101,7 +101,7 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.addAll(new GroupAdminApi(node, gate).apis());
-    var late = new LateChanges(node);
+    var late = new LateChanges(node, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);

@@ -73,11 +73,13 @@ final class LateChanges {
   private final NodeContext node;
   private final Clock clock;
   private final Errands errands;
+  private final Supplier<CompletableFuture<Void>> awake;
   private final Map<Subject, Change> changes = new ConcurrentHashMap<>();
   private Map<String, List<?>> streams = Map.of();
   private long streamsVersion;
 
-  LateChanges(NodeContext node) {
+  LateChanges(NodeContext node, Supplier<CompletableFuture<Void>> awake) {
+    this.awake = awake;
     this.node = node;
     clock = node.env().clock();
     errands = new Errands(node);
@@ -110,13 +112,16 @@ final class LateChanges {
       // to.
       throw Errand.tooLate("The request may have been held up on its way");
     }
+    Supplier<CompletableFuture<Reply>> checked =
+        () ->
+            silence == null
+                ? work.get()
+                : requireNotOvertaken(request, silence).thenCompose(_ -> work.get());
+    // Commits must keep their order, and only their shard's true leader can make one.
     return errands
         .run(
             request.sender(),
-            () ->
-                silence == null
-                    ? work.get()
-                    : requireNotOvertaken(request, silence).thenCompose(_ -> work.get()))
+            isCommit ? checked : () -> awake.get().thenCompose(_ -> checked.get()))
         .thenApply(reply -> noteCommit(request, reply));
   }
 

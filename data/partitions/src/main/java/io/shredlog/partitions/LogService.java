@@ -41,8 +41,8 @@ public final class LogService implements Partitions {
     this.keys = keys;
     ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
     replicas = new Replicas(node, keys, segmentBytes, producers);
-    appends = new AppendPath(node, keys, replicas);
     wakefulness = new Wakefulness(node, LedgerCalls.LEASE);
+    appends = new AppendPath(node, keys, replicas, wakefulness);
     fetches = new FetchPath(node, replicas, wakefulness, appends::recentAppendNanos);
   }
 

@@ -10,6 +10,7 @@ import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,30 @@ class PausedMachineTest {
   @Test
   void aLeaderWhoseClockStoodStillServesNobodyErasedMeanwhile() {
     assertThat(servedOnWaking(1e-6)).doesNotContain(order("ada"));
+  }
+
+  @Test
+  void aLeaderWhoseClockStoodStillWritesNoPlaintextAfterItsSuccessorsMarker() {
+    var log = LogWorld.plaintext(1);
+    log.attach(1, LogWorld.POLICY);
+    log.world.runFor(Duration.ofSeconds(5));
+    int leader = log.leader();
+    Appender appender = log.appender();
+    SimMachine machine = log.cluster.machine(leader);
+    Partition successor = log.replica(log.follower());
+    log.world.network().isolate(machine.id());
+    machine.pause();
+    machine.driftClock(1e-6);
+    log.world.runFor(Duration.ofSeconds(20));
+    int next = Objects.requireNonNull(successor.replica().status().leader()).value();
+    log.world.await(log.replica(next).commands().startSealing(1));
+
+    machine.driftClock(1);
+    machine.resume();
+    var result = log.world.await(LogWorld.send(appender, LogWorld.batch(order("ada"))));
+
+    assertThat(result.outcome()).isEqualTo(Outcome.NOT_LEADER);
+    assertThat(log.onDisk(leader, order("ada"))).isFalse();
   }
 
   @Test

@@ -112,7 +112,10 @@ public final class ApiHandler implements HttpHandler {
     if (route.changes()) {
       transit.requireInTime();
     }
-    if (route.grant() == Grant.OPEN || route.grant() == Grant.EXPORT) {
+    if (route.changes()
+        || context.settings().secure()
+        || route.grant() == Grant.OPEN
+        || route.grant() == Grant.EXPORT) {
       partitions.confirmAwake().join();
     }
     boolean granted = admit(exchange, route);

@@ -1,8 +1,8 @@
 package io.shredlog.raft.host;
 
-import java.util.Objects;
 import io.shredlog.env.NodeId;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +24,10 @@ record Company(List<NodeId> peers, List<NodeId> heard, int harmless, List<List<I
 
   Company and(Company other) {
     return new Company(
-        union(peers, other.peers), union(heard, other.heard), Math.min(harmless, other.harmless), Stream.concat(circles.stream(), other.circles.stream()).distinct().toList());
+        union(peers, other.peers),
+        union(heard, other.heard),
+        Math.min(harmless, other.harmless),
+        Stream.concat(circles.stream(), other.circles.stream()).distinct().toList());
   }
 
   Company withNoneHeard() {

@@ -258,7 +258,11 @@ public final class ReplicaHost implements GroupHost {
             .mapToInt(HostedReplica::harmlessPeers)
             .min()
             .orElse(Integer.MAX_VALUE),
-        replicas.values().stream().map(this::otherVoters).filter(voters -> !voters.isEmpty()).distinct().toList());
+        replicas.values().stream()
+            .map(this::otherVoters)
+            .filter(voters -> !voters.isEmpty())
+            .distinct()
+            .toList());
   }
 
   private List<Integer> otherVoters(Replica<?> replica) {

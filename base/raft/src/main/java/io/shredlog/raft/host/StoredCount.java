@@ -1,9 +1,9 @@
 package io.shredlog.raft.host;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * What a {@link DiskCounter} stores.
@@ -47,7 +47,16 @@ record StoredCount(
     long from = Math.max(0, count);
     long trusted = inDoubt ? trustedCount : from;
     return new StoredCount(
-        from, era, partitionEra, doubted, trusted, refuted, everOld, company, newRun, runsWith(newRun));
+        from,
+        era,
+        partitionEra,
+        doubted,
+        trusted,
+        refuted,
+        everOld,
+        company,
+        newRun,
+        runsWith(newRun));
   }
 
   private @Nullable List<Long> runsWith(long newRun) {
@@ -74,7 +83,16 @@ record StoredCount(
 
   StoredCount next(Company now) {
     return new StoredCount(
-        count + 1, era, partitionEra, inDoubt, trustedCount, refuted, everOld, now, run, doubtedRuns);
+        count + 1,
+        era,
+        partitionEra,
+        inDoubt,
+        trustedCount,
+        refuted,
+        everOld,
+        now,
+        run,
+        doubtedRuns);
   }
 
   StoredCount atLeast(long least) {
@@ -87,17 +105,28 @@ record StoredCount(
         refuted,
         everOld,
         company,
-        run, doubtedRuns);
+        run,
+        doubtedRuns);
   }
 
   StoredCount judged(long judgedEra) {
-    return new StoredCount(count, judgedEra, partitionEra, false, 0, false, everOld, company, run, List.of());
+    return new StoredCount(
+        count, judgedEra, partitionEra, false, 0, false, everOld, company, run, List.of());
   }
 
   /** A witness has heard that count from a later state of the disk. */
   StoredCount shownOld(long laterCount, long newPartitionEra) {
     long accountedFor = Math.max(trustedCount, laterCount);
     return new StoredCount(
-        count, era, newPartitionEra, inDoubt, accountedFor, inDoubt, true, company, run, doubtedRuns);
+        count,
+        era,
+        newPartitionEra,
+        inDoubt,
+        accountedFor,
+        inDoubt,
+        true,
+        company,
+        run,
+        doubtedRuns);
   }
 }

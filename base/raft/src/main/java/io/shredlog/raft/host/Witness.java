@@ -1,9 +1,9 @@
 package io.shredlog.raft.host;
 
-import io.shredlog.env.Futures;
 import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -109,7 +109,8 @@ final class Witness {
       long runCount,
       long earlierRun) {
     Answer withRuns(long count, long earlier) {
-      return new Answer(earlierCount, trustedCount, rollbacks, vouches, silence, cut, count, earlier);
+      return new Answer(
+          earlierCount, trustedCount, rollbacks, vouches, silence, cut, count, earlier);
     }
 
     /** From a witness that vouches for any disk of which it knows no higher count. */
@@ -145,7 +146,8 @@ final class Witness {
    *
    * @param silentNanos when an earlier run fell silent, unless that was seen to be its end
    */
-  private record Arrival(long run, long earlierRun, long earlierCount, Gap gap, @Nullable Long silentNanos) {}
+  private record Arrival(
+      long run, long earlierRun, long earlierCount, Gap gap, @Nullable Long silentNanos) {}
 
   private final Env env;
   private final Loop loop;
@@ -203,7 +205,9 @@ final class Witness {
           if (isNews) {
             runsSaved.put(from.value(), save());
           }
-          return runsSaved.getOrDefault(from.value(), Futures.done()).thenApply(_ -> answer.withRuns(known.count(), earlierRun));
+          return runsSaved
+              .getOrDefault(from.value(), Futures.done())
+              .thenApply(_ -> answer.withRuns(known.count(), earlierRun));
         });
   }
 
@@ -239,7 +243,9 @@ final class Witness {
         return withoutVouching(known.count(), known);
       }
       Gap gap = gapBefore(node, report, known);
-      arrivals.put(node, new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report.run())));
+      arrivals.put(
+          node,
+          new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report.run())));
       if (known.count() > report.run().foundCount()
           || (report.inDoubt() && known.trustedCount() > report.trustedCount())) {
         rollbacks++;
@@ -265,7 +271,8 @@ final class Witness {
         true,
         silentNanos == null ? null : rollSince(silentNanos),
         arrival.gap() == Gap.SHARED ? lastStop : null,
-        0, 0);
+        0,
+        0);
   }
 
   private Answer withoutVouching(long earlierCount, Heard known) {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
@@ -63,6 +64,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   private final ShardLogs logs = new ShardLogs();
   private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
   private final GroupCoordinator kafka;
+  private final Supplier<CompletableFuture<Void>> awake;
   private final GroupRoom room;
   private final Timer watch;
   private final Timer weighing;
@@ -74,7 +76,9 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   private long topicsVersion = -1;
 
   /** Starts the coordinator, and hosts the shards that are placed on this node. */
-  public EmbeddedCoordinator(NodeContext node, Guard guard) {
+  public EmbeddedCoordinator(
+      NodeContext node, Guard guard, Supplier<CompletableFuture<Void>> awake) {
+    this.awake = awake;
     var config = GroupCoordinatorConfig.fromProps(SETTINGS);
     var metrics = new Metrics();
     kafka =
@@ -149,7 +153,13 @@ public final class EmbeddedCoordinator implements AutoCloseable {
     GroupShard shard = led.get(number);
     return shard == null
         ? CompletableFuture.failedFuture(Refusal.notLeader(null))
-        : shard.read(reader);
+        : ifAwake(() -> shard.read(reader));
+  }
+
+  /** Holds an answer back until the leases that it rests on are known not to have been paused. */
+  <T> CompletableFuture<T> ifAwake(Supplier<CompletableFuture<? extends T>> call) {
+    CompletableFuture<Void> confirmed = awake.get();
+    return call.get().thenCombine(confirmed, (answer, _) -> answer);
   }
 
   private synchronized void showTopics(Image image) {

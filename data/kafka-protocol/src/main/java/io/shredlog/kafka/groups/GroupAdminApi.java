@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -54,8 +55,8 @@ public final class GroupAdminApi {
   }
 
   private CompletableFuture<ApiMessage> list(Request<ListGroupsRequest> request) {
-    return kafka
-        .listGroups(request, request.body().data())
+    return gate.coordinator()
+        .<ListGroupsResponseData>ifAwake(() -> kafka.listGroups(request, request.body().data()))
         .handle(
             (found, error) ->
                 error != null

@@ -45,7 +45,8 @@ public record GroupGate(
     if (streams.restoreGuard().hidesStreams() && request.header().apiKey() != ApiKeys.LEAVE_GROUP) {
       return CompletableFuture.completedFuture(refuse.apply(Errors.COORDINATOR_NOT_AVAILABLE));
     }
-    return call.get()
+    return coordinator
+        .ifAwake(call)
         .handle((reply, error) -> error == null ? reply : refuse.apply(errorFor(error)));
   }
 

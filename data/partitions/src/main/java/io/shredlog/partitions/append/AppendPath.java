@@ -1,6 +1,7 @@
 package io.shredlog.partitions.append;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Wakefulness;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -22,6 +23,7 @@ public final class AppendPath {
   final Env env;
   final Keys keys;
   final Replicas replicas;
+  final Wakefulness wakefulness;
   final RecentWorst latency = new RecentWorst();
   final Renumberings renumberings = new Renumberings();
 
@@ -30,7 +32,8 @@ public final class AppendPath {
   /** Counts decoded bytes. Sealing and encoding them takes about three times as much. */
   private final ByteBudget memory;
 
-  public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
+  public AppendPath(NodeContext node, Keys keys, Replicas replicas, Wakefulness wakefulness) {
+    this.wakefulness = wakefulness;
     env = node.env();
     this.keys = keys;
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);

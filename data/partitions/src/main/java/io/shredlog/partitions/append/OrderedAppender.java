@@ -86,7 +86,18 @@ final class OrderedAppender implements Appender {
 
   private CompletableFuture<List<Result>> submit(List<Submission> batches) {
     List<Submission> wanted = batches.stream().filter(batch -> batch.refusal == null).toList();
-    turn = CompletableFuture.allOf(turn, path.prepare(wanted)).thenCompose(_ -> admit(batches));
+    // Leases tell a leader that no successor seals by now, and that the sender may still write.
+    CompletableFuture<Boolean> awake =
+        path.wakefulness.confirm().handle((_, doubt) -> doubt == null);
+    turn =
+        CompletableFuture.allOf(turn, path.prepare(wanted), awake)
+            .thenCompose(
+                _ -> {
+                  if (!awake.resultNow()) {
+                    wanted.forEach(batch -> batch.postpone(Result.NOT_LEADER));
+                  }
+                  return admit(batches);
+                });
     return turn.thenCompose(_ -> Futures.all(batches.stream().map(batch -> batch.result).toList()));
   }
 

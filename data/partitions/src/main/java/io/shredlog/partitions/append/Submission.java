@@ -103,8 +103,12 @@ final class Submission {
 
   /** The batch may be sent again. */
   void postpone(String why) {
+    postpone(Result.failed(Outcome.TRY_AGAIN, why));
+  }
+
+  void postpone(Result answer) {
     if (!invalid) {
-      offer = offer.declined(Result.failed(Outcome.TRY_AGAIN, why));
+      offer = offer.declined(answer);
     }
   }
 
