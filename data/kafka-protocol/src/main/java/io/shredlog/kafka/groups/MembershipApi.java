@@ -1,5 +1,7 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.kafka.Topics;
+import io.shredlog.cluster.StreamInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -196,7 +198,22 @@ public final class MembershipApi {
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)
                 .thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data))
                 .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
+                .thenApply(reply -> noteAssigned(data.groupId(), reply))
                 .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));
+  }
+
+  /** A member that subscribes by a pattern, or to more later, named no such stream as it joined. */
+  private ConsumerGroupHeartbeatResponseData noteAssigned(
+      String group, ConsumerGroupHeartbeatResponseData reply) {
+    if (reply.assignment() != null) {
+      for (var topic : reply.assignment().topicPartitions()) {
+        StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
+        if (stream != null) {
+          gate.voucher().joins(group, stream.name());
+        }
+      }
+    }
+    return reply;
   }
 
   /**

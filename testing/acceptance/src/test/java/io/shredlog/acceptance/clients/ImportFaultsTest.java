@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -595,6 +596,30 @@ class ImportFaultsTest extends Importing {
 
       assertThat(committedHere("ledger", partition)).isEqualTo(60);
     }
+  }
+
+  @Test
+  void aGroupThatHasJoinedByAPatternKeepsItsPositionToo() throws Exception {
+    TopicPartition partition = create("matched", 1);
+    write(kafka.account("w"), "matched", 0, 10);
+    commitAtSource("matcher", partition, 10);
+    commitAtSource("onlooker", partition, 5);
+    importTopic("matched");
+    awaitCaughtUp("matched");
+    try (var consumer =
+        Account.on(cluster, "matcher")
+            .consumer("enable.auto.commit=false", "group.protocol=consumer")) {
+      consumer.subscribe(new SubscriptionPattern("match.d"));
+      Program.await(
+          () -> consumer.poll(A_WHILE).isEmpty() && !consumer.assignment().isEmpty(),
+          () -> "its partition");
+    }
+
+    source.deleteConsumerGroups(List.of("matcher", "onlooker")).all().get();
+
+    Program.await(
+        () -> !offsetsForAnUnnamedClient("onlooker", "matched").contains(5L), () -> "a withdrawal");
+    assertThat(committedHere("matcher", partition)).isEqualTo(10);
   }
 
   private static String importAsUser(String topic) {
