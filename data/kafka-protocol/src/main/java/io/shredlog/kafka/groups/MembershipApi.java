@@ -1,7 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import io.shredlog.kafka.Topics;
-import io.shredlog.cluster.StreamInfo;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -9,7 +7,9 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.kafka.Directions;
+import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
