@@ -34,11 +34,13 @@ public final class CommittedEntries {
     return mark;
   }
 
+  long lastIndex() {
+    boolean recalled = mark.index() > log.commitIndex() && log.holds(mark.index(), mark.term());
+    return recalled ? mark.index() : log.commitIndex();
+  }
+
   boolean areContradictedBy(Append append) {
-    long last = log.commitIndex();
-    if (mark.index() > last && log.holds(mark.index(), mark.term())) {
-      last = mark.index();
-    }
+    long last = lastIndex();
     // An operator's recovery is meant to overrule them.
     if (append.previousIndex() > last || Terms.recoveredBetween(log.term(last), append.term())) {
       return false;

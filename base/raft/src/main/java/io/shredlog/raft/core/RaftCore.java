@@ -39,6 +39,7 @@ public final class RaftCore {
   private final RaftLog log;
   private final VoteState voteState;
   private final CommittedEntries committedEntries;
+  private final AbandonedEntries abandonedEntries;
   private final RandomGenerator random;
   private @Nullable ReplicaRole role;
 
@@ -70,6 +71,7 @@ public final class RaftCore {
     voteState = new VoteState(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, voteState, effects);
     committedEntries = new CommittedEntries(log);
+    abandonedEntries = new AbandonedEntries(log);
     log.onSynced(this::synced);
     tickNanos = clock.nanos();
     graceUntilNanos = tickNanos;
@@ -87,6 +89,10 @@ public final class RaftCore {
 
   public CommittedEntries committedEntries() {
     return committedEntries;
+  }
+
+  public AbandonedEntries abandonedEntries() {
+    return abandonedEntries;
   }
 
   public long term() {
@@ -237,6 +243,7 @@ public final class RaftCore {
   public void resign() {
     if (role instanceof Leader leader) {
       leader.stop();
+      abandonedEntries.leftBy(leader);
       context.effects().leadershipEnded();
       postponeCampaign();
     }
@@ -272,7 +279,8 @@ public final class RaftCore {
   }
 
   private void leadAlone(long term, byte[] members) {
-    var first = new Entry(term, log.lastIndex() + 1, Entry.Kind.MEMBERSHIP, members);
+    long index = abandonedEntries.nextAfterRecovery(committedEntries.lastIndex());
+    var first = new Entry(term, index, Entry.Kind.MEMBERSHIP, members);
     if (term() == term && log.makeRoomFor(List.of(first), () -> leadAlone(term, members))) {
       lead(first.kind(), members, Map.of());
     }
