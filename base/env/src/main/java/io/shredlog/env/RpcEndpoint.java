@@ -220,6 +220,11 @@ public final class RpcEndpoint implements Rpc {
     return Refusal.of(failure).getMessage().endsWith(NOT_LISTENING);
   }
 
+  /** Whether a call's failure says that the node runs, but lacks the method. */
+  public static boolean showsUnserved(Throwable failure) {
+    return Refusal.of(failure).getMessage().equals(NOT_SERVED);
+  }
+
   /** No reply will come to the calls already made on this lane. */
   public void disconnected(NodeId from, Method.Lane lane) {
     calls.forEach(

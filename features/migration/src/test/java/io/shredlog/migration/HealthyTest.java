@@ -3,11 +3,14 @@ package io.shredlog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator who waits for {@code healthy} may then lose any one node. */
 class HealthyTest {
@@ -30,6 +33,29 @@ class HealthyTest {
   @Test
   void aKeeperOnAnEmptyDiskIsNotHealthyUntilItHoldsTheRoot() {
     staysUnhealthyWithout(Quayside.KEEPERS.getLast(), "keeper.deposit", "keeper-behind");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, ClusterSettings.FIRST_KEEPER})
+  void aNodesLastReportDoesNotSpeakForItOnceItHasStoppedOrHasAnEmptyDisk(int node) {
+    quayside.eventually("it is healthy", MINUTE, this::isHealthy);
+    quayside.machine(node).replaceDisk(new SimDisk());
+    assertThat(isHealthy()).isFalse();
+
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == node && method.startsWith("raft.") ? null : Duration.ZERO);
+    quayside.cluster.startAll();
+    for (int look = 0; look < 50; look++) {
+      assertThat(isHealthy()).as("at look %d", look).isFalse();
+      quayside.world.runFor(Duration.ofMillis(50));
+    }
+
+    quayside.world.network().heal();
+    quayside.eventually("it is healthy again", MINUTE, this::isHealthy);
   }
 
   private void staysUnhealthyWithout(int node, String withheld, String alarm) {

@@ -56,5 +56,9 @@ public final class HealthCalls {
   static final Method<Nothing, Overview> OVERVIEW =
       Method.of("health.overview", Method.Lane.LIVE, Nothing.class, Overview.class);
 
+  /** Whether nothing on the node lags at this moment. From release 0.3.0. */
+  static final Method<Nothing, Boolean> IS_WHOLE =
+      Method.of("health.whole", Method.Lane.LIVE, Nothing.class, Boolean.class);
+
   private HealthCalls() {}
 }

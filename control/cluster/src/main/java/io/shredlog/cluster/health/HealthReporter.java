@@ -23,6 +23,9 @@ import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
+import io.shredlog.raft.Standing;
+import io.shredlog.env.Futures;
+import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +79,7 @@ public final class HealthReporter implements Alarms {
     past.load(this::remember);
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
+    env.rpc().serve(HealthCalls.IS_WHOLE, (_, _) -> env.threads().live().submit(() -> lagging() == 0));
   }
 
   /** Says how to count the replicas that lack something which their logs don't show. */
@@ -131,6 +135,24 @@ public final class HealthReporter implements Alarms {
   /** What the controller knows of every node. */
   public CompletableFuture<Overview> overview() {
     return leaders.call(GROUP, HealthCalls.OVERVIEW, Nothing.NOTHING, OVERVIEW_TRY, OVERVIEW_TRY);
+  }
+
+  /**
+   * Whether every node is up and whole, by its report and then by its own word. A report may be
+   * seconds old, and of a process whose disk has since been emptied.
+   */
+  CompletableFuture<Boolean> areWhole(List<NodeHealth> nodes) {
+    if (nodes.isEmpty() || !nodes.stream().allMatch(one -> one.up() && one.report().lagging() == 0)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Futures.all(nodes.stream().map(this::isWholeNow).toList())
+        .thenApply(answers -> !answers.contains(false));
+  }
+
+  private CompletableFuture<Boolean> isWholeNow(NodeHealth node) {
+    return env.rpc()
+        .call(node.node(), HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD)
+        .exceptionally(error -> node.report().release() == null && RpcEndpoint.showsUnserved(error));
   }
 
   private Stream<Alarm> alarmsOf(NodeHealth health) {
@@ -199,19 +221,12 @@ public final class HealthReporter implements Alarms {
       raise(diskFull(), PERIOD.multipliedBy(2));
     }
     failing.lookForHangs();
-    long lagging =
-        groups.replicas().stream()
-            .filter(
-                replica ->
-                    replica.damage() != Replica.Damage.NONE
-                        || replica.status().peers().stream().anyMatch(peer -> !peer.inSync()))
-            .count();
     var report =
         new Report(
             own(),
             free,
             total,
-            (int) (lagging + lacking.getAsLong()),
+            (int) lagging(),
             sizes.latest(),
             led,
             partitionCapacity,
@@ -219,6 +234,18 @@ public final class HealthReporter implements Alarms {
             groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList());
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
     past.save(raised);
+  }
+
+  private long lagging() {
+    return groups.replicas().stream().filter(HealthReporter::lags).count() + lacking.getAsLong();
+  }
+
+  private static boolean lags(Replica<?> replica) {
+    ReplicaStatus status = replica.status();
+    return replica.damage() != Replica.Damage.NONE
+        || status.standing() == Standing.UNPROVEN
+        || status.standing() == Standing.BEHIND
+        || status.peers().stream().anyMatch(peer -> !peer.inSync());
   }
 
   private Alarm diskFull() {

@@ -96,11 +96,11 @@ public final class StatusRoutes {
                     .overview()
                     .thenApply(HealthCalls.Overview::nodes)
                     .exceptionally(_ -> List.of())
-                    .thenCompose(reports -> status(context, reports)));
+                    .thenCompose(reports -> health.areWhole(reports).thenCompose(whole -> status(context, reports, whole))));
   }
 
   private static CompletableFuture<ClusterStatus> status(
-      NodeContext context, List<NodeHealth> reports) {
+      NodeContext context, List<NodeHealth> reports, boolean whole) {
     Image image = context.metadata().image();
     List<Placement> placements = image.all(Placement.TABLE);
     return context
@@ -113,9 +113,7 @@ public final class StatusRoutes {
                     Releases.inUse(image).version(),
                     context.settings().secure(),
                     leaders.size() == placements.size(),
-                    leaders.size() == placements.size()
-                        && !reports.isEmpty()
-                        && reports.stream().allMatch(n -> n.up() && n.report().lagging() == 0),
+                    leaders.size() == placements.size() && whole,
                     nodes(image, reports, leaders),
                     groups(image, leaders)));
   }
