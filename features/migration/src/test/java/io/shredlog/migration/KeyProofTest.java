@@ -138,6 +138,47 @@ class KeyProofTest {
     quayside.awaitStatus(status -> status.state() == State.DONE);
   }
 
+  @Test
+  void aProofFromBeforeKeysWereGivenUpDoesNotCount() {
+    int down = retireUpToAMissingNode();
+    regrow("7", row -> row.putLong(Long.BYTES, 12345));
+    int shard = shardOf("7");
+    int rows = rows("7").length / ROW_BYTES;
+    quayside.world.await(tables().ledger().recoverShards(0, List.of(shard)));
+    quayside.world.await(tables().enter(shard, 1, rows));
+    quayside.cluster.start(down);
+
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertIsStoppedForAKey();
+  }
+
+  @Test
+  void norDoesOneThatTheShardsHaveLongBeenUnableToRepeat() {
+    int down = retireUpToAMissingNode();
+    quayside
+        .world
+        .network()
+        .intercept((_, _, method, _) -> method.startsWith("keys.prove") ? null : Duration.ZERO);
+    quayside.world.runFor(Duration.ofMinutes(1));
+    quayside.cluster.start(down);
+    quayside.world.runFor(Duration.ofSeconds(30));
+    assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));
+
+    quayside.world.network().heal();
+    quayside.awaitStatus(status -> status.state() == State.DONE);
+  }
+
+  /** The keys are proven, and then retirement waits for the node that it gives. */
+  private int retireUpToAMissingNode() {
+    migrate();
+    quayside.machine(3).kill();
+    quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.call(MigrationRoutes.RETIRE, ORDERS);
+    quayside.world.runFor(Duration.ofSeconds(1));
+    return 3;
+  }
+
   private void migrate() {
     quayside.append(0, Orders.history(0, 600, 50));
     quayside.append(1, Orders.history(0, 600, 50));
@@ -146,6 +187,10 @@ class KeyProofTest {
 
   private void assertStopsForAKey() {
     quayside.call(MigrationRoutes.RETIRE, ORDERS);
+    assertIsStoppedForAKey();
+  }
+
+  private void assertIsStoppedForAKey() {
     String obstacle = quayside.awaitStatus(s -> s.state() == State.BLOCKED).waitingFor().getFirst();
     assertTrue(obstacle.contains("needs a key"), obstacle);
     assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));

@@ -63,6 +63,9 @@ public interface Keys {
   /** See {@link KeyBatch#keysWereLost}. Current for as long as the node holds a lease. */
   boolean keysWereLost();
 
+  /** Rises each time that keys are given up. Current in the same way. */
+  int epoch();
+
   /**
    * Gives every id in the batch its outcome, on the workers of that urgency if it must wait. The
    * future is already complete if the cache knew everyone. Check the ticket after using the keys,

@@ -12,9 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replica does what next, for one round of one partition, while this node leads. */
@@ -47,6 +48,7 @@ final class TaskClaims {
 
   private final int generation;
   private final int round;
+  private final int keyEpoch;
   private final long openedAtNanos;
   private final Map<Slot, Long> claimedUntil = new HashMap<>();
   private final Map<Attempt, Long> begunAt = new LinkedHashMap<>();
@@ -56,17 +58,19 @@ final class TaskClaims {
   private final BitSet keysConfirmed = new BitSet();
   private long tailDueAtNanos;
   private @Nullable Long checkingSince;
-  private @Nullable CompletableFuture<BitSet> proof;
+  private RecentProof proof = new RecentProof();
 
-  TaskClaims(BackfillState build, long nanos) {
+  TaskClaims(BackfillState build, int keyEpoch, long nanos) {
+    this.keyEpoch = keyEpoch;
     this.generation = build.generation();
     this.round = build.round();
     this.openedAtNanos = nanos;
     this.tailDueAtNanos = nanos + TAIL_PERIOD.toNanos();
   }
 
-  boolean serves(BackfillState build) {
-    return build.generation() == generation && build.round() == round;
+  /** A new epoch gives up keys that may have been confirmed. */
+  boolean serves(BackfillState build, int epoch) {
+    return build.generation() == generation && build.round() == round && epoch == keyEpoch;
   }
 
   /** Claims the next task for a replica. Audits come first. */
@@ -123,7 +127,7 @@ final class TaskClaims {
               && facts.migration.orders().maxRate() == 0
               && range.awaitsSealing(facts.policyVersion, facts.heldSchemas);
       case AUDIT -> range.awaitsAudit() && !worker.equals(range.sealedBy());
-      case CONFIRM_KEYS -> checkingSince != null && !keysConfirmed.get(slot.index);
+      case CONFIRM_KEYS -> checkingSince != null && !isConfirmed(slot.index);
       case AUDIT_TAIL -> false;
     };
   }
@@ -170,32 +174,33 @@ final class TaskClaims {
     if (migration.stage() != Stage.CHECKING) {
       keysConfirmed.clear();
       checkingSince = null;
-      proof = null;
+      proof = new RecentProof();
     } else if (checkingSince == null) {
       checkingSince = nanos;
     }
   }
 
-  /** Asks for a proof once in each attempt, and confirms the ranges that it gives. */
-  void prove(Supplier<CompletableFuture<BitSet>> prover) {
-    if (checkingSince != null && (proof == null || proof.isCompletedExceptionally())) {
-      proof = prover.get();
-    }
-    if (proof != null && proof.state() == Future.State.SUCCESS) {
-      keysConfirmed.or(proof.resultNow());
+  /** Keeps a proof of the keys recent, during an attempt. */
+  void prove(Supplier<CompletableFuture<BitSet>> prover, LongSupplier nanos) {
+    if (checkingSince != null) {
+      proof.renew(prover, nanos);
     }
   }
 
   /** Only a range that the proof has left out is asked about person by person. */
   private boolean isLeftOutOfProof(Range range, int index) {
-    return !range.traced()
-        || (proof != null
-            && proof.state() == Future.State.SUCCESS
-            && !proof.resultNow().get(index));
+    return !range.traced() || proof.leavesOut(index);
   }
 
-  int rangesUnconfirmed(BackfillState build) {
-    return build.ranges().size() - keysConfirmed.cardinality();
+  int rangesUnconfirmed(BackfillState build, long nanos) {
+    int ranges = build.ranges().size();
+    return proof.hasLapsed(nanos)
+        ? ranges
+        : (int) IntStream.range(0, ranges).filter(index -> !isConfirmed(index)).count();
+  }
+
+  private boolean isConfirmed(int index) {
+    return keysConfirmed.get(index) || proof.covers(index);
   }
 
   /** A replica that is behind in fetching files would only wait for this one, so it seals. */
@@ -245,7 +250,7 @@ final class TaskClaims {
       Range range = facts.build.ranges().get(index);
       long heard = Math.max(checkingSince, lastHeard.getOrDefault(range.sealedBy(), openedAtNanos));
       if (range.verified()
-          && !keysConfirmed.get(index)
+          && !isConfirmed(index)
           && isLeftOutOfProof(range, index)
           && isFree(worker, Task.Kind.CONFIRM_KEYS, index)
           && (worker.equals(range.sealedBy())

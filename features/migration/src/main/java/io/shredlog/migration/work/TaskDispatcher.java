@@ -203,9 +203,9 @@ public final class TaskDispatcher {
     Migration migration = CatchUp.migrationOf(history, node.metadata().image());
     if (migration != null) {
       taskClaims.observe(migration, now());
-      taskClaims.prove(() -> runner.proveKeys(history, build));
+      taskClaims.prove(() -> runner.proveKeys(history, build), this::now);
     }
-    return taskClaims.rangesUnconfirmed(build);
+    return taskClaims.rangesUnconfirmed(build, now());
   }
 
   /** The lease keeps a deposed leader from saying that all is well. */
@@ -218,12 +218,13 @@ public final class TaskDispatcher {
   }
 
   private TaskClaims taskClaims(History history, BackfillState build) {
+    int keyEpoch = runner.keyEpoch();
     return claimsByGroup.compute(
         history.group(),
         (_, taskClaims) ->
-            taskClaims != null && taskClaims.serves(build)
+            taskClaims != null && taskClaims.serves(build, keyEpoch)
                 ? taskClaims
-                : new TaskClaims(build, now()));
+                : new TaskClaims(build, keyEpoch, now()));
   }
 
   private void forgetClaimsNotLed() {

@@ -89,6 +89,10 @@ public final class TaskRunner {
     return keyCheck.provenRanges(history, build);
   }
 
+  int keyEpoch() {
+    return keys.epoch();
+  }
+
   /** Lets go of the buffers, for there is no migration now. */
   void rest() {
     sealer.rest();

@@ -20,7 +20,7 @@ class TaskClaimsTest {
   private final Migration migration = Migration.begin("s", 1).at(Stage.BACKFILLING);
   private BackfillState build =
       BackfillState.of(new MigrationRecord.Planned(1, 0, List.of(0L, 100L, 200L, 300L)));
-  private final TaskClaims taskClaims = new TaskClaims(build, 0);
+  private final TaskClaims taskClaims = new TaskClaims(build, 0, 0);
 
   private static long at(int seconds) {
     return Duration.ofSeconds(seconds).toNanos();

@@ -189,6 +189,11 @@ public final class Resolver implements Keys {
   }
 
   @Override
+  public int epoch() {
+    return view.epoch();
+  }
+
+  @Override
   public KeyTables tables() {
     return tables;
   }
