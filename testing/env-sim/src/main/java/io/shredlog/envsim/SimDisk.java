@@ -22,6 +22,12 @@ public final class SimDisk {
   /** A change of names that no folder's sync has covered yet. They reach the disk in order. */
   private record Naming(List<String> folders, Consumer<NavigableMap<String, SimFile>> change) {}
 
+  private static final class FailedWrite extends IOException {
+    FailedWrite() {
+      super("Input/output error");
+    }
+  }
+
   private final NavigableMap<String, SimFile> files = new TreeMap<>();
   private final NavigableMap<String, SimFile> durable = new TreeMap<>();
   private final List<Naming> unsynced = new ArrayList<>();
@@ -100,9 +106,14 @@ public final class SimDisk {
     nextSyncFails = true;
   }
 
-  /** Makes the next write to a file in that folder fail with an I/O error. */
-  public void failNextWriteIn(String folder) {
+  /** Makes the next write to a file in that folder fail with an I/O error, or with null none. */
+  public void failNextWriteIn(@Nullable String folder) {
     folderOfFailingWrite = folder;
+  }
+
+  /** Whether the error is, or was caused by, a write that was made to fail. */
+  public static boolean isFailedWrite(@Nullable Throwable error) {
+    return error != null && (error instanceof FailedWrite || isFailedWrite(error.getCause()));
   }
 
   /** Makes every read of one byte of a file fail with an I/O error, until the file is replaced. */
@@ -131,7 +142,7 @@ public final class SimDisk {
   void checkWrite(String path) {
     if (Disk.folderOf(path).equals(folderOfFailingWrite)) {
       folderOfFailingWrite = null;
-      throw new UncheckedIOException(new IOException("Input/output error"));
+      throw new UncheckedIOException(new FailedWrite());
     }
   }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine: a disk that lasts, a clock, and at most one running process. */
 public final class SimMachine {
+  /** The wall time at which a world begins. */
+  public static final long TRUE_EPOCH_MILLIS = 1_800_000_000_000L;
+
   private static final long QUOTA_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
 
   private final SimWorld world;
@@ -20,7 +23,7 @@ public final class SimMachine {
   private double clockRate = 1;
   private long clockSetAt;
   private long clockThen;
-  private long wallOffsetMillis = 1_800_000_000_000L;
+  private long wallOffsetMillis = TRUE_EPOCH_MILLIS;
   private long slowestDiskNanos = Duration.ofMillis(2).toNanos();
   private long stolenNanos;
   private Predicate<Throwable> expectedHalts = _ -> false;

@@ -1,5 +1,6 @@
 package io.shredlog.scenarios;
 
+import io.shredlog.env.Disk;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class Nemesis {
   private @Nullable SimMachine victim;
   private final Set<SimMachine> rolledBack = new HashSet<>();
   private long stormEndNanos;
+  private Runnable undoLeap = () -> {};
 
   /** Strikes the machines that are running now. */
   public Nemesis(SimWorld world, Target target, Set<Fault> allowed, Coverage coverage) {
@@ -186,18 +189,21 @@ public final class Nemesis {
   public void heal() {
     LOG.info("{} s: heal", world.nanos() / 1e9);
     world.network().heal();
+    undoLeap.run();
     for (SimMachine machine : machines) {
       machine.resume();
       machine.slowDisk(Duration.ofMillis(2));
       machine.disk().setCapacity(ROOMY_BYTES);
       machine.disk().cutPowerAtChange(0);
-      machine.expectHalts(false);
+      machine.disk().failNextWriteIn(null);
+      machine.expectHalts(SimDisk::isFailedWrite);
     }
     // A sync that is set to fail does so within a second, when the disk's count is saved.
     for (int second = 0; second < 3; second++) {
       machines.forEach(this::revive);
       world.runFor(Duration.ofMillis(1100));
     }
+    machines.forEach(machine -> machine.expectHalts(false));
   }
 
   /** An old disk has had all the time that it needs. */
@@ -244,6 +250,7 @@ public final class Nemesis {
       case POWER_CUT_MID_WRITE -> machine.disk().cutPowerAtChange(1 + random.nextInt(30));
       case POWER_CUT_EVERYWHERE -> machines.forEach(SimMachine::cutPower);
       case FAILED_SYNC -> machine.disk().failNextSync();
+      case FAILED_WRITE -> failWrite(machine);
       case PAUSE -> {
         machine.pause();
         world.after(upTo(pick(List.of(1000, 4000, 12_000))), machine::resume);
@@ -264,6 +271,7 @@ public final class Nemesis {
       case FULL_DISK -> fill(machine);
       case CLOCK_DRIFT -> machine.driftClock(0.955 + random.nextDouble(0.09));
       case CLOCK_JUMP -> machine.jumpWallClock(Duration.ofMinutes(random.nextInt(-120, 120)));
+      case CLOCK_LEAP -> leap(machine);
       case EMPTY_DISK -> machine.replaceDisk(new SimDisk());
       case OLD_DISK -> rollBack(machine, images.getOrDefault(machine.id(), machine.disk()));
       case FLIPPED_BIT -> flipBit(machine);
@@ -297,6 +305,26 @@ public final class Nemesis {
         world.network().cut((deaf ? other : machine).id(), (deaf ? machine : other).id());
       }
     }
+  }
+
+  /** The next write to any file of one folder fails. The process may stop for that, if it must. */
+  private void failWrite(SimMachine machine) {
+    var folders = new TreeSet<>(Set.of(""));
+    machine.disk().forEachText("", (path, _) -> folders.add(Disk.folderOf(path)));
+    machine.disk().failNextWriteIn(pick(List.copyOf(folders)));
+    machine.expectHalts(SimDisk::isFailedWrite);
+  }
+
+  /** One clock at a time is wrong by up to ten years, either way, until the next leap or calm. */
+  private void leap(SimMachine machine) {
+    undoLeap.run();
+    int days = pick(List.of(1, 30, 3650)) * (random.nextBoolean() ? 1 : -1);
+    machine.jumpWallClock(Duration.ofDays(days));
+    undoLeap =
+        () -> {
+          machine.jumpWallClock(Duration.ofDays(-days));
+          undoLeap = () -> {};
+        };
   }
 
   private void fill(SimMachine machine) {

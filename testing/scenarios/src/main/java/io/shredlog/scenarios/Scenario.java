@@ -2,6 +2,7 @@ package io.shredlog.scenarios;
 
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.raft.RaftScenario;
+import io.shredlog.scenarios.system.RecoveryScenario;
 import io.shredlog.scenarios.system.SystemScenario;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.stream.Stream;
 /** A kind of seeded run, which throws an {@link AssertionError} if a promise is broken. */
 enum Scenario {
   RAFT,
-  SYSTEM;
+  SYSTEM,
+  RECOVERY;
 
   static Optional<Scenario> named(String word) {
     return Arrays.stream(values()).filter(scenario -> scenario.word().equals(word)).findAny();
@@ -26,12 +28,17 @@ enum Scenario {
     switch (this) {
       case RAFT -> RaftScenario.run(world, coverage);
       case SYSTEM -> SystemScenario.run(world, coverage);
+      case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
   }
 
   /** What a long run must have reached. */
   List<String> required() {
-    Stream<String> own = this == SYSTEM ? SystemScenario.required() : Stream.empty();
-    return Stream.concat(Arrays.stream(Fault.values()).map(Fault::label), own).toList();
+    Stream<String> faults = Arrays.stream(Fault.values()).map(Fault::label);
+    return switch (this) {
+      case RAFT -> faults.toList();
+      case SYSTEM -> Stream.concat(faults, SystemScenario.required()).toList();
+      case RECOVERY -> RecoveryScenario.required().toList();
+    };
   }
 }

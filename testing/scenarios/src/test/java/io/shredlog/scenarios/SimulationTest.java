@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.envsim.SimWorld;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,16 @@ class SimulationTest {
             "erasure: erased",
             "read: an erased person was masked",
             "any fault in step backfill");
+  }
+
+  @Test
+  void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
+    assertThat(Main.run(Scenario.RECOVERY, 0, 24, coverage)).isEmpty();
+
+    for (String disaster :
+        List.of("all nodes were restored", "two nodes were lost", "a cluster was taken over")) {
+      assertThat(coverage.counts().keySet()).anyMatch(what -> what.startsWith(disaster));
+    }
   }
 
   @Test

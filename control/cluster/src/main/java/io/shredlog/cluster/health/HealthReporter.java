@@ -17,15 +17,15 @@ import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
+import io.shredlog.env.RpcEndpoint;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
 import io.shredlog.raft.Standing;
-import io.shredlog.env.Futures;
-import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,8 @@ public final class HealthReporter implements Alarms {
     past.load(this::remember);
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
-    env.rpc().serve(HealthCalls.IS_WHOLE, (_, _) -> env.threads().live().submit(() -> lagging() == 0));
+    env.rpc()
+        .serve(HealthCalls.IS_WHOLE, (_, _) -> env.threads().live().submit(() -> lagging() == 0));
   }
 
   /** Says how to count the replicas that lack something which their logs don't show. */
@@ -142,7 +143,8 @@ public final class HealthReporter implements Alarms {
    * seconds old, and of a process whose disk has since been emptied.
    */
   CompletableFuture<Boolean> areWhole(List<NodeHealth> nodes) {
-    if (nodes.isEmpty() || !nodes.stream().allMatch(one -> one.up() && one.report().lagging() == 0)) {
+    if (nodes.isEmpty()
+        || !nodes.stream().allMatch(one -> one.up() && one.report().lagging() == 0)) {
       return CompletableFuture.completedFuture(false);
     }
     return Futures.all(nodes.stream().map(this::isWholeNow).toList())
@@ -152,7 +154,8 @@ public final class HealthReporter implements Alarms {
   private CompletableFuture<Boolean> isWholeNow(NodeHealth node) {
     return env.rpc()
         .call(node.node(), HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD)
-        .exceptionally(error -> node.report().release() == null && RpcEndpoint.showsUnserved(error));
+        .exceptionally(
+            error -> node.report().release() == null && RpcEndpoint.showsUnserved(error));
   }
 
   private Stream<Alarm> alarmsOf(NodeHealth health) {

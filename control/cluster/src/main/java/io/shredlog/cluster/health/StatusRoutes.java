@@ -96,7 +96,11 @@ public final class StatusRoutes {
                     .overview()
                     .thenApply(HealthCalls.Overview::nodes)
                     .exceptionally(_ -> List.of())
-                    .thenCompose(reports -> health.areWhole(reports).thenCompose(whole -> status(context, reports, whole))));
+                    .thenCompose(
+                        reports ->
+                            health
+                                .areWhole(reports)
+                                .thenCompose(whole -> status(context, reports, whole))));
   }
 
   private static CompletableFuture<ClusterStatus> status(

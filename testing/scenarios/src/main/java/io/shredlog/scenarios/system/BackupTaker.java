@@ -5,7 +5,6 @@ import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.RestoreJob;
-import io.shredlog.backup.objectstore.ObjectStore;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Fetch;
@@ -18,8 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -159,32 +156,6 @@ final class BackupTaker {
           next += event.offset() == next ? 1 : 0;
         }
       }
-    }
-  }
-
-  private record Shelf(Map<String, byte[]> objects) implements ObjectStore {
-    @Override
-    public String location() {
-      return "shelf";
-    }
-
-    @Override
-    public void put(String name, byte[] content) {
-      objects.put(name, content);
-    }
-
-    @Override
-    public Optional<byte[]> get(String name) {
-      return Optional.ofNullable(objects.get(name));
-    }
-
-    @Override
-    public List<String> list(String folder) {
-      String prefix = folder + "/";
-      return objects.keySet().stream()
-          .filter(name -> name.startsWith(prefix))
-          .map(name -> name.substring(prefix.length()))
-          .toList();
     }
   }
 }

@@ -6,7 +6,6 @@ import io.shredlog.migration.model.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
@@ -99,13 +98,8 @@ final class Blackouts {
         });
   }
 
-  /** By the newest metadata that any node has. */
   private @Nullable Stage stage() {
-    return cast.site().images().stream()
-        .max(Comparator.comparingLong(image -> image.versionOf(Migration.TABLE)))
-        .flatMap(image -> image.all(Migration.TABLE).stream().findAny())
-        .map(Migration::stage)
-        .orElse(null);
+    return cast.site().migration().map(Migration::stage).orElse(null);
   }
 
   private static String label(Stage stage) {

@@ -72,6 +72,6 @@ final class KeyRows {
         .persist(
             () ->
                 site.ask(
-                    site.logNodes().getFirst(), node -> request.apply(Site.keys(node).tables())));
+                    site.unshunned().getFirst(), node -> request.apply(Site.keys(node).tables())));
   }
 }

@@ -31,6 +31,15 @@ final class Layouts {
    * have so many key shard nodes that the log nodes hear everything through relays.
    */
   static ClusterSettings draw(RandomGenerator random) {
+    return draw(random, true);
+  }
+
+  /** The same, but never with that mistake. */
+  static ClusterSettings drawSound(RandomGenerator random) {
+    return draw(random, false);
+  }
+
+  private static ClusterSettings draw(RandomGenerator random, boolean mayErr) {
     boolean relayed = random.nextInt(150) == 0;
     boolean dedicated = relayed || random.nextInt(12) == 0;
     var roles = new ArrayList<List<Role>>();
@@ -47,7 +56,7 @@ final class Layouts {
       nodes.add(node(id, roles.get(id - 1), "rack-" + id));
     }
     boolean six = random.nextInt(5) == 0;
-    boolean zoned = six || random.nextInt(40) == 0;
+    boolean zoned = six || (mayErr && random.nextInt(40) == 0);
     for (int i = 0; i < (six ? 6 : 4); i++) {
       nodes.add(
           node(

@@ -79,6 +79,37 @@ final class LogStagings {
     cast.recover();
   }
 
+  /**
+   * A is imaged as the witnesses see it stop. It starts where it reaches only B, while C is cut
+   * off. Then the image is put back, and left alone with stale C.
+   */
+  void hideRunBehindImage() {
+    List<NodeId> voters = shuffledVoters();
+    SimMachine a = world.machine(voters.get(0));
+    SimMachine b = world.machine(voters.get(1));
+    a.kill();
+    world.runFor(WITNESSING);
+    SimDisk image = a.disk().copy();
+    List<NodeId> unreached =
+        site.members().stream()
+            .map(NodeInfo::id)
+            .filter(id -> !voters.subList(0, 2).contains(id))
+            .toList();
+    world.network().partition(List.of(a.id()), unreached);
+    world.network().isolate(voters.get(2));
+    site.boot(a);
+    world.runFor(Duration.ofSeconds(8));
+    if (site.node(a.id()).isPresent()) {
+      site.reached(Trap.HIDDEN_RUN);
+    }
+    cast.nemesis().rollBack(a, image);
+    b.pause();
+    world.network().heal();
+    site.boot(a);
+    world.runFor(TWO_ELECTIONS.multipliedBy(2));
+    cast.recover();
+  }
+
   /** The leader is frozen while another takes appends, and wakes to a fetch before any news. */
   void fetchFromDeposedLeader() {
     GroupId group = partitionOn(shuffledVoters().getFirst()).orElseThrow().replica().id();

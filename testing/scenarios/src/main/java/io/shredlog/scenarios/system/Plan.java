@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tightens whether cities are clear until a second migration
  */
 record Plan(@Nullable Step amendIn, boolean quarantines, boolean tightens, int migrations) {
+  static final Plan PLAIN = new Plan(null, false, false, 1);
   static final List<Step> AMENDABLE =
       List.of(Step.READERS, Step.WRITERS, Step.BACKFILL, Step.CUTOVER);
 

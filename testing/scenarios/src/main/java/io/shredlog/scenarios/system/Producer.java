@@ -1,6 +1,7 @@
 package io.shredlog.scenarios.system;
 
 import io.shredlog.env.Futures;
+import io.shredlog.node.Node;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** An idempotent producer of one partition, which pipelines batches and retries them for ever. */
 final class Producer {
@@ -32,6 +34,8 @@ final class Producer {
 
   private record Pending(int firstNumber, int count, byte[] batch) {}
 
+  private record Connection(Node node, Appender appender) {}
+
   private final Site site;
   private final Truth truth;
   private final Coverage coverage;
@@ -43,6 +47,8 @@ final class Producer {
   private long nextOffset;
   private int lastAcknowledged = -1;
   private boolean stopped;
+  private @Nullable Connection connection;
+  private boolean refused;
 
   Producer(Site site, Truth truth, Coverage coverage, int partition, long id) {
     this.site = site;
@@ -81,7 +87,7 @@ final class Producer {
     return site.ask(
             site.pickFor(partition),
             node -> {
-              Appender appender = Site.partitions(node).appender();
+              Appender appender = connectTo(node);
               return Futures.all(
                   sent.stream()
                       .map(
@@ -95,10 +101,20 @@ final class Producer {
         .thenAccept(results -> answered(results.stream().map(List::getFirst).toList()));
   }
 
+  /** A refused batch is sent again on the same connection. Any other goes on a new one. */
+  private Appender connectTo(Node node) {
+    if (connection == null || !refused || !node.equals(connection.node())) {
+      connection = new Connection(node, Site.partitions(node).appender());
+    }
+    refused = false;
+    return connection.appender();
+  }
+
   private void answered(List<Appender.Result> results) {
     for (Appender.Result result : results) {
       coverage.reached("append: " + result.outcome());
       if (result.outcome() != Outcome.OK) {
+        refused = result.outcome() == Outcome.TRY_AGAIN;
         site.violations()
             .require(
                 RETRIABLE.contains(result.outcome()),

@@ -54,6 +54,9 @@ final class Reader {
 
   private static final int MAX_BYTES = 8 << 10;
 
+  /** Small fetches would take most of a minute over so many events. */
+  private static final int FAR_BEHIND = 5000;
+
   private final Site site;
   private final Truth truth;
   private final Kind kind;
@@ -159,7 +162,8 @@ final class Reader {
     View view =
         kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
     long knownEnd = truth.end(partition.index());
-    Fetch fetch = kind.fetch(partition, position, MAX_BYTES);
+    int maxBytes = knownEnd - position > FAR_BEHIND ? 8 * MAX_BYTES : MAX_BYTES;
+    Fetch fetch = kind.fetch(partition, position, maxBytes);
     return site.ask(
             site.pickFor(partition),
             node ->

@@ -19,6 +19,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.model.Migration;
 import io.shredlog.node.Node;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
@@ -31,6 +32,7 @@ import io.shredlog.scenarios.Coverage;
 import io.shredlog.scenarios.Violations;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +65,7 @@ final class Site {
   private final long memoryBytes;
   private long keepersMemoryBytes;
   private final Map<NodeId, NodeInfo> members = new TreeMap<>();
+  private final Map<NodeId, ClusterSettings> heirsSettings = new TreeMap<>();
   private final Map<NodeId, Node> started = new TreeMap<>();
   private final Map<NodeId, Metadata> metadata = new TreeMap<>();
 
@@ -112,6 +115,14 @@ final class Site {
     metadata.remove(node);
   }
 
+  /** From now on, clients reach the nodes of a cluster that has taken this one's keepers over. */
+  void handOverTo(Site heir) {
+    heir.members.keySet().forEach(id -> heirsSettings.put(id, heir.settings));
+    members.putAll(heir.members);
+    started.putAll(heir.started);
+    metadata.putAll(heir.metadata);
+  }
+
   void boot(SimMachine machine) {
     started.remove(machine.id());
     NodeInfo self = Objects.requireNonNull(members.get(machine.id()));
@@ -125,7 +136,7 @@ final class Site {
                             env,
                             Node.setup(
                                 self,
-                                settings,
+                                heirsSettings.getOrDefault(self.id(), settings),
                                 NOBODY,
                                 self.has(Role.KEEPER) ? keepersMemoryBytes : memoryBytes))
                         .join(),
@@ -136,6 +147,11 @@ final class Site {
                     error -> {
                       throw env.halt().now("the node can't join", error);
                     }));
+  }
+
+  /** Starts every member that is down. */
+  void bootAll() {
+    members.keySet().stream().map(world::machine).filter(one -> !one.running()).forEach(this::boot);
   }
 
   private void start(NodeContext context) {
@@ -253,6 +269,36 @@ final class Site {
     return metadata.values().stream().map(Metadata::image).toList();
   }
 
+  /** The stream's latest migration, by the newest metadata that any node has. */
+  Optional<Migration> migration() {
+    return images().stream()
+        .max(Comparator.comparingLong(image -> image.versionOf(Migration.TABLE)))
+        .flatMap(image -> image.all(Migration.TABLE).stream().findAny());
+  }
+
+  /** The machines that lead any group. */
+  List<SimMachine> leaders() {
+    return nodes().stream()
+        .filter(
+            node ->
+                node.context().groups().replicas().stream()
+                    .anyMatch(replica -> replica.status().leading()))
+        .map(this::machineOf)
+        .toList();
+  }
+
+  /** A run writes too little for any group to take a snapshot by itself. */
+  CompletableFuture<?> snapshotSomething() {
+    List<Replica<?>> replicas = replicas();
+    if (!replicas.isEmpty()) {
+      replicas
+          .get(world.random().nextInt(replicas.size()))
+          .snapshotNow()
+          .thenRun(() -> coverage.reached("snapshot taken"));
+    }
+    return Futures.done();
+  }
+
   boolean allStarted() {
     return nodes().size() == members.size();
   }
@@ -319,12 +365,12 @@ final class Site {
   }
 
   <Q, R> CompletableFuture<R> admin(Route<Q, R> route, Q request) {
-    return ask(
-        pick(
-            logNodes().stream()
-                .filter(node -> !node.context().self().id().equals(shunned))
-                .toList()),
-        node -> node.context().admin().call("operator", route, request));
+    return ask(pick(unshunned()), node -> node.context().admin().call("operator", route, request));
+  }
+
+  /** The log nodes that the operator may ask. */
+  List<Node> unshunned() {
+    return logNodes().stream().filter(node -> !node.context().self().id().equals(shunned)).toList();
   }
 
   /**

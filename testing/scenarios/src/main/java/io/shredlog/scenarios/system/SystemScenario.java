@@ -51,7 +51,7 @@ public final class SystemScenario implements Nemesis.Target {
     this.random = world.random();
     this.coverage = coverage;
     site = new Site(world, Layouts.draw(random), coverage);
-    truth = new Truth(random.nextInt(1, 4), site.violations(), coverage);
+    truth = new Truth(random.nextInt(1, 4), Plan.draw(random), site.violations(), coverage);
     nemesis = new Nemesis(world, this, EnumSet.allOf(Fault.class), coverage);
     var inspector = new Inspector(site, truth, nemesis::isRolledBack);
     operator = new Operator(site, truth, inspector, coverage);
@@ -97,6 +97,8 @@ public final class SystemScenario implements Nemesis.Target {
             Arrays.stream(Trap.values()).map(Trap::label),
             Blackouts.required(),
             RoleCuts.required(),
+            Refits.required(),
+            Expiry.required(),
             Plan.AMENDABLE.stream().map(step -> Operator.AMENDED + step.word()),
             SlowMachines.required(),
             Stream.of(
@@ -127,13 +129,7 @@ public final class SystemScenario implements Nemesis.Target {
 
   @Override
   public List<SimMachine> important() {
-    return site.nodes().stream()
-        .filter(
-            node ->
-                node.context().groups().replicas().stream()
-                    .anyMatch(replica -> replica.status().leading()))
-        .map(site::machineOf)
-        .toList();
+    return site.leaders();
   }
 
   @Override
@@ -190,7 +186,7 @@ public final class SystemScenario implements Nemesis.Target {
     cast.eraser().start();
     operator.start();
     if (random.nextBoolean()) {
-      site.repeat(600, this::snapshotSomething);
+      site.repeat(600, site::snapshotSomething);
     }
     // A scrub gives way to the backfill, and there is none after retirement.
     awaitsScrub = oneIn(30);
@@ -200,7 +196,12 @@ public final class SystemScenario implements Nemesis.Target {
   /** In a calm, brings about what storms seldom do. */
   private void stageSomething() {
     sometimes(60, log::returnOnOldDisk);
+    sometimes(40, log::hideRunBehindImage);
     sometimes(40, log::fetchFromDeposedLeader);
+    sometimes(operator.isCutOver() ? 15 : 60, new Refits(cast)::refitLogNodes);
+    sometimes(60, new Refits(cast)::refitKeepers);
+    sometimes(80, new Expiry(cast)::leapPastRetention);
+    sometimes(80, new Expiry(cast)::liftRetentionBehindLeader);
     sometimes(8, disasters::loseControllers);
     sometimes(20, disasters::losePowerWithOneLongDead);
     sometimes(100, disasters::loseHalfOfTheKeepers);
@@ -235,18 +236,6 @@ public final class SystemScenario implements Nemesis.Target {
           .require(
               replica.status().standing() != Standing.CONTRADICTED,
               () -> "P1: a leader contradicts committed entries of " + replica.id());
-    }
-    return Futures.done();
-  }
-
-  /** A run writes too little for any group to take a snapshot by itself. */
-  private CompletableFuture<?> snapshotSomething() {
-    List<Replica<?>> replicas = site.replicas();
-    if (!replicas.isEmpty()) {
-      replicas
-          .get(random.nextInt(replicas.size()))
-          .snapshotNow()
-          .thenRun(() -> coverage.reached("snapshot taken"));
     }
     return Futures.done();
   }

@@ -51,10 +51,10 @@ record Terminal(Site site, long deadlineNanos) implements AdminCalls, JobHost {
       try {
         return site.world().await(request.get());
       } catch (Refusal refusal) {
-        if (!refusal.retriable()) {
+        if (!refusal.retriable() || site.world().nanos() > deadlineNanos) {
           throw refusal;
         }
-        sleep(PAUSE);
+        site.world().runFor(PAUSE);
       }
     }
   }

@@ -49,10 +49,10 @@ final class Truth {
   private boolean masking;
   private boolean retired;
 
-  Truth(int partitions, Violations violations, Coverage coverage) {
+  Truth(int partitions, Plan plan, Violations violations, Coverage coverage) {
     this.violations = violations;
     this.coverage = coverage;
-    revisions = new Revisions(Plan.draw(violations.world().random()), this);
+    revisions = new Revisions(plan, this);
     for (int i = 0; i < partitions; i++) {
       logs.add(new TreeMap<>());
     }
@@ -139,6 +139,11 @@ final class Truth {
     violations.require(
         occupant == null || occupant == number,
         () -> "P1: %s has events %d and %d".formatted(place, occupant, number));
+  }
+
+  /** The event may be lost, and its producer may not know that it ever had a place. */
+  void mayBeSentAgain(int number) {
+    places.remove(number);
   }
 
   /** P2 and P3: a served event is exact, but for the people who may or must be hidden. */

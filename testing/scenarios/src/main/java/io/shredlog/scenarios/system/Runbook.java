@@ -1,0 +1,55 @@
+package io.shredlog.scenarios.system;
+
+import io.shredlog.backup.api.KeyRecoveryRoutes;
+import io.shredlog.backup.client.KeyRecoveryJob;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.Nothing;
+import io.shredlog.erasureapi.KeeperHandler;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The commands of the manual's page on recovery, as an operator runs them. */
+record Runbook(Site site) {
+  /** Long enough for a replica to notice that it has no leader, or a shard that it lacks rows. */
+  private static final Duration NOTICE = Duration.ofSeconds(5);
+
+  /** Runs {@code cluster recover}. */
+  void recoverController() {
+    new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
+  }
+
+  /** Runs {@code partition recover-all}. */
+  void recoverPartitions() {
+    site.world().runFor(NOTICE);
+    new Terminal(site).call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
+  }
+
+  /** Runs {@code keeper write-off}, if lost disks could open an old root. */
+  void writeOffLostShares() {
+    Supplier<LedgerQueries.Status> status =
+        () -> new Terminal(site).call(KeeperHandler.STATUS, Nothing.NOTHING);
+    site.demand(
+        "every keeper has the root",
+        () -> status.get().keepers().stream().allMatch(LedgerQueries.KeeperRow::holdsRoot),
+        () -> status.get().toString());
+    if (!status.get().unconfirmedShares().isEmpty()) {
+      new Terminal(site).insist(KeeperHandler.WRITE_OFF, new KeeperHandler.WriteOff("destroyed"));
+    }
+  }
+
+  /** Runs {@code key-shard recover}, and gives whether any shard needed it. */
+  boolean recoverKeyShards(Consumer<KeyRecoveryJob> meanwhile) {
+    site.world().runFor(NOTICE);
+    var terminal = new Terminal(site);
+    KeyRecoveryRoutes.Damage damage = terminal.call(KeyRecoveryRoutes.SURVEY, Nothing.NOTHING);
+    if (damage.shards().isEmpty()) {
+      return false;
+    }
+    var job = new KeyRecoveryJob(terminal, terminal, damage);
+    meanwhile.accept(job);
+    job.complete();
+    return true;
+  }
+}
