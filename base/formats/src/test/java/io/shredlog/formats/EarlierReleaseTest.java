@@ -129,6 +129,26 @@ class EarlierReleaseTest {
     assertThat(today.openAndMask(sealed)).isEqualTo(today.open(sealed));
   }
 
+  @ParameterizedTest
+  @CsvSource({"key", "$.by"})
+  void butOneThatMayHaveBeenReadAsItsNeighbourGoesWithWhomeverEitherNames(String id) {
+    String policy =
+        "{version: 2, entities: {order: {clear: [key, $.item, $.by], people: [{id: %s, owns: [$.name]}]}}}"
+            .formatted(id);
+    String nested =
+        "message Placed { string name = 1; string item = 2; string by = 3; } message Paid { string item = 1; string name = 2; string by = 3; }";
+    String text = "syntax = \"proto3\"; message Order { map<string, string> tags = 1; " + nested + " }";
+    byte[] placed = HexFormat.of().parseHex("040002" + "0a03416461" + "120178" + "1a0131");
+    Event sealed =
+        new FramedStream("{message_indexes: skip-maps, " + policy.substring(1))
+            .with(1, PROTOBUF, text)
+            .seal(new Event(0, 0, new byte[] {'1'}, framed(1, placed), List.of()));
+    FramedStream today = new FramedStream(policy).with(1, PROTOBUF, text);
+    assertThat(today.openAndMask(sealed).valueText()).contains("Ada");
+
+    assertThat(today.erase("1").openAndMask(sealed).value()).isNull();
+  }
+
   @Test
   void andSoItDoesWhenItIsMigratedAgain() {
     List<Event> opened = List.of(sales(true).erase("1").open(sale()));

@@ -9,6 +9,7 @@ import io.shredlog.env.Release;
 import io.shredlog.records.Cursor;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.StreamRules;
@@ -210,6 +211,30 @@ class FieldOrderTest {
         .filter(_ -> random.nextBoolean())
         .forEach(unknown -> fields.add(random.nextInt(fields.size() + 1), unknown));
     return String.join("", fields);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1801 2001, true",
+    "2001 1801, true",
+    "3001 2001, true",
+    "2001 3001, false",
+    "2801 2001, false",
+    "2001 2001, false"
+  })
+  void twoChoicesOfAOneofAreDamageIfLeavingTheLastOutWouldBringBackAnother(
+      String choices, boolean damaged) {
+    FramedStream stream =
+        new FramedStream(
+                "{version: 2, entities: {o: {clear: [$.a, $.b, $.n], people: [{id: $.a, owns: [$.q, $.r]}, {id: $.b, owns: [$.p]}]}}}")
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message O { int32 a = 1; int32 b = 2; oneof o { bool p = 3; bool q = 4; bool r = 5; bool n = 6; } }");
+    Event event =
+        event(framed(1, HexFormat.of().parseHex("0008011002" + choices.replace(" ", ""))));
+
+    assertThat(stream.flaw(event)).isEqualTo(damaged ? Finding.Reason.REPEATED_MEMBER : null);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.SchemaId;
 import io.shredlog.sealing.schema.VastDocuments;
@@ -42,6 +43,9 @@ final class Attribution {
    */
   boolean wasVast;
 
+  /** Whether it is {@linkplain #isAmbiguous ambiguous}, and 0.2.0 may have sealed it wrongly. */
+  boolean mayHaveBeenMisread;
+
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
 
@@ -51,6 +55,7 @@ final class Attribution {
   private final EventPeople cast;
   private final PersonalSpans found;
   private @Nullable DamagedEventSearch recovery;
+  private @Nullable BothReadings readings;
 
   Attribution(StreamRules rules) {
     this.rules = rules;
@@ -65,6 +70,7 @@ final class Attribution {
     classifier.release();
     walk.release();
     recovery = null;
+    readings = null;
   }
 
   StreamRules rules() {
@@ -161,19 +167,26 @@ final class Attribution {
     drifted = false;
     mayHideSomeone = false;
     lacksOnlyIds = false;
+    mayHaveBeenMisread = false;
     unknownSchema =
         classifier.unknownSchema != null ? classifier.unknownSchema : walk.unknownSchema;
     reason = flaw(entity);
     if (reason == null) {
       int first = holes.size();
       assignOwners(holes, events, event, headers);
-      if (isReordered()) {
-        walk.found.reordered.forEach((kind, tape) -> FieldTurns.settle(holes, first, kind, tape));
+      if (!bringsBackAChoice(holes, first)) {
+        if (isReordered()) {
+          walk.found.reordered.forEach((kind, tape) -> FieldTurns.settle(holes, first, kind, tape));
+        }
+        if (walk.found.hasBinaryName) {
+          holes.sortBinary(first);
+        }
+        return;
       }
-      if (walk.found.hasBinaryName) {
-        holes.sortBinary(first);
-      }
-      return;
+      holes.truncate(first);
+      reason = Reason.REPEATED_MEMBER;
+      drifted = false;
+      lacksOnlyIds = false;
     }
     reasonPath =
         unknownSchema != null
@@ -191,6 +204,19 @@ final class Attribution {
       recovery = recovery != null ? recovery : new DamagedEventSearch(rules, classifier);
       mayHideSomeone = recovery.recover(entity, events, event, headers, cast);
     }
+    if (isAmbiguous()) {
+      readings = readings != null ? readings : new BothReadings(rules);
+      mayHaveBeenMisread = !readings.read(events, event, form, cast.people);
+    }
+  }
+
+  private boolean bringsBackAChoice(PersonalSpans holes, int first) {
+    Payload value = classifier.value;
+    BinaryTape key = walk.binaryKey();
+    return (value.encoding() == Payload.Encoding.BINARY
+            && classifier.result != null
+            && RivalChoices.canComeBack(value.binaryTape(), Kind.BINARY, holes, first))
+        || (key != null && RivalChoices.canComeBack(key, Kind.KEY_BINARY, holes, first));
   }
 
   /** What makes the event as a whole untrustworthy, if anything. */

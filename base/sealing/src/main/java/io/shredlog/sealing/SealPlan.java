@@ -72,6 +72,7 @@ public final class SealPlan {
   private final BitSet damaged = new BitSet();
   private final BitSet lacksSchema = new BitSet();
   private final BitSet leftAsStored = new BitSet();
+  private final BitSet mayHaveBeenMisread = new BitSet();
 
   // In these, the last of the people is the quarantine key, and it alone has the values with no id.
   private final BitSet partlyQuarantined = new BitSet();
@@ -209,6 +210,7 @@ public final class SealPlan {
     damaged.clear();
     lacksSchema.clear();
     leftAsStored.clear();
+    mayHaveBeenMisread.clear();
     assigned.clear();
     partlyQuarantined.clear();
     aliases.clear();
@@ -374,6 +376,7 @@ public final class SealPlan {
       rules().schemas().find(found.unknownSchema);
     }
     lacksSchema.set(event, found.unknownSchema != null);
+    mayHaveBeenMisread.set(event, found.mayHaveBeenMisread);
     nameless.set(event, named.size() == 0);
     damaged.set(event, reason.isDamage() || found.mayHideSomeone);
     if (kept && (partly || named.size() == 0 || found.mayHideSomeone)) {
@@ -721,7 +724,8 @@ public final class SealPlan {
 
   /**
    * Has {@link #mask} pass over the events that can't be decoded now, and were sealed field by
-   * field under this very policy. Their keys know better whose each value is.
+   * field under this very policy. Their keys know better whose each value is, unless the event may
+   * have been read as another message, which has other owners.
    *
    * @param stored has collected the same events as they are stored
    */
@@ -729,6 +733,7 @@ public final class SealPlan {
     findings.stream()
         .filter(
             one -> one.reason() == Finding.Reason.MALFORMED_BINARY && stored.isBinary(one.event()))
+        .filter(one -> !mayHaveBeenMisread.get(one.event()))
         .forEach(one -> leftAsStored.set(one.event()));
   }
 

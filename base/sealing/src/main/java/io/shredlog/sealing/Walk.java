@@ -114,6 +114,11 @@ final class Walk {
     this.decodesKey = policy.compiled().typedBySchema();
   }
 
+  /** The key's tape, if it was read as Avro or Protobuf. */
+  @Nullable BinaryTape binaryKey() {
+    return readBinaryKey && key.encoding() == Payload.Encoding.BINARY ? key.binaryTape() : null;
+  }
+
   boolean keyIsAmbiguous() {
     return readBinaryKey && key.isAmbiguous();
   }

@@ -71,8 +71,9 @@ public final class Sealing {
 
   private void scanned(String streamId, StreamRules rules, SealPlan plan) {
     hasKeys = false;
-    if (plan.usesQuarantineKey()) {
-      streamsByQuarantineKey.put(rules.quarantineKey(), streamId);
+    KeyId key = rules.quarantineKey();
+    if (plan.usesQuarantineKey() && keys.erasedAt(key.hi(), key.lo()) == 0) {
+      streamsByQuarantineKey.put(key, streamId);
     }
     // No policy can say what its keys are before the switch, at which the stream is searched.
     if (plan.guessedKeyIsFramed() && rules.release().covers(Release.V0_3)) {

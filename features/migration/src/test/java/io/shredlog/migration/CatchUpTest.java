@@ -7,14 +7,18 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +162,27 @@ class CatchUpTest {
     behind.world.runFor(Duration.ofSeconds(10));
 
     AmendmentTest.assertReplicasServeTheSame(behind);
+  }
+
+  @Test
+  void whatWentWithTheQuarantineKeyDoesNotComeBackUnderANewOne() {
+    String policy = Orders.POLICY + "version: 1\nunattributed: quarantine\n";
+    quayside.append(0, List.of(Orders.event(600, "a note about secret-7-")));
+    quayside.readers(policy).writers();
+    var node = quayside.anyNode();
+    StreamInfo stream = StreamInfo.require(node.metadata().image(), STREAM);
+    KeyId key = quayside.keys.get(node.self().id()).hasher().quarantine(stream.id(), 0);
+    quayside.world.await(
+        node.metadata().update(tx -> Quarantines.noteDestruction(tx, stream, key)));
+    quayside.world.await(Ledger.connect(node).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+    quayside.world.runFor(Duration.ofSeconds(2));
+
+    skipTo(Stage.RETIRED, policy);
+
+    assertThat(quayside.await(Step.RETIRE).mismatches()).isZero();
+    assertThat(quayside.read("app", 0, 600).getFirst().value()).isNull();
+    quayside.append(0, List.of(Orders.event(601, "later junk")));
+    assertThat(quayside.read("app", 0, 601).getFirst().valueText()).isEqualTo("later junk");
   }
 
   @Test

@@ -204,10 +204,15 @@ class MigrationTest {
     assertEquals(Step.BACKFILL, quayside.call(MigrationRoutes.ROLLBACK, rollback).step());
     assertEquals(events, quayside.read("lake", 0, 0));
     assertFalse(quayside.rangeFiles(2).isEmpty());
-    assertEquals(0, quayside.call(MigrationRoutes.ROLLBACK, rollback).eventsSealed());
+    assertEquals(600, quayside.call(MigrationRoutes.ROLLBACK, rollback).eventsSealed());
+    var discard = new MigrationRoutes.Rollback(STREAM, null, true);
+    for (var request : List.of(discard, discard, rollback)) {
+      assertEquals(0, quayside.call(MigrationRoutes.ROLLBACK, request).eventsSealed());
+    }
     quayside.world.runFor(Duration.ofSeconds(3));
     LOG_NODES.forEach(id -> assertEquals(List.of(), quayside.rangeFiles(id)));
 
+    assertEquals(0, quayside.backfill().call(MigrationRoutes.ROLLBACK, rollback).eventsSealed());
     assertEquals(600, quayside.backfill().cutover().retire().eventsVerified());
     assertEquals(Orders.redacted(events), Orders.without(quayside.read("lake", 0, 0)));
   }

@@ -2,11 +2,13 @@ package io.shredlog.policytools;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Keys;
@@ -77,6 +79,7 @@ final class QuarantineHandler {
             ? Futures.done()
             : node.streams().restoreGuard().requireBackupWithoutQuarantine(rows, stream);
     return backedUp
+        .thenCompose(_ -> noteDestruction(rows, stream, copies))
         .thenCompose(
             _ ->
                 holds.eraseAfter(
@@ -86,6 +89,20 @@ final class QuarantineHandler {
                     principal))
         .thenCompose(_ -> awaitUnlisted(copies, deadline))
         .thenApply(_ -> new Destruction(name, copies.size()));
+  }
+
+  private CompletableFuture<Void> noteDestruction(
+      Rows rows, @Nullable StreamInfo stream, List<PlaintextCopy> copies) {
+    if (stream == null || !Releases.allows(rows, Release.V0_3)) {
+      return Futures.done();
+    }
+    return node.metadata()
+        .update(
+            tx ->
+                copies.stream()
+                    .filter(copy -> stream.id().equals(copy.streamId()))
+                    .map(Quarantines::keyOf)
+                    .forEach(key -> Quarantines.noteDestruction(tx, stream, key)));
   }
 
   /** Some of these events name a person too. Of the rest nobody can tell, so any hold may count. */

@@ -10,6 +10,7 @@ import io.shredlog.sealing.schema.Field.Site;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ public final class BinaryTape implements Tape {
   private boolean outlined;
   private boolean valid;
   private boolean reordered;
+  private final List<Overridden> overrides = new ArrayList<>();
 
   @SuppressWarnings("ReferenceEquality")
   void begin(Schema schema, byte[] bytes) {
@@ -84,6 +86,7 @@ public final class BinaryTape implements Tape {
     }
     count = 0;
     reordered = false;
+    overrides.clear();
     outlineHash = System.identityHashCode(schema);
     outlined = fields.length < MOST_OUTLINED_FIELDS;
   }
@@ -154,6 +157,18 @@ public final class BinaryTape implements Tape {
 
   void markReordered() {
     reordered = true;
+  }
+
+  /** Where two choices of one Protobuf oneof start. */
+  public record Overridden(int earlier, int later) {}
+
+  void addOverride(int earlier, int later) {
+    overrides.add(new Overridden(earlier, later));
+  }
+
+  /** Each choice that follows another of its oneof in one message. */
+  public List<Overridden> overrides() {
+    return overrides;
   }
 
   /** Whether a Protobuf field came after one with a higher number. */

@@ -23,8 +23,8 @@ public enum Counting {
     }
   }
 
-  /** The same schemas, with indexes read this way. */
+  /** The same schemas, with indexes read this way if it says any. */
   public Schemas applyTo(Schemas schemas) {
-    return schemas.counting() == this ? schemas : new Counted(schemas, this);
+    return this == UNSAID || schemas.counting() == this ? schemas : new Counted(schemas, this);
   }
 }

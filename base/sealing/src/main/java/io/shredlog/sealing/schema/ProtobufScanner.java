@@ -6,8 +6,10 @@ import io.shredlog.sealing.json.JsonTape.Result;
 import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.schema.Type.Absence;
 import io.shredlog.sealing.schema.Type.Kind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Reads Protobuf's binary encoding. A value's span starts at its tag, and each unbroken run of a
@@ -33,6 +35,11 @@ final class ProtobufScanner extends Scanner {
   /** Those of them that are on the tape as left out, before their turn. */
   private final BitSet early = new BitSet();
 
+  private record Choice(Field field, int start) {}
+
+  /** The latest choice of each oneof of the messages being read. */
+  private final List<Choice> choices = new ArrayList<>();
+
   /** How many of the messages being read continue an earlier one of the same field. */
   private int merging;
 
@@ -47,6 +54,7 @@ final class ProtobufScanner extends Scanner {
   void scan(Field root, int end) {
     lastRowsUsed = 0;
     early.clear();
+    choices.clear();
     merging = 0;
     merged = false;
     lacksRequired = false;
@@ -68,10 +76,12 @@ final class ProtobufScanner extends Scanner {
     }
     int next = 0;
     int required = 0;
+    int firstChoice = choices.size();
     while (at < end) {
       int start = at;
       if (next < fields.length && bytes[start] == fields[next].shortTag) {
         at++;
+        choose(fields[next], firstChoice, start);
         int content = scalar(fields[next], end);
         lastRows[base + next] = tape.add(fields[next++], row, 0, NO_LENGTH, start, content, at);
         continue;
@@ -87,6 +97,7 @@ final class ProtobufScanner extends Scanner {
         required += absent(fields[next], row, base + next, start);
       }
       Field field = fields[index];
+      choose(field, firstChoice, start);
       int earlier = index < next ? lastRows[base + index] : NONE;
       if (index < next) {
         tape.markReordered();
@@ -109,6 +120,26 @@ final class ProtobufScanner extends Scanner {
       early.clear(base, lastRowsUsed);
     }
     lastRowsUsed = base;
+    while (choices.size() > firstChoice) {
+      choices.removeLast();
+    }
+  }
+
+  private void choose(Field field, int firstChoice, int start) {
+    if (field.lastChoice == 0) {
+      return;
+    }
+    for (int nth = firstChoice; nth < choices.size(); nth++) {
+      Choice earlier = choices.get(nth);
+      if (earlier.field.lastChoice == field.lastChoice) {
+        if (earlier.field.number != field.number) {
+          tape.addOverride(earlier.start, start);
+        }
+        choices.set(nth, new Choice(field, start));
+        return;
+      }
+    }
+    choices.add(new Choice(field, start));
   }
 
   private static void checkDepth(int depth) {

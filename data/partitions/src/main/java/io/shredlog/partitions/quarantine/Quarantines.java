@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of events that name nobody. No person's erasure reaches what is under one, so it is
@@ -35,6 +36,12 @@ public final class Quarantines {
 
   /** By stream id, how often an event has been assigned since release 0.3.0. */
   private static final Table<Long> ASSIGNMENTS = new Table<>("assignment-counts", Long.class);
+
+  /** A key that is being destroyed, or was, and has the history of generations up to this one. */
+  private record Doomed(KeyId key, int generation) {}
+
+  /** By stream id and key. */
+  private static final Table<Doomed> DOOMED = new Table<>("doomed-quarantines", Doomed.class);
 
   private final Metadata metadata;
   private final Keys keys;
@@ -54,6 +61,25 @@ public final class Quarantines {
         return key;
       }
     }
+  }
+
+  /** Call it before destroying a key of a stream that is in no migration. */
+  public static void noteDestruction(Transaction tx, StreamInfo stream, KeyId key) {
+    tx.put(DOOMED, stream.id() + "/" + key.hex(), new Doomed(key, stream.newestGeneration()));
+  }
+
+  /**
+   * The key that a generation's history was sealed under, if it has been destroyed. A partition that
+   * has gone back seals that history again, and must not bring those events back under a new one.
+   */
+  public static @Nullable KeyId destroyedKeyOf(
+      Rows rows, Keys keys, String streamId, int generation) {
+    return rows.withPrefix(DOOMED, streamId + "/").stream()
+        .filter(doomed -> doomed.generation >= generation)
+        .map(Doomed::key)
+        .filter(key -> keys.erasedAt(key.hi(), key.lo()) != 0)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Lists the key as a copy. Nothing may be sealed under it until this completes. */

@@ -18,6 +18,8 @@ import io.shredlog.migration.history.RangeRef;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
@@ -73,13 +75,21 @@ public final class Auditor {
     boolean upgraded = Releases.allows(metadata.image(), Release.V0_2);
     Work<Verdict> comparing =
         (extent, room, fresh) -> {
-          StreamRules rules = partition.rules(policyOf(partition, range));
+          StreamRules rules = rulesOf(partition, range);
           var old = new OldSide(extent, keys, rules, room);
           var check = new SealCheck(rules, history.rangeFiles().format(range) == RangeFile.SPLIT);
           return new StreamComparison(extent, old, fresh, check, ledgerEnd).run(env);
         };
     return run(partition, range.generation(), range.from(), range.to(), comparing)
         .thenApply(verdict -> upgraded ? verdict : forFirstRelease(verdict));
+  }
+
+  private StreamRules rulesOf(Partition partition, RangeRef range) {
+    StreamRules rules = partition.rules(policyOf(partition, range));
+    KeyId destroyed =
+        Quarantines.destroyedKeyOf(
+            metadata.image(), keys, partition.streamId(), range.generation());
+    return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
   }
 
   /** An amendment does not seal a range again, so each is held to the version that it names. */

@@ -16,6 +16,7 @@ import io.shredlog.migration.history.TemporaryFile;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.quarantine.Quarantines;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,7 @@ public final class Sealer {
 
   private final Env env;
   private final Metadata metadata;
+  private final Keys keys;
   private final Syncs syncs;
   private final StretchSealer stretches;
   private final CoreBorrower borrower;
@@ -58,6 +60,7 @@ public final class Sealer {
 
   public Sealer(
       NodeContext node, Loop loop, Keys keys, Partitions partitions, Syncs syncs, int mostAtOnce) {
+    this.keys = keys;
     this.syncs = syncs;
     this.env = node.env();
     this.metadata = node.metadata();
@@ -139,7 +142,9 @@ public final class Sealer {
               history.partition().id(),
               history.partition().state().textsBefore(policy.generation()),
               policy.text(),
-              BlockEncoder.formatFor(metadata.image()));
+              BlockEncoder.formatFor(metadata.image()),
+              Quarantines.destroyedKeyOf(
+                  metadata.image(), keys, history.streamId(), policy.generation()));
     }
 
     CompletableFuture<Outcome> sealHere() {

@@ -56,7 +56,8 @@ final class StretchSealer {
       PartitionId partition,
       @Nullable List<String> earlierPolicies,
       String policy,
-      int format) {}
+      int format,
+      @Nullable KeyId destroyedQuarantineKey) {}
 
   /** Where the blocks go. */
   interface Sink {
@@ -155,10 +156,13 @@ final class StretchSealer {
     }
 
     private StreamRules rules() {
-      return partitions.rules(
-          order.streamId(),
-          Objects.requireNonNullElse(order.earlierPolicies(), List.of()),
-          order.policy());
+      StreamRules rules =
+          partitions.rules(
+              order.streamId(),
+              Objects.requireNonNullElse(order.earlierPolicies(), List.of()),
+              order.policy());
+      KeyId destroyed = order.destroyedQuarantineKey();
+      return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
     }
 
     CompletableFuture<Result> start() {

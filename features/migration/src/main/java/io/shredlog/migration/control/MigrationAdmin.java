@@ -208,6 +208,9 @@ public final class MigrationAdmin {
                   || ConsumerInfo.of(rows, stream).stream()
                       .anyMatch(consumer -> consumer.moved(stream));
           if (backfillToo || (names == null && !cutOver)) {
+            if (Steps.repeatsRollback(migration, backfillToo)) {
+              return status(rows, stream);
+            }
             int round = migration.orders().round() + 1;
             return take(by, stream.name(), steps -> steps.rollBackBackfill(round));
           }

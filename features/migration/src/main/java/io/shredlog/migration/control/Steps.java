@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Steps {
   private static final int NAMES_SHOWN = 5;
+  private static final String CUTOVER_ROLLED_BACK = "rolled back the cutover of ";
+  private static final String BACKFILL_ROLLED_BACK = "rolled back the backfill";
+  private static final String FINISHED = "finished the ";
 
   private final Transaction tx;
   private final StreamInfo stream;
@@ -226,8 +229,20 @@ final class Steps {
     Stage furthest = names == null ? Stage.VERIFIED : Stage.MOVING;
     Stage stage = furthest.isBefore(migration.stage()) ? furthest : migration.stage();
     if (!moved.isEmpty() || stage != migration.stage()) {
-      save(migration.at(stage), "rolled back the cutover of " + moved.size() + " consumers");
+      save(migration.at(stage), CUTOVER_ROLLED_BACK + moved.size() + " consumers");
     }
+  }
+
+  /** Whether a request to discard the backfill only repeats the last order, which was a rollback. */
+  static boolean repeatsRollback(Migration migration, boolean namesBackfill) {
+    return migration.journal().reversed().stream()
+        .map(Migration.Entry::what)
+        .filter(what -> !what.startsWith(FINISHED))
+        .limit(1)
+        .anyMatch(
+            what ->
+                what.equals(BACKFILL_ROLLED_BACK)
+                    || (!namesBackfill && what.startsWith(CUTOVER_ROLLED_BACK)));
   }
 
   /** Moves every consumer back, and voids every range from before that round. */
@@ -241,7 +256,7 @@ final class Steps {
         migration
             .at(Stage.MARKED)
             .under(migration.orders().discarding(newRound).pausing(false).limitedTo(0)),
-        "rolled back the backfill");
+        BACKFILL_ROLLED_BACK);
   }
 
   /** Gives the stream a policy that attributes more than its present one, and nothing otherwise. */
@@ -334,7 +349,7 @@ final class Steps {
       }
     } else if (migration.stage() != Stage.DELETING || undeleted(tx, stream).isEmpty()) {
       String step = migration.stage().step().word();
-      save(migration.at(migration.stage().next()), "finished the " + step + " step");
+      save(migration.at(migration.stage().next()), FINISHED + step + " step");
     }
   }
 

@@ -1,0 +1,52 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.schema.Counting;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an event whose Protobuf message index may mean either of two messages as each of them. */
+final class BothReadings {
+  private record Span(int start, int length, @Nullable KeyId owner) {}
+
+  private final Attribution counted;
+  private final Attribution skipped;
+  private final PersonalSpans holes = new PersonalSpans();
+
+  BothReadings(StreamRules rules) {
+    counted = new Attribution(rules.with(Counting.COUNT_MAPS.applyTo(rules.schemas())));
+    skipped = new Attribution(rules.with(Counting.SKIP_MAPS.applyTo(rules.schemas())));
+  }
+
+  /**
+   * Adds everyone whom either names. Returns whether the reading of release 0.2.0 gives each byte
+   * to its owner, whichever was meant.
+   */
+  boolean read(EventBatch events, int event, Form form, KeyBatch people) {
+    List<Span> asBefore = spans(skipped, events, event, form, people);
+    List<Span> otherwise = spans(counted, events, event, form, people);
+    boolean otherIsNoMessage = counted.reason == Finding.Reason.MALFORMED_BINARY;
+    return skipped.reason == null
+        && (otherIsNoMessage || (counted.reason == null && otherwise.equals(asBefore)));
+  }
+
+  private List<Span> spans(
+      Attribution reading, EventBatch events, int event, Form form, KeyBatch people) {
+    holes.clear();
+    reading.attribute(events, event, form, holes);
+    reading.release();
+    KeyBatch named = reading.people();
+    IntStream.range(0, named.size()).mapToObj(named::id).forEach(people::add);
+    var spans = new ArrayList<Span>();
+    for (int hole = 0; hole < holes.size(); hole++) {
+      int owner = holes.owner(hole);
+      if (holes.length(hole) > 0 && owner != PersonalSpans.NOBODY) {
+        spans.add(
+            new Span(holes.start(hole), holes.length(hole), owner < 0 ? null : named.id(owner)));
+      }
+    }
+    return spans;
+  }
+}
