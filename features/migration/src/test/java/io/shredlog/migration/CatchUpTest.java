@@ -68,10 +68,6 @@ class CatchUpTest {
   }
 
   private void withhold(String method) {
-    withhold(quayside, method);
-  }
-
-  private static void withhold(Quayside quayside, String method) {
     quayside
         .world
         .network()
@@ -155,7 +151,15 @@ class CatchUpTest {
         "the scrub",
         Duration.ofMinutes(1),
         () -> behind.disksShowing(Orders.secretOf(1)).equals(List.of(3)));
-    withhold(behind, "migration.read-file");
+    // No range gets to a second replica, so the partition keeps its plaintext.
+    behind
+        .world
+        .network()
+        .intercept(
+            (_, _, called, _) ->
+                called.startsWith("migration.") && !called.equals("migration.progress")
+                    ? null
+                    : Duration.ZERO);
     skipTo(behind, Stage.RETIRED, buyers);
 
     behind.amend(buyers.replace("$.buyer]", "$.buyer, $.note]")).cluster.startAll();
