@@ -22,5 +22,11 @@ The test is `EarlierBackupsTest.anAssignedEventIsItsOwnersStillAfterATakeoverAnd
 **The refusal went too far.** It also refused a stream's present policy, which is what the alarm about misplaced values asks for. That is allowed again (`aPresentPolicyThatWouldBeRefusedAsANewOneMigratesItsStreamAgain`). What is left is the least that closes the trap: a new policy, with no `version`, that quarantines and can name several people, and one line mends it.
 Reading it as version 2 would change what is clear, and refuse producers later on. A warning would still lose the data.
 
-**Still open.** A policy that is attached already, or says `version: 1`, still shares such a field. No fix can keep that policy's meaning. The event is the same whether the field is the buyer's or the seller's, so it is stored the same. If it outlives the buyer's erasure, `erased` is false in the first case. If it does not, the seller loses it in the second.
-Only refusing the event, or withholding the field until an operator assigns it, avoids both. Either breaks producers or readers that follow the manual of 0.1.0, and the first is what `version: 2` does.
+**Still open.** A policy that is attached already, or says `version: 1`, still shares such a field. No fix can keep that policy's meaning:
+
+1. Take a sale with an undeclared `iban`. It is the same event whether that is the buyer's or the seller's, so the cluster does the same with both.
+2. The policy promises that the event is accepted, and that readers get it whole while both live. So the field is stored under some keys.
+3. If it can be opened once the buyer's key is destroyed, that state is false where it was the buyer's. If it can't, the seller loses it where it was theirs.
+
+Holding the erasure at `key-destroyed` doesn't help, since that state is already the false one, and holding it before then breaks the 10 s. Sealing the field under the quarantine key is the first case of step 3, and would stop every erasure in the cluster at each such event.
+So only step 2 can give, by refusing the event. That is `version: 2`, to which an amendment can move a stream. Making it so for attached policies would stop producers that follow the manual of 0.1.0, and would not mend one event that is stored.

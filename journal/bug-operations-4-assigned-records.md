@@ -11,8 +11,14 @@
 **Still open.** The library can't open the living person's kept record: its only key has been destroyed, which is the purpose of `destroy`. The consumer must fetch that offset again, as the command and the manual now say.
 Having the library fetch it was rejected, since a kept event need not have its partition or offset, and may outlive the stream's retention.
 
-The kept bytes were made before anyone knew whose they were, and depend on no secret but that key. So once it is gone, only something that was put aside for that one record can open it: its plaintext or its keystream, under its owners' keys, for as long as any consumer may keep it.
-That was designed and not built. An event is sealed under the quarantine key again, with a new nonce, by each migration and by a backup in mid-migration, and the cluster keeps none of those nonces. So it would miss some copies, and could do nothing for keys that are destroyed already. Keeping the key itself would let anyone open the events that `destroy` is meant to end.
+No fix can open every such record:
+
+1. The kept bytes were made before anyone knew whose they were, and depend on no secret but the quarantine key.
+2. `destroy` promises that nobody can open the events that were not assigned, from any copy. They are under the same key, so it must be gone.
+3. So only something that was put aside for that one record can open it: its plaintext or its keystream, under its owners' keys.
+4. Nothing in a kept record says which event it is but its nonce. Each migration, and each backup in mid-migration, seals the event afresh with a new one, and the cluster keeps none of the old. So it can't know all the copies to put something aside for.
+
+The library gives no wrong answer meanwhile: the record stays closed and marked as quarantined, and the cluster has the event under its owner's key.
 
 **Test.** `ReaderLibraryTest.aRecordThatWasAssignedOutOfQuarantineIsWithheldAndNeverCalledErased`.
 

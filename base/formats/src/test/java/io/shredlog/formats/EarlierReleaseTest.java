@@ -137,7 +137,8 @@ class EarlierReleaseTest {
             .formatted(id);
     String nested =
         "message Placed { string name = 1; string item = 2; string by = 3; } message Paid { string item = 1; string name = 2; string by = 3; }";
-    String text = "syntax = \"proto3\"; message Order { map<string, string> tags = 1; " + nested + " }";
+    String text =
+        "syntax = \"proto3\"; message Order { map<string, string> tags = 1; " + nested + " }";
     byte[] placed = HexFormat.of().parseHex("040002" + "0a03416461" + "120178" + "1a0131");
     Event sealed =
         new FramedStream("{message_indexes: skip-maps, " + policy.substring(1))

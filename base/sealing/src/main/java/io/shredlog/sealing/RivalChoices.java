@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.schema.BinaryTape;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class RivalChoices {
   }
 
   private static @Nullable Integer ownerAt(
-      int place, TreeMap<Integer, Integer> byStart, PersonalSpans holes) {
+      int place, NavigableMap<Integer, Integer> byStart, PersonalSpans holes) {
     Map.Entry<Integer, Integer> hole = byStart.floorEntry(place);
     return hole != null && place < hole.getKey() + holes.length(hole.getValue())
         ? holes.owner(hole.getValue())

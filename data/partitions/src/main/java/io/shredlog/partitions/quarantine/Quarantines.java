@@ -69,8 +69,9 @@ public final class Quarantines {
   }
 
   /**
-   * The key that a generation's history was sealed under, if it has been destroyed. A partition that
-   * has gone back seals that history again, and must not bring those events back under a new one.
+   * The key that a generation's history was sealed under, if it has been destroyed. A partition
+   * that has gone back seals that history again, and must not bring those events back under a new
+   * one.
    */
   public static @Nullable KeyId destroyedKeyOf(
       Rows rows, Keys keys, String streamId, int generation) {

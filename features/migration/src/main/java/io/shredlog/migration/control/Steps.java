@@ -233,7 +233,9 @@ final class Steps {
     }
   }
 
-  /** Whether a request to discard the backfill only repeats the last order, which was a rollback. */
+  /**
+   * Whether a request to discard the backfill only repeats the last order, which was a rollback.
+   */
   static boolean repeatsRollback(Migration migration, boolean namesBackfill) {
     return migration.journal().reversed().stream()
         .map(Migration.Entry::what)
