@@ -66,6 +66,9 @@ public interface GroupHost {
   /** Whether the keepers have had their say on whether the disk is an old copy. */
   boolean diskIsScreened();
 
+  /** The most old disks that any witness has met. It doesn't go back when a disk does. */
+  long rollbacksMet();
+
   /**
    * Durably ends the doubt. Call it once every replica that belongs here is past being unproven.
    */

@@ -134,7 +134,7 @@ public final class ClusterMember {
 
   /**
    * The present controllers and keepers, which fail apart. Borrowed keepers witness a cluster only
-   * once it has adopted them, and are witnessed by each other alone.
+   * once it has taken them over, and are witnessed by each other alone.
    */
   private static List<NodeId> witnesses(Setup setup, Image image) {
     List<NodeId> controllers = hostsOf(GroupKind.CONTROLLER, setup, image);
@@ -143,7 +143,7 @@ public final class ClusterMember {
       if (setup.self().has(Role.KEEPER)) {
         return keepers;
       }
-      if (Placement.find(image, GroupKind.LEDGER.group(0)) == null) {
+      if (Placement.find(image, GroupKind.LEDGER.group(0)) == null && InheritedKeepers.unadopted(image) == null) {
         return controllers;
       }
     }
@@ -156,6 +156,10 @@ public final class ClusterMember {
   }
 
   private static List<NodeId> hostsOf(GroupKind kind, Setup setup, Image image) {
+    InheritedKeepers inherited = InheritedKeepers.unadopted(image);
+    if (kind == GroupKind.LEDGER && inherited != null) {
+      return inherited.hosts();
+    }
     Placement placed = Placement.find(image, kind.group(0));
     return placed != null ? placed.replicas() : setup.settings().firstHostsOf(kind);
   }

@@ -1,5 +1,7 @@
 package io.shredlog.backup;
 
+import io.shredlog.records.BatchHeader;
+import io.shredlog.cluster.access.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Image;
@@ -142,6 +144,32 @@ class RestoredTogetherTest {
       assertThat(skips).isGreaterThan(skipped + 1);
       skipped = skips;
     }
+  }
+
+  @Test
+  void keepersThatWereTakenOverNoticeItBeforeTheyAreAdopted() {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.loseLogNodes();
+    Site heir = site.attached().restoreAndTakeOver(store).visit("ben");
+    long kept = heir.read().getLast().offset() + 1;
+    List<SimDisk> ofHeir = heir.images();
+    long used = heir.visit("cat").read().getLast().offset();
+    heir.sleep(Duration.ofSeconds(3));
+    Image lost = heir.node().metadata().image();
+
+    heir.putBack(ofHeir);
+    heir.sleep(Duration.ofSeconds(20));
+
+    assertThat(heir.logNodes()).noneMatch(heir::leads);
+    assertThat(heir.hasAlarm("disk-rolled-back")).isTrue();
+    assertThat(Revocations.areChecked(lost)).isTrue();
+    assertThat(Revocations.areChecked(heir.node().metadata().image())).as("whether revocations count as applied").isFalse();
+    heir.recoverPartitions(kept);
+    heir.visit("dan");
+    heir.eventually("it is served", () -> !heir.fetch(heir.leader(), kept).batches().isEmpty());
+    var next = heir.fetch(heir.leader(), kept).batches().getFirst();
+    assertThat(BatchHeader.baseOffset(next)).isGreaterThan(used);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -64,13 +65,18 @@ public final class ErasureWatcher implements Timer {
       follow(0);
     } else if (!cancelled) {
       loop.when(
-          ledger.identity(),
-          identity -> {
-            owner = identity.owner();
+          ledger.identity().thenCompose(identity -> inheritIf(identity.owner())),
+          owns -> {
+            owner = owns;
             loop.after(RETRY_AFTER, this::awaitOwnership);
           },
           _ -> loop.after(RETRY_AFTER, this::awaitOwnership));
     }
+  }
+
+  private CompletableFuture<Boolean> inheritIf(boolean owns) {
+    var keepers = new InheritedKeepers(node.leaders().keepers().hosts());
+    return (owns ? node.metadata().update(keepers::record) : Futures.done()).thenApply(_ -> owns);
   }
 
   private void follow(long erased) {

@@ -117,6 +117,11 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
+  public long rollbacksMet() {
+    return counter.rollbacks();
+  }
+
+  @Override
   public CompletableFuture<Void> trustDisk() {
     return counter.trust();
   }

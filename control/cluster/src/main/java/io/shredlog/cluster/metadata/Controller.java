@@ -1,5 +1,7 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.InheritedKeepers;
+import java.time.Duration;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** A witness counts an old disk only at a later report of it. */
+  private static final Duration ROLLBACKS_COUNTED = Duration.ofSeconds(5);
 
   private final Env env;
   private final GroupHost groups;
@@ -82,6 +87,12 @@ final class Controller {
             : GroupSpec.of(ControllerCalls.GROUP, founders, false, machine);
     this.replica = groups.open(spec.asPrompt());
     this.confirmations = new Confirmations(env.clock(), replica);
+    foundOld.thenRunAsync(
+        () -> {
+          review();
+          loop.after(ROLLBACKS_COUNTED, this::review);
+        },
+        loop);
   }
 
   Replica<?> replica() {
@@ -128,6 +139,10 @@ final class Controller {
   }
 
   private void review() {
+    if (term > 0 && !catchingUp && mayRepeatVersions()) {
+      catchUp(this::renumber);
+      return;
+    }
     boolean now = term > 0 && !catchingUp;
     if (now != leading) {
       leading = now;
@@ -137,6 +152,25 @@ final class Controller {
     if (leading && Lineage.of(image()) == null) {
       loop.execute(this::signOnce);
     }
+  }
+
+  /** Keepers that are not yet adopted can say that the disks went back, but not what was lost. */
+  private boolean mayRepeatVersions() {
+    return foundOld.isDone()
+        && InheritedKeepers.unadopted(image()) != null
+        && Terms.recoveries(image().version()) < Math.max(1, groups.rollbacksMet());
+  }
+
+  /**
+   * Counts as a recovery, so that the keepers' notes of revocations are applied. The empty commit
+   * first brings in any that are under way.
+   */
+  private CompletableFuture<Void> renumber() {
+    long inTerm = term;
+    var nothing = new OpenTransaction.Commit(List.of(), List.of(), null);
+    return replica
+        .propose(inTerm, MetadataMachine.COMMANDS.encode(nothing))
+        .thenComposeAsync(_ -> restartFrom(image(), inTerm, groups.rollbacksMet()), loop);
   }
 
   /** Proposals keep their order, and none of a term succeeds after this one has failed. */
@@ -204,10 +238,14 @@ final class Controller {
 
   /** Under a version that counts more recoveries than any other, so that every node takes it. */
   private CompletableFuture<Void> restartFrom(StoredImage base, long inTerm) {
+    return restartFrom(base, inTerm, 0);
+  }
+
+  private CompletableFuture<Void> restartFrom(StoredImage base, long inTerm, long leastRecoveries) {
     long version =
         Math.max(
             Terms.lastRecovery(inTerm),
-            Terms.afterRecovery(Math.max(base.version(), image().version()), 0));
+            Terms.afterRecovery(Math.max(base.version(), image().version()), leastRecoveries));
     StoredImage signed = base;
     if (term == inTerm && Releases.allows(base, Release.V0_3)) {
       signedTerm = inTerm;
