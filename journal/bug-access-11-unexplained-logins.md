@@ -12,6 +12,9 @@
 
 The code of that run was read again. Its saved image was synced, and so was its folder. A node counted as current only once it had applied the controller's image. A user who is a minute old is therefore in every image, and the known race needs one who is not. What remains is an exception inside the exchange, which is now logged, or a fault in the client.
 
+A third reading, of today's code, found no way either. It covered the framing of a login's bytes, the exchange, the saved image and its separate file of schemas, and when a node counts as current. A node counts as current only once its image has reached the controller's version, and a login asks that before it looks the user up.
+The load generator made each password once, and never reset it.
+
 **Test.** None: there is no known way to make it happen.
 
 **Cost.** A line in the log for each failed login.

@@ -33,4 +33,10 @@ A large cluster's nodes space their rounds by 0.05 ms for each node, which bound
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**Still open.** A node is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach.
+**Still open.** A node is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach. It can meanwhile vote for a replica that lacks what it acknowledged after the snapshot.
+`ResumedSnapshotTest.itElectsNobodyWhileItsWitnessIsOutOfReach` is expected to fail. Two fixes were weighed, and neither was built.
+
+- Each vote could wait for half of the witnesses to answer a fresh report. But four of a node's six are keepers, so no group could then elect a leader without them, and commits must go on. Fewer need not include any that heard the later counts.
+- A voter could compare the candidate's clock with an earlier reading, as `Wakefulness` does. That tells nothing if the candidate has restarted, which is the usual way for it to have fallen behind.
+
+A follower that is resumed thinks that it has just heard its leader, and refuses votes for about 0.9 s. So with a witness in reach, the gap is about a tenth of a second.
