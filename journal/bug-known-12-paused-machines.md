@@ -19,12 +19,13 @@
 
 Confirming each partition's leadership was weighed instead. It costs a round for each partition, and misses a leader whose group could elect no other meanwhile.
 
-**Witnesses that were paused too.** At first any one witness was enough, and it might have been paused with the node. But no erasure or revocation outlasts a lease unless most of the keepers are awake. So half of the keepers must now answer each round, or all that the node has heard in the last 6 s.
+**Witnesses that were paused too.** At first any one witness was enough, and it might have been paused with the node. But no erasure or revocation outlasts a lease unless most of the keepers are awake. So before personal values, keys or admin requests, half of the keepers must now answer, or all that the node has heard in the last 6 s.
+Asking that of everything stalled commits and keyless reads for 6 s when the keepers were cut off, so those and appends still take any one witness.
 A large cluster's nodes space their rounds by 0.05 ms for each node, which bounds the keepers' load.
 
 **Tests.** `PausedMachineTest`, and `SealedReaderTest.aReaderWhoseClockStoodStillOpensNobodyErasedMeanwhile`. `cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys` now has a reader that trusts its clock, since any other stops at once. It has still not been shown on virtual machines.
 
-**Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that loses touch with most of the keepers sends no events for up to 6 s, even those that need no key, unless it sees that their processes have stopped. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
+**Cost.** A fetch that has events waits for a round trip, and up to 1 ms more, unless one has been made since it came. A node that loses touch with most of the keepers serves no personal values or admin requests for up to 6 s, unless it sees that their processes have stopped. The reader library makes a round trip in each call, so the deserializer makes one for each record, and a reader that is cut off stops at once. `trustingTheClock` gives the old behaviour back, and is off by default.
 
 | records a second, with every key cached | asking in each call | trusting the clock |
 |---|---|---|
@@ -33,7 +34,7 @@ A large cluster's nodes space their rounds by 0.05 ms for each node, which bound
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**Still open.** A node is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach. It can meanwhile vote for a replica that lacks what it acknowledged after the snapshot.
+**Still open.** One witness that was paused with a node can mislead it about appends, groups and reads of no personal values. About the rest it is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach. It can meanwhile vote for a replica that lacks what it acknowledged after the snapshot.
 `ResumedSnapshotTest.itElectsNobodyWhileItsWitnessIsOutOfReach` is expected to fail. Two fixes were weighed, and neither was built.
 
 - Each vote could wait for half of the witnesses to answer a fresh report. But four of a node's six are keepers, so no group could then elect a leader without them, and commits must go on. Fewer need not include any that heard the later counts.

@@ -143,7 +143,8 @@ public final class ClusterMember {
       if (setup.self().has(Role.KEEPER)) {
         return keepers;
       }
-      if (Placement.find(image, GroupKind.LEDGER.group(0)) == null && InheritedKeepers.unadopted(image) == null) {
+      if (Placement.find(image, GroupKind.LEDGER.group(0)) == null
+          && InheritedKeepers.unadopted(image) == null) {
         return controllers;
       }
     }

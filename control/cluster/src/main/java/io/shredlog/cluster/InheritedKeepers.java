@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keepers that a cluster has taken over. They witness its disks from then on, though they hold
- * none of its metadata until they are adopted. A drill has none, or its nodes would be awaited after
- * a power cut of the cluster that it tries out.
+ * none of its metadata until they are adopted. A drill has none, or its nodes would be awaited
+ * after a power cut of the cluster that it tries out.
  */
 public record InheritedKeepers(List<NodeId> hosts) {
   private static final Table<InheritedKeepers> TABLE =

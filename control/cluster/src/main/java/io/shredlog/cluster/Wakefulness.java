@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * is confirmed until every lease from before has run out.
  *
  * <p>A witness may have been paused too. But no lease is outlasted unless most of the keepers are
- * awake, so half of them must be among a round's witnesses, or all that this node has lately heard.
+ * awake, so for what that guards, half of them must be among a round's witnesses, or all that this
+ * node has lately heard.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -67,6 +68,7 @@ public final class Wakefulness {
   private final Env env;
   private final Metadata metadata;
   private final KeeperDirectory directory;
+  private final Vouchers vouchers;
   private final Loop loop;
   private final long leaseNanos;
   private final Map<NodeId, Reading> readings = new HashMap<>();
@@ -87,8 +89,17 @@ public final class Wakefulness {
   // later round's, begins the next. If a late answer did too, the rounds would multiply.
   private long awaited = NO_ROUND;
 
+  /** Who must answer a round. */
+  public enum Vouchers {
+    /** For what must go on without the keepers. */
+    ANY_WITNESS,
+    /** For what an erasure or a revocation must have stopped. */
+    HALF_OF_THE_KEEPERS
+  }
+
   /** {@code lease} is the longest that this node holds. */
-  public Wakefulness(NodeContext node, Duration lease) {
+  public Wakefulness(NodeContext node, Duration lease, Vouchers vouchers) {
+    this.vouchers = vouchers;
     env = node.env();
     metadata = node.metadata();
     directory = node.leaders().keepers();
@@ -193,10 +204,10 @@ public final class Wakefulness {
       }
       chosen.add(rest.get(spare % rest.size()));
     }
-    List<NodeId> hosts = directory.hosts();
+    List<NodeId> hosts = vouchers == Vouchers.ANY_WITNESS ? List.of() : directory.hosts();
     synchronized (this) {
       keepers = hosts;
-      gapNanos = Math.max(ROUND_GAP_NANOS, GAP_A_NODE_NANOS * others.size());
+      gapNanos = Math.max(ROUND_GAP_NANOS, hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size());
     }
     witnesses = Stream.concat(chosen.stream(), hosts.stream()).distinct().toList();
     ask(witnesses, beginRound());

@@ -37,6 +37,9 @@ public interface Partitions {
    */
   CompletableFuture<Void> confirmAwake();
 
+  /** The same on less evidence, for what must go on without the keepers. */
+  CompletableFuture<Void> confirmAwakeByAnyWitness();
+
   /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all
    * are. Missing keys give no events and no error. The future never fails; cancel it to stop

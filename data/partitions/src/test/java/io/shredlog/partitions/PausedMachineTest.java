@@ -131,6 +131,18 @@ class PausedMachineTest {
   }
 
   @Test
+  void whatMustGoOnWithoutTheKeepersNeverWaitsForThem() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    Stream.of(101, 102, 103, 104).map(log.cluster::machine).forEach(SimMachine::pause);
+
+    for (int step = 0; step < 80; step++) {
+      log.world.runFor(Duration.ofMillis(100));
+      log.world.await(log.partitions(1).confirmAwakeByAnyWitness());
+    }
+  }
+
+  @Test
   void aWitnessThatComesBackWithAClockThatIsFarAheadMakesNobodyDoubt() {
     var log = LogWorld.sealed(1);
     log.world.runFor(Duration.ofSeconds(3));

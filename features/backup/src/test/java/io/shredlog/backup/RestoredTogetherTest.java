@@ -1,7 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.records.BatchHeader;
-import io.shredlog.cluster.access.Revocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Image;
@@ -9,6 +7,7 @@ import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
@@ -17,6 +16,7 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
@@ -164,7 +164,9 @@ class RestoredTogetherTest {
     assertThat(heir.logNodes()).noneMatch(heir::leads);
     assertThat(heir.hasAlarm("disk-rolled-back")).isTrue();
     assertThat(Revocations.areChecked(lost)).isTrue();
-    assertThat(Revocations.areChecked(heir.node().metadata().image())).as("whether revocations count as applied").isFalse();
+    assertThat(Revocations.areChecked(heir.node().metadata().image()))
+        .as("whether revocations count as applied")
+        .isFalse();
     heir.recoverPartitions(kept);
     heir.visit("dan");
     heir.eventually("it is served", () -> !heir.fetch(heir.leader(), kept).batches().isEmpty());

@@ -285,7 +285,9 @@ final class Site implements AdminCalls, JobHost {
 
   /** Starts every log node on a copy of its image. */
   void putBack(List<SimDisk> images) {
-    logNodes().forEach(node -> cluster.machine(node).replaceDisk(images.get(logNodes().indexOf(node)).copy()));
+    logNodes()
+        .forEach(
+            node -> cluster.machine(node).replaceDisk(images.get(logNodes().indexOf(node)).copy()));
     cluster.startAll();
     rolledBack = true;
   }

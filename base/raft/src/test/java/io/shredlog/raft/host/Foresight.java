@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** A witness that can be given a node's future, as if that node were then resumed from a snapshot. */
+/**
+ * A witness that can be given a node's future, as if that node were then resumed from a snapshot.
+ */
 public final class Foresight {
   private final Witness witness;
   private final Map<NodeId, Witness.Report> last = new HashMap<>();

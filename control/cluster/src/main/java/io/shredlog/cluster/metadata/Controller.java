@@ -1,8 +1,7 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.cluster.InheritedKeepers;
-import java.time.Duration;
 import io.shredlog.cluster.Confirmations;
+import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
@@ -21,6 +20,7 @@ import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * the pages that are lacking, or waits for the next beat. It belongs to the loop.
  */
 final class PendingFetch {
+  /** When it came, by each of the node's checks of its clock. */
+  record Marks(long byAnyWitness, long byKeepers) {}
+
   /** Longer waits would let a consumer outlast a change of its grants or route by too much. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
@@ -35,7 +38,7 @@ final class PendingFetch {
   private final FetchPath path;
   private final CompletableFuture<Fetch.Answer> answer;
   private final Fetch fetch;
-  private final long arrivalMark;
+  private final Marks arrival;
 
   /** One for each want; null where this node has no replica. */
   private final List<@Nullable PartitionGatherer> cursors = new ArrayList<>();
@@ -58,9 +61,8 @@ final class PendingFetch {
   private long lastBeat;
   private boolean retryDue;
 
-  PendingFetch(
-      FetchPath path, Fetch fetch, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
-    this.arrivalMark = arrivalMark;
+  PendingFetch(FetchPath path, Fetch fetch, Marks arrival, CompletableFuture<Fetch.Answer> answer) {
+    this.arrival = arrival;
     this.answer = answer;
     this.path = path;
     this.fetch = fetch;
@@ -288,8 +290,10 @@ final class PendingFetch {
       return;
     }
     List<@Nullable PartitionAnswer> none = Collections.nCopies(portions.size(), null);
-    path.wakefulness
-        .confirmSince(arrivalMark)
+    boolean personal = portions.stream().anyMatch(one -> one != null && one.showsPersonalValues());
+    (personal
+            ? path.byKeepers.confirmSince(arrival.byKeepers)
+            : path.wakefulness.confirmSince(arrival.byAnyWitness))
         .whenComplete(
             (_, doubt) ->
                 answer.complete(new GatheredAnswer(path, fetch, doubt == null ? portions : none)));
