@@ -16,6 +16,7 @@ import java.util.List;
  * that sends it can check those conditions again at the last moment.
  *
  * @param policies everything was made under this many policies
+ * @param assignments and after this many changes to the assignments
  * @param vouched whether the replica held its lease at some moment of the fetch
  * @param searched every wanted event before this offset is in the cuts
  */
@@ -25,6 +26,7 @@ record PartitionAnswer(
     ConsumerProgress progress,
     Consumers.View route,
     int policies,
+    long assignments,
     List<String> types,
     Outcome outcome,
     boolean vouched,
@@ -39,11 +41,12 @@ record PartitionAnswer(
   record Released(Fetch.Part part, List<PageSlice> cuts) {}
 
   /**
-   * Whether no policy has been attached since the gathering began. Only a leader with its lease can
-   * tell: a deposed one would send unmasked what its successor has begun to mask.
+   * Whether no policy has been attached, and no event assigned, since the gathering began. Only a
+   * leader with its lease can tell: a deposed one would send unmasked what its successor has begun
+   * to mask.
    */
   boolean isCurrent() {
-    return partition.serves() && partition.state().policies().size() == policies;
+    return partition.serves() && partition.state().policies().size() == policies && partition.assignmentChanges() == assignments;
   }
 
   /** Whether it would be wrong to send this on a lease that has in truth run out. */

@@ -22,6 +22,9 @@ final class PartitionGatherer {
   /** Everything gathered was made under this many policies. */
   private final int policies;
 
+  /** The same for changes to the assignments, which give a page owners that its ticket lacks. */
+  private final long assignments;
+
   /** The offset asked for, or a later one if the events between are known to be unwanted. */
   private final long firstOffset;
 
@@ -57,6 +60,7 @@ final class PartitionGatherer {
     this.feed = feed;
     this.route = route;
     policies = feed.partition.state().policies().size();
+    assignments = feed.partition.assignmentChanges();
     types = policies == 0 ? List.of() : route.types();
     progress = feed.audience.of(consumer);
     firstOffset =
@@ -219,6 +223,7 @@ final class PartitionGatherer {
         progress,
         route,
         policies,
+        assignments,
         types,
         outcome,
         vouched,
