@@ -31,6 +31,9 @@ final class Lawsuit {
   private static final List<List<String>> NAMES =
       List.of(List.of("Ada", "ada", "ADA"), List.of("Straße", "STRASSE", "strasse"));
 
+  /** About as long as a request takes to be committed. */
+  private static final long RACE_NANOS = 15_000_000;
+
   private record Hold(String id, String ref) {}
 
   private final Site site;
@@ -99,10 +102,8 @@ final class Lawsuit {
     return show(first.id)
         .thenAccept(
             shown -> {
-              var due = new CompletableFuture<Void>();
-              site.world().after(Duration.ofMillis(random.nextInt(1500)), () -> due.complete(null));
               lateRelease =
-                  due.thenCompose(
+                  after(Duration.ofMillis(random.nextInt(1500))).thenCompose(
                           _ -> {
                             if (renewed) {
                               site.coverage().reached(OVERTAKEN);
@@ -130,7 +131,8 @@ final class Lawsuit {
     releasing = true;
     return release(second)
         .thenCompose(_ -> show(first.id))
-        .thenCompose(shown -> release(first, shown).thenCombine(askMeanwhile(), (left, _) -> left))
+        .thenCompose(shown -> 
+after(Duration.ofNanos(random.nextLong(RACE_NANOS))).thenCompose(_ -> release(first, shown)).thenCombine(askMeanwhile(), (left, _) -> left))
         .thenAccept(left -> retryUnless(left.held() == 0));
   }
 
@@ -190,6 +192,12 @@ final class Lawsuit {
 
   private CompletableFuture<ErasureRoutes.Shown> show(String id) {
     return site.admin(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(id)));
+  }
+
+  private CompletableFuture<Void> after(Duration delay) {
+    var due = new CompletableFuture<Void>();
+    site.world().after(delay, () -> due.complete(null));
+    return due;
   }
 
   private String anySpelling() {

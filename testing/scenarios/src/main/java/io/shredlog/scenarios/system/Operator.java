@@ -13,6 +13,7 @@ import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.scenarios.Coverage;
 import java.util.Arrays;
@@ -73,7 +74,7 @@ final class Operator {
   void start() {
     site.machines(Role.LOG).forEach(this::prepare);
     site.repeat(600, () -> site.admin(MigrationRoutes.STATUS, ORDERS).thenCompose(this::act));
-    site.repeat(3000, this::writeOffLostDisks);
+    site.repeat(3000, this::writeOffCopies);
     if (plan.quarantines()) {
       site.repeat(3000, () -> isDone() ? reviewer.destroyKey() : Futures.done());
     }
@@ -304,7 +305,16 @@ final class Operator {
         .thenRun(() -> coverage.reached("a node was drained or refilled"));
   }
 
-  private CompletableFuture<?> writeOffLostDisks() {
+  /** With no second migration, nothing else frees erasures from what an amendment left. */
+  private boolean givesUp(CopyHandler.Copy copy) {
+    if (copy.kind().equals(MisplacedValues.KIND) && migrations == 1 && isDone()) {
+      revisions.misplacedWriteOff.begin();
+      return copy.writtenOff() == null;
+    }
+    return copy.kind().equals(PlaintextCopy.LOST_DISK);
+  }
+
+  private CompletableFuture<?> writeOffCopies() {
     if (absence != null) {
       return Futures.done();
     }
@@ -313,13 +323,13 @@ final class Operator {
             copies ->
                 Futures.all(
                     Arrays.stream(copies)
-                        .filter(copy -> copy.kind().equals(PlaintextCopy.LOST_DISK))
+                        .filter(this::givesUp)
                         .map(
                             copy ->
                                 site.admin(
                                         CopyHandler.WRITE_OFF,
                                         new CopyHandler.WriteOff(copy.id(), "destroyed"))
-                                    .thenRun(() -> coverage.reached("lost disk written off")))
+                                    .thenRun(() -> coverage.reached("written off: " + copy.kind())))
                         .toList()));
   }
 }

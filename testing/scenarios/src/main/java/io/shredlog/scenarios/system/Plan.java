@@ -22,14 +22,17 @@ record Plan(@Nullable Step amendIn, boolean quarantines, boolean tightens, int m
   static Plan draw(RandomGenerator random) {
     Step amendIn = random.nextInt(6) == 0 ? AMENDABLE.get(random.nextInt(AMENDABLE.size())) : null;
     boolean quarantines = random.nextInt(6) == 0;
-    // Only another migration frees erasures from events that were sealed before an amendment.
-    boolean twice =
-        (amendIn != null && amendIn != Step.READERS) || random.nextInt(quarantines ? 2 : 10) == 0;
+    boolean twice = random.nextInt(quarantines || amendIn != null ? 2 : 10) == 0;
     return new Plan(amendIn, quarantines, twice && random.nextInt(4) > 0, twice ? 2 : 1);
   }
 
   boolean amends() {
     return amendIn != null;
+  }
+
+  /** Whether events may be sealed before the amendment. They hold erasures up. */
+  boolean amendsLate() {
+    return amends() && amendIn != Step.READERS;
   }
 
   /** Whether the first policy is right, and the only one. */

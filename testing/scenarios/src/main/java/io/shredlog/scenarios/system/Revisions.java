@@ -53,6 +53,7 @@ final class Revisions {
   final Change secondReaders = new Change();
   final Change secondWriters = new Change();
   final Change secondRetirement = new Change();
+  final Change misplacedWriteOff = new Change();
   final Change quarantineDestruction = new Change();
 
   private final Plan plan;
@@ -159,6 +160,7 @@ final class Revisions {
                 switch (secret.field()) {
                   case PHONE ->
                       amendment.precedesErasureOf(person)
+ && !misplacedWriteOff.hasBegun()
                           && sealedUnamended.contains(secret.event())
                           && !isAskedFor(Orders.buyerOf(secret.event()));
                   case NOTE -> truth.isHistory(secret.event()) && !quarantineDestruction.hasBegun();
@@ -191,7 +193,7 @@ final class Revisions {
   private boolean mayHaveGoneWithBuyer(int event) {
     int buyer = Orders.buyerOf(event);
     boolean live =
-        plan.migrations() > 1 && !truth.isHistory(event) && event < amendment.eventsAtEnd;
+        plan.amendsLate() && !truth.isHistory(event) && event < amendment.eventsAtEnd;
     return isAskedFor(buyer) && !(live ? secondRetirement : amendment).precedesErasureOf(buyer);
   }
 

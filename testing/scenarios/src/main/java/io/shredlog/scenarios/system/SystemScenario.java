@@ -159,7 +159,7 @@ public final class SystemScenario implements Nemesis.Target {
       sometimes(30, swaps::begin);
       sometimes(40, () -> cast.clients().gatherCrowd(operator::isCutOver));
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
-      boolean backUp = backsUp && isSealing() && !oneIn(3);
+      boolean backUp = backsUp && operator.hasFinished(Step.READERS) && !oneIn(3);
       nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       cast.inspector().checkDisks(false);
       cast.recover();
