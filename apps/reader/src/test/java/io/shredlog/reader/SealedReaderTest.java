@@ -57,6 +57,9 @@ class SealedReaderTest {
     /** Those whose key was lost, and who have a new one. */
     final List<KeyId> rekeyed = new ArrayList<>();
 
+    /** Those for whom the cluster finds neither a key nor a tombstone. */
+    final List<KeyId> missing = new ArrayList<>();
+
     void erase(String person) {
       tombstones.add(HASHER.hash(PersonId.parse(person)));
     }
@@ -118,6 +121,8 @@ class SealedReaderTest {
       for (int entry = 0; entry < batch.size(); entry++) {
         if (tombstones.contains(batch.id(entry))) {
           batch.setErased(entry, 1);
+        } else if (missing.contains(batch.id(entry))) {
+          batch.setUnknown(entry);
         } else {
           batch.setLive(
               entry,
@@ -244,6 +249,17 @@ class SealedReaderTest {
     assertThat(reader.openEvents(mixed)).containsExactly(note("a"), note("b"), note("a"));
     assertThat(reader.openEvents(mixed)).containsExactly(note("a"), note("b"), note("a"));
     assertThat(cluster.keysLent).isOne();
+  }
+
+  @Test
+  void aKeyThatIsMerelyMissingIsAnExceptionAndIsAskedForAgain() {
+    Event sealed = seal(note("a"));
+    cluster.missing.add(HASHER.hash(PersonId.parse("a")));
+
+    assertThatThrownBy(() -> open(sealed)).isInstanceOf(ReaderException.class);
+
+    cluster.missing.clear();
+    assertThat(open(sealed)).isEqualTo(note("a"));
   }
 
   @Test

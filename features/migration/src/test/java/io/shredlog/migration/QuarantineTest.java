@@ -16,9 +16,9 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Assignment;
 import io.shredlog.migration.api.QuarantineRoutes.At;
 import io.shredlog.migration.api.QuarantineRoutes.Search;
-import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,7 +113,8 @@ class QuarantineTest {
     var want = new Fetch.Want(new PartitionId(STREAM, 0), 600, 1 << 16);
     var fetch =
         new Fetch(new Fetch.Reader("app", true), List.of(want), 1, 1 << 16, Duration.ofSeconds(5));
-    Fetch.Answer waiting = quayside.world.await(quayside.partitions(quayside.leader(0)).fetch(fetch));
+    Fetch.Answer waiting =
+        quayside.world.await(quayside.partitions(quayside.leader(0)).fetch(fetch));
 
     quayside.call(QuarantineRoutes.ASSIGN, assignment(600, "7"));
     quayside.erase(KEY_DESTROYED, "7");

@@ -46,7 +46,9 @@ record PartitionAnswer(
    * to mask.
    */
   boolean isCurrent() {
-    return partition.serves() && partition.state().policies().size() == policies && partition.assignmentChanges() == assignments;
+    return partition.serves()
+        && partition.state().policies().size() == policies
+        && partition.assignmentChanges() == assignments;
   }
 
   /** Whether it would be wrong to send this on a lease that has in truth run out. */

@@ -103,7 +103,8 @@ final class Lawsuit {
         .thenAccept(
             shown -> {
               lateRelease =
-                  after(Duration.ofMillis(random.nextInt(1500))).thenCompose(
+                  after(Duration.ofMillis(random.nextInt(1500)))
+                      .thenCompose(
                           _ -> {
                             if (renewed) {
                               site.coverage().reached(OVERTAKEN);
@@ -131,8 +132,11 @@ final class Lawsuit {
     releasing = true;
     return release(second)
         .thenCompose(_ -> show(first.id))
-        .thenCompose(shown -> 
-after(Duration.ofNanos(random.nextLong(RACE_NANOS))).thenCompose(_ -> release(first, shown)).thenCombine(askMeanwhile(), (left, _) -> left))
+        .thenCompose(
+            shown ->
+                after(Duration.ofNanos(random.nextLong(RACE_NANOS)))
+                    .thenCompose(_ -> release(first, shown))
+                    .thenCombine(askMeanwhile(), (left, _) -> left))
         .thenAccept(left -> retryUnless(left.held() == 0));
   }
 

@@ -160,7 +160,7 @@ final class Revisions {
                 switch (secret.field()) {
                   case PHONE ->
                       amendment.precedesErasureOf(person)
- && !misplacedWriteOff.hasBegun()
+                          && !misplacedWriteOff.hasBegun()
                           && sealedUnamended.contains(secret.event())
                           && !isAskedFor(Orders.buyerOf(secret.event()));
                   case NOTE -> truth.isHistory(secret.event()) && !quarantineDestruction.hasBegun();
@@ -192,8 +192,7 @@ final class Revisions {
   /** History is sealed again for an amendment. Live events are only by the next migration. */
   private boolean mayHaveGoneWithBuyer(int event) {
     int buyer = Orders.buyerOf(event);
-    boolean live =
-        plan.amendsLate() && !truth.isHistory(event) && event < amendment.eventsAtEnd;
+    boolean live = plan.amendsLate() && !truth.isHistory(event) && event < amendment.eventsAtEnd;
     return isAskedFor(buyer) && !(live ? secondRetirement : amendment).precedesErasureOf(buyer);
   }
 
