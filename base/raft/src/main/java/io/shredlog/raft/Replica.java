@@ -84,6 +84,11 @@ public interface Replica<R> {
    */
   CompletableFuture<Void> recoverAlone();
 
+  /**
+   * The same for a group of which every replica is empty. It is a {@code CONFLICT} on any other.
+   */
+  CompletableFuture<Void> recoverEmpty();
+
   /** Stops the replica and closes its log store. Its files stay. */
   CompletableFuture<Void> close();
 

@@ -8,6 +8,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.Users;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -19,8 +20,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A node's right to act on the grants that it knows. Either the controller or the keepers can renew
@@ -29,7 +33,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * metadata that took it, and a node that is behind that refuses this user alone. Thread-safe.
  *
  * <p>A recovered controller passes every version, whatever it lacks. So only administrators are
- * served until the keepers' notes have been applied to it.
+ * served until the keepers' notes have been applied to it, and after a start until {@link
+ * Continuity} is shown.
  */
 public final class GrantLease {
   private static final Duration RENEW_EVERY = Duration.ofMillis(700);
@@ -51,6 +56,7 @@ public final class GrantLease {
 
   private final Metadata metadata;
   private final Ledger ledger;
+  private final Continuity continuity;
   private final Alarms alarms;
   private final Clock clock;
   private final Loop loop;
@@ -71,6 +77,7 @@ public final class GrantLease {
   private GrantLease(NodeContext node) {
     this.metadata = node.metadata();
     this.ledger = Ledger.connect(node);
+    this.continuity = new Continuity(node, this::lacksNoRevocation);
     this.alarms = node.alarms();
     this.clock = node.env().clock();
     this.loop = node.env().threads().controlLoop();
@@ -101,7 +108,14 @@ public final class GrantLease {
   public boolean lacksRevocationOf(String user) {
     Image image = metadata.image();
     return image.version() < revokedAt.getOrDefault(user, 0L)
-        || (secure && !Revocations.areChecked(image) && !isSurelyAdministrator(image, user));
+        || (secure
+            && !(continuity.isShown() && Revocations.areChecked(image))
+            && !isSurelyAdministrator(image, user));
+  }
+
+  private boolean lacksNoRevocation() {
+    long version = metadata.image().version();
+    return revokedAt.values().stream().allMatch(at -> at <= version);
   }
 
   /** Someone must be able to bring the keepers back. */
@@ -110,6 +124,26 @@ public final class GrantLease {
     return user != null
         && user.has(Grant.ADMIN, null)
         && lastNotes.stream().noneMatch(note -> note.user().equals(name) && !note.isIn(image));
+  }
+
+  /**
+   * The administrator whose token this is by a reset that only the keepers have told of. Nobody
+   * else may be left to recover the controller.
+   */
+  public Optional<String> resetAdministrator(String token) {
+    if (clock.nanos() - renewedAtNanos >= LedgerCalls.LEASE.toNanos()) {
+      return Optional.empty();
+    }
+    Image image = metadata.image();
+    var newest = new TreeMap<String, Revocations.Note>();
+    lastNotes.forEach(note -> newest.put(note.user(), note));
+    return newest.values().stream()
+        .filter(note -> !note.isIn(image))
+        .flatMap(note -> Stream.ofNullable(note.left()))
+        .filter(left -> left.has(Grant.ADMIN, null))
+        .filter(Users.holding(token))
+        .map(User::name)
+        .findAny();
   }
 
   /** Refuses, retriably, unless the lease {@link #covers} the user. */
@@ -194,7 +228,8 @@ public final class GrantLease {
           },
           _ -> {});
     }
-    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS) {
+    continuity.askPeers();
+    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS || continuity.isSought()) {
       loop.when(
           ledger.notes(prefix),
           notes -> {
@@ -202,6 +237,7 @@ public final class GrantLease {
                 .map(Revocation::parse)
                 .forEach(found -> revokedAt.merge(found.user(), found.version(), Math::max));
             lastNotes = oldestFirst(notes);
+            continuity.keepersAnswered();
             renewedAt(askedAtNanos);
           },
           _ -> {});

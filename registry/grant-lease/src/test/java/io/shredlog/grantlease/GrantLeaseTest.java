@@ -18,9 +18,12 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -229,6 +232,65 @@ class GrantLeaseTest {
     assertThat(world.await(cluster.context(3).alarms().list()))
         .extracting(Alarm::kind)
         .contains("revocation-undone");
+  }
+
+  @Test
+  void anAdministratorWhoseResetNoSurvivorHasIsKnownByTheNewTokenAlone() {
+    String old = call(UserRoutes.RESET, new Named(ClusterSettings.ADMINISTRATOR)).token();
+    var tokens = new ArrayList<String>();
+    loseTheControllerAfter(
+        () ->
+            List.of(ClusterSettings.ADMINISTRATOR, "ben")
+                .forEach(user -> tokens.add(call(UserRoutes.RESET, new Named(user)).token())));
+
+    GrantLease lease = cluster.services(3);
+    assertThat(lease.resetAdministrator(tokens.getFirst())).contains(ClusterSettings.ADMINISTRATOR);
+    assertThat(lease.resetAdministrator(tokens.getLast())).isEmpty();
+    assertThat(lease.resetAdministrator(old)).isEmpty();
+  }
+
+  @Test
+  void nodesThatAreAllRestoredServeNoRemovedUserWhileTheKeepersAreAway() {
+    restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+    assertThat(serves(1, "ada")).isFalse();
+    assertThat(cluster.services(1).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
+
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(20));
+    assertThat(serves(1, "ada")).isFalse();
+    assertThat(serves(1, "ben")).isTrue();
+  }
+
+  @Test
+  @KnownBug("vigil-5")
+  void nodesThatAreAllRestoredServeNoRemovedAdministratorWhileTheKeepersAreAway() {
+    call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+
+    restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+
+    assertThat(cluster.services(1).covers("ada")).isFalse();
+  }
+
+  @Test
+  void aNodeThatRestartsWhileTheKeepersAreAwayServesOnItsPeersWord() {
+    KEEPERS.forEach(keeper -> cluster.machine(keeper.value()).kill());
+    cluster.machine(4).kill();
+    cluster.start(4);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(serves(4, "ada")).isTrue();
+  }
+
+  private void restoreWithoutKeepersAfter(Runnable changes) {
+    world.runFor(Duration.ofSeconds(3));
+    List<SimDisk> images = nodes(1, 5).stream().map(id -> world.machine(id).disk().copy()).toList();
+    changes.run();
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    for (int node = 1; node <= images.size(); node++) {
+      cluster.machine(node).replaceDisk(images.get(node - 1));
+      cluster.start(node);
+    }
+    world.runFor(Duration.ofSeconds(30));
   }
 
   /** No node that survives has heard of the changes, but the keepers' ledger has. */

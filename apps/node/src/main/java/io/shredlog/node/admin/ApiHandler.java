@@ -148,7 +148,7 @@ public final class ApiHandler implements HttpHandler {
   /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */
   private boolean admit(HttpExchange exchange, Route<?, ?> route) {
     String principal = tokens.principalOf(exchange);
-    if (!WITHOUT_LEASE.contains(route)) {
+    if (!WITHOUT_LEASE.contains(route) && tokens.recovererOf(exchange).isEmpty()) {
       grants.require(principal);
     }
     boolean granted = context.access().allows(principal, route.grant(), null);

@@ -3,6 +3,7 @@ package io.shredlog.node.admin;
 import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.grantlease.GrantLease;
@@ -22,16 +23,33 @@ record Tokens(Metadata metadata, GrantLease grants) {
 
   /** Throws {@link Unknown}, or a refusal if this node can't tell. */
   String principalOf(HttpExchange exchange) {
+    Optional<String> recoverer = recovererOf(exchange);
+    if (recoverer.isPresent()) {
+      return recoverer.get();
+    }
     boolean current = grants.isCurrent();
     String principal =
-        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
-            .filter(header -> header.startsWith(SCHEME))
-            .flatMap(h -> Users.principalOfToken(metadata.image(), h.substring(SCHEME.length())))
+        tokenOf(exchange)
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token))
             .orElseThrow(() -> current ? new Unknown() : GrantLease.outOfTouch());
     if (grants.lacksRevocationOf(principal)) {
       throw GrantLease.outOfTouch();
     }
     return principal;
+  }
+
+  /** Who asks to recover the controller, with a token that only the keepers know of. */
+  Optional<String> recovererOf(HttpExchange exchange) {
+    String path = ApiHandler.PREFIX + PartitionRecovery.RECOVER_CONTROLLER.path();
+    return exchange.getRequestURI().getPath().equals(path)
+        ? tokenOf(exchange).flatMap(grants::resetAdministrator)
+        : Optional.empty();
+  }
+
+  private static Optional<String> tokenOf(HttpExchange exchange) {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst("Authorization"))
+        .filter(header -> header.startsWith(SCHEME))
+        .map(header -> header.substring(SCHEME.length()));
   }
 
   /** Answers a request that has failed. */

@@ -303,12 +303,21 @@ final class HostedReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<Void> recoverAlone() {
+    return recover(false);
+  }
+
+  @Override
+  public CompletableFuture<Void> recoverEmpty() {
+    return recover(true);
+  }
+
+  private CompletableFuture<Void> recover(boolean empty) {
     return onLoop(
         () -> {
           if (core.knownLeader() != null) {
             throw Refusal.conflict("Group " + id() + " has a leader, so it needs no recovery.");
           }
-          if (log.lastIndex() == 0 || log.lastIndex() < log.snapshot().index()) {
+          if ((log.lastIndex() == 0) != empty || log.lastIndex() < log.snapshot().index()) {
             throw Refusal.conflict(
                 "This replica of " + id() + " has no usable log. Choose another.");
           }

@@ -7,6 +7,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Rows;
 import java.security.MessageDigest;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Answers who someone is and what they may do, from this node's copy of the metadata. */
 public final class Users {
@@ -22,11 +23,12 @@ public final class Users {
 
   /** The user whose admin token this is. */
   public static Optional<String> principalOfToken(Rows rows, String token) {
+    return rows.all(User.TABLE).stream().filter(holding(token)).map(User::name).findAny();
+  }
+
+  /** Tests whether a user has this admin token. */
+  public static Predicate<User> holding(String token) {
     byte[] hash = Secrets.hash(token).getBytes(US_ASCII);
-    return rows.all(User.TABLE).stream()
-        .filter(
-            user -> MessageDigest.isEqual(hash, user.verifiers().tokenHash().getBytes(US_ASCII)))
-        .map(User::name)
-        .findAny();
+    return user -> MessageDigest.isEqual(hash, user.verifiers().tokenHash().getBytes(US_ASCII));
   }
 }

@@ -100,6 +100,9 @@ public final class PartitionRecovery {
   private static final Method<GroupId, Nothing> GO_ALONE =
       Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class).asChange();
 
+  private static final Method<GroupId, Nothing> GO_EMPTY =
+      Method.of("recovery.empty", Method.Lane.CONTROL, GroupId.class, Nothing.class).asChange();
+
   private final NodeContext context;
 
   public PartitionRecovery(NodeContext context) {
@@ -115,6 +118,9 @@ public final class PartitionRecovery {
     rpc.serve(
         GO_ALONE,
         (_, group) -> recovery.hosted(group).recoverAlone().thenApply(_ -> Nothing.NOTHING));
+    rpc.serve(
+        GO_EMPTY,
+        (_, group) -> recovery.hosted(group).recoverEmpty().thenApply(_ -> Nothing.NOTHING));
     context.admin().serve(RECOVER_CONTROLLER, (_, _) -> recovery.recoverController());
     context
         .admin()
@@ -178,7 +184,10 @@ public final class PartitionRecovery {
 
   private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {
     Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::lostMajority);
-    return lost.isPresent() && (survey.best() != null || ownStreamOf(survey).isPresent())
+    return lost.isPresent()
+            && (survey.best() != null
+                || ownStreamOf(survey).isPresent()
+                || isEmptyShardOfGroups(survey))
         ? recover(survey).thenApply(Optional::of)
         : CompletableFuture.completedFuture(lost);
   }
@@ -248,6 +257,14 @@ public final class PartitionRecovery {
       var refilled = new Survey(survey.group(), views, "the keepers' ledger");
       return context.streams().discardOwn(own.get()).thenApply(_ -> refilled);
     }
+    if (isEmptyShardOfGroups(survey)) {
+      var empty = new Survey(survey.group(), views, "nothing, with none of its groups' commits");
+      return context
+          .env()
+          .rpc()
+          .call(views.getFirst().id(), GO_EMPTY, survey.group(), TIMEOUT)
+          .thenApply(_ -> empty);
+    }
     if (survey.best() == null) {
       throw Refusal.conflict(
           "No replica that answered has any of %s. Start a node that has, or restore a backup."
@@ -255,6 +272,15 @@ public final class PartitionRecovery {
     }
     NodeId best = ranked(views).getFirst().id();
     return context.env().rpc().call(best, GO_ALONE, survey.group(), TIMEOUT).thenApply(_ -> survey);
+  }
+
+  /** Only if every replica says so, since one that is down may have the commits. */
+  private boolean isEmptyShardOfGroups(Survey survey) {
+    Placement placement = Placement.find(context.metadata().image(), survey.group());
+    return placement != null
+        && placement.kind() == GroupKind.GROUP_SHARD
+        && survey.replicas().stream()
+            .allMatch(view -> view.standing() != null && view.lastIndex() == 0);
   }
 
   /** The cluster's own stream is a copy of the ledger, so it needs no survivor. */
