@@ -265,8 +265,6 @@ final class Catastrophes {
     business.eraser().rest(true);
     business.demandProgress();
     site.demand("every keeper has the root", this::allKeepersHoldRoot, site::describeReplicas);
-    down.kill();
-    world.runFor(WITNESSED);
     long last = Inspector.sharesOn(down).getLast().root().generation();
     var committed = new AtomicBoolean();
     world
@@ -278,13 +276,23 @@ final class Catastrophes {
                   false, settle.root() != null && settle.root().generation() > last);
               return null;
             });
+    var deposited = new AtomicBoolean();
+    world
+        .network()
+        .tap(
+            CustodyCalls.DEPOSIT,
+            (_, keeper, _) -> keeper.equals(untold.id()) ? _ -> deposited.set(true) : null);
     world
         .network()
         .intercept(
             (_, to, method, _) ->
-                to.equals(untold.id()) && method.equals(CustodyCalls.SETTLE.name())
+                deposited.get()
+                        && to.equals(untold.id())
+                        && method.equals(CustodyCalls.SETTLE.name())
                     ? null
                     : Duration.ZERO);
+    down.kill();
+    world.runFor(WITNESSED);
     random.ints(4, 0, Orders.FIRST_PEOPLE).forEach(business.eraser()::eraseAtOnce);
     if (site.within(WITNESSED, committed::get)) {
       note(ROOT_BEFORE);
