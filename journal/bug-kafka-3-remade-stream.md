@@ -20,4 +20,4 @@ Skipping 10^12 offsets at every deletion, as a takeover does, would need no read
 **Cost.** Unlike in Kafka, a stream that is made again doesn't begin at offset 0. Every deletion takes one more change of the metadata, and some seconds more while a log node is silent.
 There is a new table of at most 1,000 rows, and a new command in a partition's log.
 
-**Gaps in the fix** were found at once: [remade-1](bug-remade-1-start-moved-under-a-commit.md), [remade-2](bug-remade-2-owed-skip-forgotten.md), [remade-3](bug-remade-3-two-silent-deletions.md), [remade-4](bug-remade-4-reset-while-empty.md), [remade-6](bug-remade-6-mark-called-the-change.md).
+**Gaps in the fix** were found at once: [remade-1](bug-remade-1-start-moved-under-a-commit.md), [remade-2](bug-remade-2-owed-skip-forgotten.md), [remade-3](bug-remade-3-two-silent-deletions.md), [remade-4](bug-remade-4-reset-while-empty.md), [remade-6](bug-remade-6-mark-called-the-change.md). Later came [pipes-6](bug-pipes-6-remade-stream-served-too-soon.md) and [pipes-7](bug-pipes-7-hole-outlived-its-stream.md).

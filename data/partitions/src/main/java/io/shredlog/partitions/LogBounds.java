@@ -3,6 +3,7 @@ package io.shredlog.partitions;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Method;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -21,8 +22,16 @@ public final class LogBounds {
   private LogBounds() {}
 
   static void serve(NodeContext node, Partitions partitions) {
-    serve(node, START, group -> partitions.requireLed(group).state().startOffset());
-    serve(node, END, group -> partitions.requireLed(group).state().endOffset());
+    serve(node, START, group -> stateOf(partitions, group).startOffset());
+    serve(node, END, group -> stateOf(partitions, group).endOffset());
+  }
+
+  private static PartitionState stateOf(Partitions partitions, GroupId group) {
+    Partition partition = partitions.requireLed(group);
+    if (!partition.hasBegun()) {
+      throw Refusal.notLeader(null);
+    }
+    return partition.state();
   }
 
   private static void serve(

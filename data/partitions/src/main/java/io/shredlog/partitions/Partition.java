@@ -24,6 +24,12 @@ public interface Partition {
   /** The partition's folder on this disk. It is deleted with the replica. */
   String folder();
 
+  /**
+   * Whether it leads, and its log has passed the offsets that deleted streams of its name used.
+   * Until then it would call their consumers out of range, and give others a start that is to move.
+   */
+  boolean hasBegun();
+
   /** What has been applied so far. */
   PartitionState state();
 

@@ -114,8 +114,31 @@ class ProducersTest {
     assertThat(tryTwice(7, 1)).containsExactly(Outcome.TRY_AGAIN, Outcome.OK);
   }
 
+  @Test
+  void aProducerThatGaveUpBatchesOfTheDeletedStreamGoesOnOverTheSameConnection() {
+    log.offer(batch(7, 0, 0, "old"));
+    List<Appender> connections =
+        LogWorld.NODES.stream().map(node -> log.partitions(node).appender()).toList();
+    connections.forEach(one -> log.world.await(send(one, batch(7, 0, 2, "refused"))));
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    connections.forEach(one -> log.world.await(send(one, batch(7, 0, 1, "refused"))));
+    log.world.await(
+        streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(Duration.ofSeconds(5));
+    Appender connection = connections.get(log.leader() - 1);
+
+    assertThat(log.world.await(send(connection, batch(7, 0, 5, "e"))).outcome())
+        .isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(tryTwice(connection, 7, 6)).containsOnly(Outcome.TRY_AGAIN);
+    assertThat(tryTwice(connection, 7, 5)).containsOnly(Outcome.OK);
+  }
+
   private List<Outcome> tryTwice(long producer, int sequence) {
-    Appender connection = log.appender();
+    return tryTwice(log.appender(), producer, sequence);
+  }
+
+  private List<Outcome> tryTwice(Appender connection, long producer, int sequence) {
     return Stream.generate(() -> send(connection, batch(producer, 0, sequence, "e")))
         .limit(2)
         .map(answer -> log.world.await(answer).outcome())

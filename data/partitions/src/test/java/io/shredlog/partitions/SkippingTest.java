@@ -9,13 +9,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.env.Futures;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Consumers that stand where there is no event for them. */
@@ -153,6 +158,60 @@ class SkippingTest {
     assertThat(log.fetch("reader", 0).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.fetch("reader", 2).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.fetch("reader", 3).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aStreamThatWasMadeAgainNeverAnswersAsIfItBeganAtZero() {
+    var log = LogWorld.plaintext(11);
+    log.append("old", "older");
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    log.world.network().intercept((_, _, _, _) -> Duration.ofMillis(10));
+    var made = streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0));
+    List<CompletableFuture<Outcome>> fetches = new ArrayList<>();
+    List<CompletableFuture<Long>> offsets = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      log.world.runFor(Duration.ofMillis(2));
+      for (int node : LogWorld.NODES) {
+        Partitions partitions = log.partitions(node);
+        Partition partition = partitions.find(ORDERS).orElse(null);
+        if (partition != null && partition.replica().hasLeaderLease()) {
+          fetches.add(
+              partitions
+                  .fetch(LogWorld.fetchOf("reader", 1 + step % 2, 1 << 20, false))
+                  .thenApply(answer -> answer.release().getFirst().outcome()));
+          offsets.add(partitions.offsetAt(ORDERS, Partitions.LATEST).thenApply(f -> f.offset()));
+          offsets.add(partitions.earliestFor("reader", ORDERS).thenApply(f -> f.offset()));
+          offsets.add(LogBounds.start(log.cluster.context(node), partition.replica().id()));
+        }
+      }
+    }
+    log.world.await(made);
+
+    assertThat(Set.copyOf(log.world.await(Futures.all(fetches))))
+        .contains(Outcome.OK)
+        .doesNotContain(Outcome.OFFSET_OUT_OF_RANGE);
+    assertThat(Set.copyOf(log.world.await(Futures.all(offsets)))).contains(2L).isSubsetOf(-1L, 2L);
+  }
+
+  @Test
+  void aStartThatWasGivenOutWhileALoadWasAwaitedStaysInRange() {
+    var log = LogWorld.plaintext(12);
+    log.append("old", "older");
+    NodeContext node = log.cluster.context(1);
+    log.world.await(node.streams().delete("orders"));
+    String id = "ab".repeat(16);
+    log.world.await(node.metadata().update(tx -> LostOffsets.mark(tx, id)));
+    var stream = new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0);
+    log.world.await(node.streams().create(stream, id));
+    log.world.runFor(Duration.ofSeconds(5));
+    Partitions leader = log.partitions(log.leader());
+    long start = log.world.await(leader.earliestFor("reader", ORDERS)).offset();
+    log.append("first");
+    log.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(log.world.await(leader.earliestFor("reader", ORDERS)).offset()).isEqualTo(start);
+    assertThat(valuesFrom(log, start)).containsExactly("first");
   }
 
   @Test

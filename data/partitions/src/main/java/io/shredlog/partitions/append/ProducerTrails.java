@@ -30,8 +30,12 @@ final class ProducerTrails {
     }
   }
 
-  /** A sequence that was left unacknowledged. */
-  private record Hole(int sequence, long atNanos) {}
+  /**
+   * A sequence that was left unacknowledged.
+   *
+   * @param streamId null if this node had no replica
+   */
+  private record Hole(int sequence, @Nullable String streamId, long atNanos) {}
 
   private static final class Trail {
     Sequence last;
@@ -92,11 +96,12 @@ final class ProducerTrails {
     Trail before = trailOf(batch);
     CompletableFuture<Boolean> earlier = earlierAcknowledged(before, sequence, known);
     Trail trail = before == null ? new Trail(sequence) : before;
+    String streamId = batch.partition == null ? null : batch.partition.streamId();
     trail.last = sequence;
     trail.unanswered++;
     trail.acknowledged =
         answer
-            .thenApply(result -> answered(trail, sequence, result))
+            .thenApply(result -> answered(trail, sequence, streamId, result))
             .thenCombine(earlier, Boolean::logicalAnd);
     trails.putLast(Producer.of(batch), trail);
     if (trails.size() > MOST) {
@@ -123,15 +128,21 @@ final class ProducerTrails {
     return step == trail.last.count() ? trail.acknowledged : completedFuture(false);
   }
 
-  private synchronized boolean answered(Trail trail, Sequence sequence, Result result) {
+  /**
+   * A client that hears of its stream's deletion gives its batches up, and goes on past their
+   * sequences. So a hole in another stream holds back only the first batch after it.
+   */
+  private synchronized boolean answered(
+      Trail trail, Sequence sequence, @Nullable String streamId, Result result) {
     trail.unanswered--;
     boolean stored = result.outcome() == Outcome.OK;
     Hole hole = holeOf(trail);
     int past = hole == null ? -1 : Sequence.distance(hole.sequence(), sequence.first());
+    boolean elsewhere = hole != null && streamId != null && !streamId.equals(hole.streamId());
     if (stored && past >= 0) {
       trail.hole = null;
-    } else if (!stored && past <= 0) {
-      trail.hole = new Hole(sequence.first(), clock.nanos());
+    } else if (!stored && (past <= 0 || elsewhere)) {
+      trail.hole = new Hole(sequence.first(), streamId, clock.nanos());
     }
     return stored;
   }

@@ -162,7 +162,7 @@ public final class LocalPartition implements Partition {
    */
   public boolean isPastEnd(long offset) {
     Sequencer leader = sequencer;
-    return leader != null && leader.isPastEnd(offset, this::awaitsLoad);
+    return leader != null && leader.isPastEnd(offset);
   }
 
   @Override
@@ -242,7 +242,17 @@ public final class LocalPartition implements Partition {
    */
   public boolean serves() {
     // The lease is asked first: the state is then as new as what it vouches for.
-    return leads() && replica().hasLeaderLease() && !lacksPolicy() && !history().lacksAssignments();
+    return leads()
+        && replica().hasLeaderLease()
+        && hasBegun()
+        && !lacksPolicy()
+        && !history().lacksAssignments();
+  }
+
+  @Override
+  public boolean hasBegun() {
+    Sequencer leader = sequencer;
+    return leader != null && leader.hasBegun();
   }
 
   /**
@@ -440,6 +450,9 @@ public final class LocalPartition implements Partition {
   void tick(@Nullable StreamInfo stream) {
     compactIfDue();
     Sequencer leader = sequencer;
+    if (stream != null && leader != null) {
+      leader.begin();
+    }
     if (stream != null && leader != null && trimmer != null && serves()) {
       boolean upgraded = Releases.allows(host.node.metadata().image(), Release.V0_2);
       trimmer.tick(stream, upgraded);
@@ -508,7 +521,8 @@ public final class LocalPartition implements Partition {
               host::count,
               LocalPartition.this::firstSkipsFrom,
               () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId),
-              () -> UsedOffsets.isImported(host.node.metadata().image(), streamId, id.index()));
+              () -> UsedOffsets.isImported(host.node.metadata().image(), streamId, id.index()),
+              LocalPartition.this::awaitsLoad);
       trimmer =
           new Trimmer(
               host.node,
@@ -518,10 +532,7 @@ public final class LocalPartition implements Partition {
               host.holds,
               host.layout.segmentBytes());
       sequencer = leader;
-      // A position that a client takes from the empty log must stay in range.
-      if (!awaitsLoad()) {
-        replica().loop().execute(leader::beginIfEmpty);
-      }
+      replica().loop().execute(leader::begin);
       host.onEvents.run();
     }
 

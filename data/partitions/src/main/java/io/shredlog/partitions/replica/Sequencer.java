@@ -63,11 +63,13 @@ final class Sequencer {
   private final LongUnaryOperator firstSkipsFrom;
   private final LongSupplier usedByName;
   private final BooleanSupplier imported;
+  private final BooleanSupplier awaitsLoad;
 
   /** The windows of producers that have uncommitted batches. */
   private final Map<Long, ProducerWindow> uncommitted = new HashMap<>();
 
   private volatile PartitionState draft;
+  private volatile boolean beginning;
   private boolean hasClientEvents;
   private long recoveries;
   private @Nullable Long shelfAgedAtNanos;
@@ -82,7 +84,9 @@ final class Sequencer {
       IntSupplier replicasHere,
       LongUnaryOperator firstSkipsFrom,
       LongSupplier usedByName,
-      BooleanSupplier imported) {
+      BooleanSupplier imported,
+      BooleanSupplier awaitsLoad) {
+    this.awaitsLoad = awaitsLoad;
     this.imported = imported;
     this.usedByName = usedByName;
     this.room = room;
@@ -106,7 +110,7 @@ final class Sequencer {
   }
 
   /** See {@link LocalPartition#isPastEnd}. Any thread may ask. */
-  boolean isPastEnd(long offset, BooleanSupplier awaitsLoad) {
+  boolean isPastEnd(long offset) {
     Applied applied = machine.applied();
     long end = applied.state().endOffset();
     return offset > end
@@ -302,7 +306,11 @@ final class Sequencer {
   }
 
   private CompletableFuture<Result> write(EventsEntry entry, @Nullable ProducerWindow before) {
-    beginIfEmpty();
+    begin();
+    if (draft.endOffset() == 0 && firstOffset() > 0) {
+      // No load came. The start stays at 0, where clients have been told that it is.
+      propose(EventsEntry.gap(new Origin.Stretch(0, firstOffset(), false)));
+    }
     // A consumer that had read further in the lost log would skip events at the offsets that it
     // passed. The gap waits for an event to follow it, as some clients never get past one that
     // doesn't.
@@ -334,13 +342,35 @@ final class Sequencer {
   }
 
   /** Passes over the offsets at which consumers of a deleted stream may still stand. */
-  void beginIfEmpty() {
-    long offset = draft.endOffset() == 0 && !imported.getAsBoolean() ? usedByName.getAsLong() : 0;
+  void begin() {
+    long offset = hasClientEvents || beginning ? 0 : owedBeginning(draft.endOffset());
     if (offset > 0) {
-      propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
+      beginning = true;
+      if (draft.endOffset() == 0) {
+        propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
+      }
       propose(new Control.Begin(offset));
-      propose(new Control.Trim(offset, 1, true));
+      propose(new Control.Trim(offset, 1, true)).thenRun(() -> beginning = false);
     }
+  }
+
+  /** See {@link LocalPartition#hasBegun}. Any thread may ask. */
+  boolean hasBegun() {
+    Applied applied = machine.applied();
+    return applied.hasClientEvents()
+        || (owedBeginning(applied.state().endOffset()) == 0 && !beginning);
+  }
+
+  /** Where a log with no clients' events has yet to begin, or 0. A leader may have got half way. */
+  private long owedBeginning(long endOffset) {
+    long offset = machine.firstOffset() > 0 ? 0 : firstOffset();
+    return offset > 0 && (endOffset == 0 || endOffset == offset) && !awaitsLoad.getAsBoolean()
+        ? offset
+        : 0;
+  }
+
+  private long firstOffset() {
+    return imported.getAsBoolean() ? 0 : usedByName.getAsLong();
   }
 
   private static Result written(long baseOffset, PartitionState state) {
