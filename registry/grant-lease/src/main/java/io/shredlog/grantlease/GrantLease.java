@@ -33,8 +33,8 @@ import java.util.stream.Stream;
  * metadata that took it, and a node that is behind that refuses this user alone. Thread-safe.
  *
  * <p>A recovered controller passes every version, whatever it lacks. So only administrators are
- * served until the keepers' notes have been applied to it, and after a start until {@link
- * Continuity} is shown.
+ * served, and only for a rescue, until the keepers' notes have been applied to it, and after a
+ * start until {@link Continuity} is shown.
  */
 public final class GrantLease {
   private static final Duration RENEW_EVERY = Duration.ofMillis(700);
@@ -99,18 +99,28 @@ public final class GrantLease {
 
   /** Whether metadata that is read after this call has every reported revocation of a user. */
   public boolean covers(String user) {
+    return coversRescueBy(user) && (!secure || hasAllRevocations(metadata.image()));
+  }
+
+  /**
+   * Like {@link #covers}, but also true of an administrator while the keepers have yet to say who
+   * is one. It is for what may be needed to bring them back, and for nothing else.
+   */
+  public boolean coversRescueBy(String user) {
     return !secure
         || (clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos()
             && !lacksRevocationOf(user));
+  }
+
+  private boolean hasAllRevocations(Image image) {
+    return continuity.isShown() && Revocations.areChecked(image);
   }
 
   /** Whether the keepers have told, or may yet tell, of a revocation that this node lacks. */
   public boolean lacksRevocationOf(String user) {
     Image image = metadata.image();
     return image.version() < revokedAt.getOrDefault(user, 0L)
-        || (secure
-            && !(continuity.isShown() && Revocations.areChecked(image))
-            && !isSurelyAdministrator(image, user));
+        || (secure && !hasAllRevocations(image) && !isSurelyAdministrator(image, user));
   }
 
   private boolean lacksNoRevocation() {

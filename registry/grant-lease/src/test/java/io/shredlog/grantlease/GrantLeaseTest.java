@@ -174,7 +174,7 @@ class GrantLeaseTest {
     recover();
     world.runFor(Duration.ofSeconds(10));
     assertThat(serves(3, "ada") || serves(3, "ben")).isFalse();
-    assertThat(cluster.services(3).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(cluster.services(3).coversRescueBy(ClusterSettings.ADMINISTRATOR)).isTrue();
 
     world.network().heal();
     world.runUntil("ben is served", () -> serves(3, "ben"));
@@ -253,7 +253,8 @@ class GrantLeaseTest {
   void nodesThatAreAllRestoredServeNoRemovedUserWhileTheKeepersAreAway() {
     restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
     assertThat(serves(1, "ada")).isFalse();
-    assertThat(cluster.services(1).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(cluster.services(1).coversRescueBy(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(cluster.services(1).covers(ClusterSettings.ADMINISTRATOR)).isFalse();
 
     cluster.startAll();
     world.runFor(Duration.ofSeconds(20));
@@ -268,7 +269,7 @@ class GrantLeaseTest {
 
     restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
 
-    assertThat(cluster.services(1).covers("ada")).isFalse();
+    assertThat(cluster.services(1).coversRescueBy("ada")).isFalse();
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.shredlog.node.Documents.Encoding;
 import io.shredlog.partitions.Partitions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +39,9 @@ public final class ApiHandler implements HttpHandler {
    */
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
       Set.of(StatusRoutes.STATUS, StatusRoutes.ALARMS);
+
+  /** The starts of the paths that an operator may need to bring the keepers back. */
+  private static final List<String> RESCUES = List.of("cluster/", "keeper/", "node/");
 
   private final NodeContext context;
   private final GrantLease grants;
@@ -148,7 +152,9 @@ public final class ApiHandler implements HttpHandler {
   /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */
   private boolean admit(HttpExchange exchange, Route<?, ?> route) {
     String principal = tokens.principalOf(exchange);
-    if (!WITHOUT_LEASE.contains(route) && tokens.recovererOf(exchange).isEmpty()) {
+    boolean rescues =
+        RESCUES.stream().anyMatch(route.path()::startsWith) && grants.coversRescueBy(principal);
+    if (!rescues && !WITHOUT_LEASE.contains(route) && tokens.recovererOf(exchange).isEmpty()) {
       grants.require(principal);
     }
     boolean granted = context.access().allows(principal, route.grant(), null);
