@@ -4,6 +4,7 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -92,6 +93,22 @@ class PausedMachineTest {
 
   @Test
   void aNodeIsNotVouchedForByAWitnessThatWasPausedWithIt() {
+    var log = afterTwoNodesPausedTogether();
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
+        .hasMessageContaining("paused");
+  }
+
+  @Test
+  @KnownBug("known-12")
+  void notEvenForWhatMustGoOnWithoutTheKeepers() {
+    var log = afterTwoNodesPausedTogether();
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwakeByAnyWitness()))
+        .hasMessageContaining("paused");
+  }
+
+  private static LogWorld afterTwoNodesPausedTogether() {
     var log = LogWorld.sealed(1);
     log.world.runFor(Duration.ofSeconds(3));
     List<SimMachine> paused = List.of(log.cluster.machine(1), log.cluster.machine(2));
@@ -103,9 +120,7 @@ class PausedMachineTest {
     log.world.runFor(Duration.ofSeconds(20));
     paused.forEach(machine -> machine.driftClock(1));
     paused.forEach(SimMachine::resume);
-
-    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
-        .hasMessageContaining("paused");
+    return log;
   }
 
   @Test
