@@ -8,6 +8,8 @@ import io.shredlog.cluster.admin.Errands;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -35,10 +37,15 @@ public final class ApiHandler implements HttpHandler {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /**
-   * What an operator needs when the controller and the keepers are both away. It names no person.
+   * What an operator needs when neither the controller nor the ledger has a leader. It names no
+   * person, and changes nothing in a cluster that is well.
    */
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
-      Set.of(StatusRoutes.STATUS, StatusRoutes.ALARMS);
+      Set.of(
+          StatusRoutes.STATUS,
+          StatusRoutes.ALARMS,
+          PartitionRecovery.RECOVER_CONTROLLER,
+          Vouching.VOUCH);
 
   /** The starts of the paths that an operator may need to bring the keepers back. */
   private static final List<String> RESCUES = List.of("cluster/", "keeper/", "node/");
@@ -154,7 +161,7 @@ public final class ApiHandler implements HttpHandler {
     String principal = tokens.principalOf(exchange);
     boolean rescues =
         RESCUES.stream().anyMatch(route.path()::startsWith) && grants.coversRescueBy(principal);
-    if (!rescues && !WITHOUT_LEASE.contains(route) && tokens.recovererOf(exchange).isEmpty()) {
+    if (!rescues && !WITHOUT_LEASE.contains(route)) {
       grants.require(principal);
     }
     boolean granted = context.access().allows(principal, route.grant(), null);

@@ -39,7 +39,7 @@ record Tokens(Metadata metadata, GrantLease grants) {
   }
 
   /** Who asks to recover the controller, with a token that only the keepers know of. */
-  Optional<String> recovererOf(HttpExchange exchange) {
+  private Optional<String> recovererOf(HttpExchange exchange) {
     String path = ApiHandler.PREFIX + PartitionRecovery.RECOVER_CONTROLLER.path();
     return exchange.getRequestURI().getPath().equals(path)
         ? tokenOf(exchange).flatMap(grants::resetAdministrator)

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -108,6 +109,30 @@ class LostMajorityTest {
           .containsSubsequence("cluster recover", "cluster recover", "stream create");
       assertThat(read(connection, partition))
           .isEqualTo(IntStream.range(0, 2 * EVENTS).mapToObj(String::valueOf).toList());
+    }
+  }
+
+  @Test
+  void aSecureClusterThatHasLostTheControllerAndTheLedgerTogetherIsRecovered() {
+    try (LocalCluster cluster = Clusters.start("--secure")) {
+      Shredlog shredlog = cluster.shredlog();
+      shredlog.run("user", "add", "ada");
+      Server.killTogether(
+          Stream.of(cluster.nodes().subList(1, 3), cluster.keepers().subList(2, 4))
+              .flatMap(List::stream)
+              .toList());
+      Time.sleep(Duration.ofSeconds(8));
+      assertThat(shredlog.attempt("user", "list").text()).contains("out of touch");
+
+      shredlog.run("cluster", "recover", "--yes");
+      assertThat(
+              Time.within(
+                  PATIENCE, () -> shredlog.attempt("keeper", "recover", "--yes").exitCode() == 0))
+          .isTrue();
+
+      assertThat(
+              Time.within(PATIENCE, () -> shredlog.attempt("user", "list").text().contains("ada")))
+          .isTrue();
     }
   }
 
