@@ -12,6 +12,9 @@ public enum Rule {
   /** A group's acknowledged commit is never lost. */
   COMMITS_KEPT("P1"),
 
+  /** A librdkafka consumer of a rare type gets each such event, across restarts and trims. */
+  RARE_TYPE_DELIVERED("P1"),
+
   /** History is on three disks. */
   THREE_REPLICAS("P1"),
 

@@ -36,12 +36,14 @@ public final class PromiseCheck {
     List<String> spelt = List.of();
     List<String> addressees = List.of();
     int trimsDone = 0;
+    int rareEvents = 0;
     List<String> petitioners = List.of();
     int petitionsRefused = 0;
     var claims = new SentOnce.Counts(0, 0);
     var checked = EnumSet.allOf(Rule.class);
     try (var parcels = new Parcels(site, quayside.truth(), Parcel.POLICY);
         var trims = new Trims(site, quayside.truth(), "visitor");
+        var rare = new RareType(site, quayside.truth(), List.of("recall"));
         var shared = new SharedPartition(site, quayside.truth());
         var spellings = new Spellings(site, quayside.truth(), "ignore-case");
         var sentOnce = new SentOnce(site, quayside.truth());
@@ -56,6 +58,7 @@ public final class PromiseCheck {
       spelt = spellings.finishAndCheck();
       addressees = parcels.finishAndCheck();
       trimsDone = trims.finishAndCheck();
+      rareEvents = rare.finish();
       sharedEvents = shared.finishAndCheck();
       quayside.finishAndCheck();
       petitioners = petitions.finishAndCheck();
@@ -63,6 +66,9 @@ public final class PromiseCheck {
       ErasureTopic.check(
           site, quayside, Stream.of(spelt, addressees, petitioners).flatMap(List::stream).toList());
       checked.removeAll(ordeal.untested());
+      if (rareEvents == 0) {
+        checked.remove(Rule.RARE_TYPE_DELIVERED);
+      }
       if (revocations == 0) {
         checked.remove(Rule.REVOKED_GET_NOTHING);
       }
@@ -84,6 +90,7 @@ public final class PromiseCheck {
         .with("spellings_erased", spelt.size())
         .with("addressees_erased", addressees.size())
         .with("trims", trimsDone)
+        .with("events_of_a_rare_type", rareEvents)
         .with("sent_once_acknowledged", claims.acknowledged())
         .with("sent_once_refused", claims.refused())
         .with("petitions_erased", petitioners.size())
