@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, alters, classifies and deletes streams. */
 public final class StreamCatalog implements Streams {
@@ -306,6 +307,10 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<Void> delete(String name, boolean overrideHolds) {
+    return delete(name, null, overrideHolds);
+  }
+
+  CompletableFuture<Void> delete(String name, @Nullable String id, boolean overrideHolds) {
     return metadata
         .latest()
         .thenCompose(
@@ -313,6 +318,9 @@ public final class StreamCatalog implements Streams {
               StreamInfo.requireUsers(name);
               restoreGuard.requireChangeable(image);
               StreamInfo stream = StreamInfo.require(image, name);
+              if (id != null && !id.equals(stream.id())) {
+                throw Refusal.notFound("Stream '" + name + "' has been deleted and made again.");
+              }
               return new StreamDeletion(env, metadata, stream, HoldStamp.of(image), finalOffset)
                   .run(deletionGuard, overrideHolds);
             })

@@ -40,8 +40,17 @@ public final class StreamRoutes {
 
   public record Named(String name) {}
 
-  /** The override counts only where nobody can tell whether events are under a legal hold. */
-  public record Deletion(String name, @Nullable Boolean overrideHolds) {}
+  /**
+   * A stream to delete.
+   *
+   * @param overrideHolds counts only where nobody can tell whether events are under a legal hold
+   * @param id if given, a later stream of that name is left alone
+   */
+  public record Deletion(String name, @Nullable Boolean overrideHolds, @Nullable String id) {
+    public Deletion(String name, @Nullable Boolean overrideHolds) {
+      this(name, overrideHolds, null);
+    }
+  }
 
   public record Classification(String name, Contents contents) {}
 
@@ -107,7 +116,7 @@ public final class StreamRoutes {
         DELETE,
         (_, q) ->
             streams
-                .delete(q.name(), Boolean.TRUE.equals(q.overrideHolds()))
+                .delete(q.name(), q.id(), Boolean.TRUE.equals(q.overrideHolds()))
                 .thenApply(_ -> new Named(q.name())));
   }
 }

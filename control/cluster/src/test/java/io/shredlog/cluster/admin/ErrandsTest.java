@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -126,9 +127,23 @@ class ErrandsTest {
     return from.equals(ASKED) && method.equals("metadata.latest");
   }
 
+  @Test
+  void aDeletionByIdLeavesALaterStreamOfThatNameAlone() {
+    String old = stream().id();
+    makeAgain();
+
+    assertThatThrownBy(() -> world.await(delete(old))).hasMessageContaining("made again");
+    world.await(delete(stream().id()));
+    assertThat(stream()).isNull();
+  }
+
   private CompletableFuture<?> delete() {
+    return delete(null);
+  }
+
+  private CompletableFuture<?> delete(@Nullable String id) {
     NodeContext node = cluster.context(4);
-    var deletion = new StreamRoutes.Deletion("orders", null);
+    var deletion = new StreamRoutes.Deletion("orders", null, id);
     return cluster
         .services(4)
         .run(

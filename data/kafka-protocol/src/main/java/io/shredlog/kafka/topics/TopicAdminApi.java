@@ -127,7 +127,7 @@ public final class TopicAdminApi {
                 throw Errors.UNKNOWN_TOPIC_ID.exception();
               }
               return changes.call(
-                  StreamRoutes.DELETE, new StreamRoutes.Deletion(stream.name(), null));
+                  StreamRoutes.DELETE, new StreamRoutes.Deletion(stream.name(), null, stream.id()));
             });
   }
 
