@@ -8,6 +8,7 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
@@ -125,13 +126,38 @@ public final class MembershipApi {
   private CompletableFuture<ApiMessage> join(Request<JoinGroupRequest> request) {
     first.note(request);
     var data = request.body().data();
+    List<String> topics = topicsOf(data);
     return gate.pass(
         request,
         data.groupId(),
         () ->
-            gate.admit(request, data.groupId(), topicsOf(data))
+            refuseHiddenStreams(request, data.groupId(), topics)
+                .thenCompose(_ -> gate.admit(request, data.groupId(), topics))
                 .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
+  }
+
+  /**
+   * In a classic group the members assign what they can see. Once it is of the newer kind, the
+   * coordinator assigns whatever they ask for, which would show a stream and its partitions.
+   */
+  private CompletableFuture<Void> refuseHiddenStreams(
+      Request<?> request, String group, List<String> topics) {
+    if (topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
+      return Futures.done();
+    }
+    return kafka
+        .consumerGroupDescribe(request, List.of(group))
+        .thenAccept(
+            found -> {
+              Errors error = Errors.forCode(found.getFirst().errorCode());
+              if (error != Errors.NONE && error != Errors.GROUP_ID_NOT_FOUND) {
+                throw error.exception();
+              }
+              if (!found.getFirst().members().isEmpty()) {
+                throw gate.guard().denial(Errors.TOPIC_AUTHORIZATION_FAILED).exception();
+              }
+            });
   }
 
   /** What a joining consumer subscribes to. Its subscription need not be one that we can read. */

@@ -23,12 +23,15 @@ import java.util.Map;
 import java.util.Set;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -442,6 +445,50 @@ class AccessTest {
           .contains("matched-0")
           .doesNotContain("hidden");
     }
+  }
+
+  @Test
+  void aClassicMemberIsNotAssignedAHiddenStreamByTheCoordinator() throws Exception {
+    for (String stream : List.of("mixed", "mixed-hidden")) {
+      cluster.shredlog().run("stream", "create", stream, "--partitions", 1, "--no-personal-data");
+    }
+    addUser("mixer", List.of(GROUP));
+    call("grant", Map.of("user", "mixer", "grants", List.of("read"), "stream", "mixed"));
+    assertThat(joinErrors("mixer", "classic", "mixed-hidden")).contains(Errors.MEMBER_ID_REQUIRED);
+
+    try (var consumer = account("mixer").consumer("group.protocol=consumer")) {
+      consumer.subscribe(List.of("mixed"));
+      Program.await(
+          () -> consumer.poll(Polls.BRIEFLY).isEmpty() && !consumer.assignment().isEmpty(),
+          () -> "an assignment");
+
+      assertThat(joinErrors("mixer", "mixer", "mixed")).contains(Errors.MEMBER_ID_REQUIRED);
+      assertThat(joinErrors("mixer", "mixer", "mixed-hidden"))
+          .containsOnly(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.NOT_COORDINATOR);
+    }
+  }
+
+  /** What the nodes answer to a first request to join a group by the classic protocol. */
+  private static Set<Errors> joinErrors(String user, String group, String topic) throws Exception {
+    var subscription = new ConsumerPartitionAssignor.Subscription(List.of(topic));
+    Set<Errors> errors = EnumSet.noneOf(Errors.class);
+    for (int node = 0; node < 3; node++) {
+      var join =
+          new JoinGroupRequestData()
+              .setGroupId(group)
+              .setSessionTimeoutMs(10_000)
+              .setRebalanceTimeoutMs(10_000)
+              .setProtocolType("consumer");
+      join.protocols()
+          .add(
+              new JoinGroupRequestData.JoinGroupRequestProtocol()
+                  .setName("range")
+                  .setMetadata(ConsumerProtocol.serializeSubscription(subscription).array()));
+      try (Wire wire = logIn(user, node)) {
+        errors.addAll(wire.call(join, 5).orElseThrow().errorCounts().keySet());
+      }
+    }
+    return errors;
   }
 
   private static void addUser(String user, List<String> rights) throws Exception {
