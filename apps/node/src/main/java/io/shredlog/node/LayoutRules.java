@@ -17,8 +17,17 @@ import java.util.TreeMap;
 public final class LayoutRules {
   private LayoutRules() {}
 
-  /** Checks a cluster's first nodes. */
+  /** Checks the first nodes of a cluster that is being set up. */
+  public static void checkNew(ClusterSettings cluster) {
+    check(cluster, cluster.founders().stream().allMatch(node -> isLoopback(node.host())));
+  }
+
+  /** The same at a node's start, which must not fail on a layout that was once accepted. */
   public static void check(ClusterSettings cluster) {
+    check(cluster, cluster.founders().stream().anyMatch(node -> isLoopback(node.host())));
+  }
+
+  private static void check(ClusterSettings cluster, boolean onLoopback) {
     if (cluster.founders().isEmpty()) {
       throw Refusal.invalid("The cluster has no nodes. List some.");
     }
@@ -27,7 +36,7 @@ public final class LayoutRules {
     for (Role role : List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)) {
       Map<String, Integer> zones = zonesOf(cluster, role);
       // One process is enough to try things on loopback; real data needs three zones.
-      int needed = isLoopback(cluster.founders().getFirst().host()) ? 1 : 3;
+      int needed = onLoopback ? 1 : 3;
       if (zones.size() < needed) {
         throw Refusal.invalid(
             "The %s role is in %d zones, and needs %d for a lost zone to lose nothing. Add nodes."

@@ -9,6 +9,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +34,17 @@ class LayoutRulesTest {
   void aLayoutThatSurvivesAnyZoneIsAccepted(String logs, String keepers) {
     assertThatCode(() -> LayoutRules.check(cluster(logs, keepers, true)))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void oneNodeOnLoopbackDoesNotExcuseTheZonesOfANewCluster() {
+    var nodes = new ArrayList<>(cluster("aaa", "abcd", true).founders());
+    NodeInfo first = nodes.getFirst();
+    nodes.set(0, new NodeInfo(first.id(), "n", first.roles(), "a", "127.0.0.1", 1, 2, 3, null, false));
+    var mixed = new ClusterSettings("c", 6, 6, true, nodes);
+
+    assertThatThrownBy(() -> LayoutRules.checkNew(mixed)).hasMessageContaining("needs 3");
+    assertThatCode(() -> LayoutRules.check(mixed)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest

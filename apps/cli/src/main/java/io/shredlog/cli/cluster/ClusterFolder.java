@@ -175,7 +175,7 @@ public record ClusterFolder(Path path) {
       throw Refusal.conflict(path + " already holds a cluster. Choose another folder.");
     }
     requireUnused(machines);
-    LayoutRules.check(settings);
+    LayoutRules.checkNew(settings);
     var entropy = new SystemEntropy();
     Secrets secrets = Secrets.random(entropy);
     Founding lent = lender == null ? null : lender.founding();

@@ -76,7 +76,7 @@ public final class LocalCluster {
   }
 
   private void create(ClusterSettings settings, @Nullable ClusterFolder lender) throws IOException {
-    LayoutRules.check(settings);
+    LayoutRules.checkNew(settings);
     settings.founders().forEach(LocalCluster::requireFreePorts);
     // The processes share the machine, but the busy ones are seldom all busy at once.
     int cores = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
