@@ -40,7 +40,8 @@ class LayoutRulesTest {
   void oneNodeOnLoopbackDoesNotExcuseTheZonesOfANewCluster() {
     var nodes = new ArrayList<>(cluster("aaa", "abcd", true).founders());
     NodeInfo first = nodes.getFirst();
-    nodes.set(0, new NodeInfo(first.id(), "n", first.roles(), "a", "127.0.0.1", 1, 2, 3, null, false));
+    nodes.set(
+        0, new NodeInfo(first.id(), "n", first.roles(), "a", "127.0.0.1", 1, 2, 3, null, false));
     var mixed = new ClusterSettings("c", 6, 6, true, nodes);
 
     assertThatThrownBy(() -> LayoutRules.checkNew(mixed)).hasMessageContaining("needs 3");

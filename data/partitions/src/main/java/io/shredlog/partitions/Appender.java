@@ -54,10 +54,12 @@ public interface Appender {
    * Events for the offsets from one up to another, with any gaps. A log that ends at 0 may be
    * loaded from any offset, which becomes its start.
    *
+   * @param streamId a later stream of the same name is not loaded
    * @param batches Kafka v2 batches in heap buffers, one in each, which the caller gives up
    * @param stored whether they are in the partition's stored form already, and not to be sealed
    */
   record Load(
+      String streamId,
       PartitionId partition,
       long fromOffset,
       List<ByteBuffer> batches,

@@ -273,7 +273,10 @@ class AppendTest {
 
   private static Outcome load(LogWorld log, long from, long end, ByteBuffer... batches) {
     return log.world
-        .await(log.appender().load(new Appender.Load(ORDERS, from, List.of(batches), end, false)))
+        .await(
+            log.appender()
+                .load(
+                    new Appender.Load(log.streamId(), ORDERS, from, List.of(batches), end, false)))
         .outcome();
   }
 

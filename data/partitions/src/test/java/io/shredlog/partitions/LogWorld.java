@@ -205,6 +205,10 @@ final class LogWorld {
     return appender.append(List.of(new Appender.Batch(ORDERS, batch))).thenApply(List::getFirst);
   }
 
+  String streamId() {
+    return replica(leader()).streamId();
+  }
+
   Appender appender() {
     return partitions(leader()).appender();
   }

@@ -2,7 +2,9 @@ package io.shredlog.partitions;
 
 import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
+import static io.shredlog.partitions.LogWorld.at;
 import static io.shredlog.partitions.LogWorld.batch;
+import static io.shredlog.partitions.LogWorld.batchOf;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,6 +214,19 @@ class SkippingTest {
 
     assertThat(log.world.await(leader.earliestFor("reader", ORDERS)).offset()).isEqualTo(start);
     assertThat(valuesFrom(log, start)).containsExactly("first");
+  }
+
+  @Test
+  void aLateLoadOfADeletedStreamDoesNotEnterItsNamesake() {
+    var log = LogWorld.plaintext(13);
+    String old = log.streamId();
+    var first = new Appender.Load(old, ORDERS, 0, List.of(batch("imported")), 1, false);
+    assertThat(log.world.await(log.appender().load(first)).outcome()).isEqualTo(Outcome.OK);
+    makeAgain(log);
+
+    var late = new Appender.Load(old, ORDERS, 1, List.of(batchOf(at(1, 5, "late"))), 2, false);
+    assertThat(log.world.await(log.appender().load(late)).outcome()).isEqualTo(Outcome.NOT_LEADER);
+    assertThat(valuesFrom(log, 0)).isEmpty();
   }
 
   @Test

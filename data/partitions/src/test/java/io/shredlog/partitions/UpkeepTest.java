@@ -217,7 +217,8 @@ class UpkeepTest {
         .isEqualTo(Outcome.INVALID_TIMESTAMP);
 
     var imported = List.of(batchOf(at(0, 1000 * now, order("ada"))));
-    log.world.await(log.appender().load(new Appender.Load(ORDERS, 0, imported, 1, false)));
+    log.world.await(
+        log.appender().load(new Appender.Load(log.streamId(), ORDERS, 0, imported, 1, false)));
     Stream.of(MANY).forEach(value -> log.offer(batchOf(at(0, now, value))));
     log.world.runFor(Duration.ofSeconds(3));
     assertThat(log.values("reader")).hasSize(61);

@@ -86,7 +86,8 @@ class WatchTest {
     var log = migrating(2);
     log.read("all", 0);
     log.read("refunds", 0);
-    log.world.await(log.appender().load(new Appender.Load(ORDERS, 0, List.of(), 100, false)));
+    log.world.await(
+        log.appender().load(new Appender.Load(log.streamId(), ORDERS, 0, List.of(), 100, false)));
     log.world.runFor(Duration.ofSeconds(60));
     assertThat(stalls(log)).isEmpty();
 

@@ -332,8 +332,10 @@ class EarlierBackupsTest {
     var sealed = new EventBatch();
     plan.seal(new SplittableRandom(1), sealed);
     var batch = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(sealed).toArray());
-    var load = new Appender.Load(Site.PARTITION, 0, List.of(batch), 1, true);
-    site.world.await(site.services(site.leader()).partitions().appender().load(load));
+    var partitions = site.services(site.leader()).partitions();
+    String streamId = partitions.find(Site.PARTITION).orElseThrow().streamId();
+    var load = new Appender.Load(streamId, Site.PARTITION, 0, List.of(batch), 1, true);
+    site.world.await(partitions.appender().load(load));
     assertThat(site.read()).hasSize(1);
   }
 

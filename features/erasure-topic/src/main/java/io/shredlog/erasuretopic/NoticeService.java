@@ -81,7 +81,7 @@ public final class NoticeService {
     // A topic that can't be written must not keep old ids readable, so neither waits for the other.
     return CompletableFuture.allOf(
         publisher
-            .publishAfter(published)
+            .publishAfter(topic.streamId(), published)
             .whenCompleteAsync((_, error) -> notePublishing(error), loop),
         expiry.checkIfDue());
   }

@@ -60,14 +60,14 @@ final class Publisher {
   }
 
   /** Publishes some of the tombstones after a position, if there are any. */
-  CompletableFuture<Void> publishAfter(long position) {
+  CompletableFuture<Void> publishAfter(String streamId, long position) {
     return ledger
         .call(LedgerQueries.STORIES, new LedgerQueries.After(position, RUNS_AT_ONCE, true, true))
         .thenCompose(
             reply ->
                 reply.stories().isEmpty()
                     ? Futures.done()
-                    : open(reply.stories()).thenCompose(page -> publish(page, position)));
+                    : open(reply.stories()).thenCompose(page -> publish(streamId, page, position)));
   }
 
   private CompletableFuture<Page> open(List<Story> stories) {
@@ -119,7 +119,7 @@ final class Publisher {
     return ids;
   }
 
-  private CompletableFuture<Void> publish(Page page, long after) {
+  private CompletableFuture<Void> publish(String streamId, Page page, long after) {
     long end = page.runs.lastKey();
     if (after >= end) {
       return Futures.done();
@@ -130,13 +130,13 @@ final class Publisher {
             tombstones ->
                 partitions
                     .appender()
-                    .load(loadOf(page, tombstones))
+                    .load(loadOf(streamId, page, tombstones))
                     .thenCompose(
                         result -> {
                           if (result.outcome() != Outcome.OK) {
                             throw Refusal.unavailable("The erasure topic: " + result.outcome());
                           }
-                          return publish(page, tombstones.through());
+                          return publish(streamId, page, tombstones.through());
                         }),
             workers);
   }
@@ -153,7 +153,7 @@ final class Publisher {
             .anyMatch(key -> id.equals(page.ids.get(key)));
   }
 
-  private static Appender.Load loadOf(Page page, Tombstones tombstones) {
+  private static Appender.Load loadOf(String streamId, Page page, Tombstones tombstones) {
     var events = new EventBatch();
     for (int i = 0; i < tombstones.size(); i++) {
       long position = tombstones.position(i);
@@ -172,6 +172,6 @@ final class Publisher {
             ? List.of()
             : List.of(new BatchWriter(Compression.NONE).addAll(events).endBatch().buffer());
     return new Appender.Load(
-        Topic.PARTITION, tombstones.after(), batches, tombstones.through(), false);
+        streamId, Topic.PARTITION, tombstones.after(), batches, tombstones.through(), false);
   }
 }

@@ -175,7 +175,13 @@ final class Copier implements ImportTask {
 
   private void load(int partition, long from, List<ByteBuffer> batches, long to) {
     var load =
-        new Appender.Load(new PartitionId(row.stream(), partition), from, batches, to, false);
+        new Appender.Load(
+            Objects.requireNonNull(row.streamId()),
+            new PartitionId(row.stream(), partition),
+            from,
+            batches,
+            to,
+            false);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
     flights.add(new Flight(load, bytes, appender.load(load)));
     flightBytes += bytes;
@@ -228,6 +234,11 @@ final class Copier implements ImportTask {
               .read(load.batches().getFirst().duplicate().rewind())
               .offset(first.index());
       reason = first.message();
+    }
+    if (result.outcome() == Outcome.TOO_LARGE) {
+      return ImportStopped.untilResumed(
+          "The event at offset %d of partition %d is too large, as it is or once sealed. If sealing is the cause, amend the policy and run `shredlog stream import` again. Otherwise remove it at the source with kafka-delete-records, which takes all earlier events too, and import into a new stream."
+              .formatted(offset, load.partition().index()));
     }
     return ImportStopped.untilResumed(
         "The event at offset %d of partition %d was refused: %s Amend the policy, then run `shredlog stream import` again."

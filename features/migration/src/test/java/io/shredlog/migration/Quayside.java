@@ -355,7 +355,9 @@ final class Quayside {
   /** The same, for events that may claim to be in their stored form already. */
   void load(int partition, long from, long end, List<Event> events, boolean stored) {
     List<ByteBuffer> batches = events.stream().map(event -> batchOf(List.of(event))).toList();
-    var load = new Appender.Load(new PartitionId(STREAM, partition), from, batches, end, stored);
+    var id = new PartitionId(STREAM, partition);
+    String streamId = partitions(leader(partition)).find(id).orElseThrow().streamId();
+    var load = new Appender.Load(streamId, id, from, batches, end, stored);
     assertEquals(
         Outcome.OK, world.await(partitions(leader(partition)).appender().load(load)).outcome());
   }

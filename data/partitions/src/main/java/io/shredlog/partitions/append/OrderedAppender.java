@@ -62,7 +62,9 @@ final class OrderedAppender implements Appender {
 
   @Override
   public CompletableFuture<Result> load(Load load) {
-    LocalPartition partition = path.replicas.find(load.partition());
+    LocalPartition named = path.replicas.find(load.partition());
+    LocalPartition partition =
+        named != null && named.streamId().equals(load.streamId()) ? named : null;
     List<ByteBuffer> all =
         load.batches().isEmpty() ? List.of(ByteBuffer.allocate(0)) : load.batches();
     List<Submission> batches = new ArrayList<>();

@@ -139,6 +139,7 @@ final class PartitionCalls {
                 .appender()
                 .load(
                     new Appender.Load(
+                        partition.streamId(),
                         partition.id(),
                         from,
                         BatchHeader.split(ByteBuffer.wrap(bytes)),

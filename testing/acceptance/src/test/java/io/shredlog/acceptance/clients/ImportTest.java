@@ -260,6 +260,24 @@ class ImportTest extends Importing {
   }
 
   @Test
+  void anEventThatIsTooLargeStopsTheImportWithAdviceThatHelps() throws Exception {
+    create("huge", 1);
+    write(kafka.account("w"), "huge", 0, 2);
+    try (var producer =
+        kafka
+            .account("w")
+            .producer(
+                "compression.type=zstd", "max.request.size=60000000", "buffer.memory=70000000")) {
+      producer.send(new ProducerRecord<>("huge", "x".repeat(55_000_000))).get();
+    }
+
+    importTopic("huge");
+
+    assertThat(awaitAlarm("huge", "import-stopped"))
+        .contains("offset 2 of partition 0", "kafka-delete-records");
+  }
+
+  @Test
   void aSealingImportWaitsForTheRegistryAndWritesNothingInTheClear() throws Exception {
     create("keyless", 1);
     importTopic("keyless", "--policy", policy);
