@@ -80,11 +80,14 @@ final class LogStagings {
   }
 
   /**
-   * A is imaged as the witnesses see it stop. It starts where it reaches only B, while C is cut
-   * off. Then the image is put back, and left alone with stale C.
+   * A is imaged as the witnesses see it stop. It starts where it reaches only B, which leads, before C is cut off. Then the image is put back, and left alone with stale C.
    */
   void hideRunBehindImage() {
     List<NodeId> voters = shuffledVoters();
+    GroupId group = partitionOn(voters.getFirst()).orElseThrow().replica().id();
+    site.leadersOf(group).stream()
+        .filter(voters::contains)
+        .forEach(leader -> Collections.swap(voters, 1, voters.indexOf(leader)));
     SimMachine a = world.machine(voters.get(0));
     SimMachine b = world.machine(voters.get(1));
     a.kill();
@@ -96,9 +99,10 @@ final class LogStagings {
             .filter(id -> !voters.subList(0, 2).contains(id))
             .toList();
     world.network().partition(List.of(a.id()), unreached);
-    world.network().isolate(voters.get(2));
     site.boot(a);
-    world.runFor(Duration.ofSeconds(8));
+    world.runFor(TWO_ELECTIONS.multipliedBy(2));
+    world.network().isolate(voters.get(2));
+    world.runFor(TWO_ELECTIONS);
     if (site.node(a.id()).isPresent()) {
       site.reached(Trap.HIDDEN_RUN);
     }

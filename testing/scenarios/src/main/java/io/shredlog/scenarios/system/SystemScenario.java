@@ -200,6 +200,7 @@ public final class SystemScenario implements Nemesis.Target {
     sometimes(40, log::fetchFromDeposedLeader);
     sometimes(operator.isCutOver() ? 15 : 60, new Refits(cast)::refitLogNodes);
     sometimes(60, new Refits(cast)::refitKeepers);
+    sometimes(60, new Expiry(cast)::failWriteDuringTrim);
     sometimes(80, new Expiry(cast)::leapPastRetention);
     sometimes(80, new Expiry(cast)::liftRetentionBehindLeader);
     sometimes(8, disasters::loseControllers);
