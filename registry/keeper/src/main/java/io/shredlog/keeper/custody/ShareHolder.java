@@ -89,7 +89,7 @@ public final class ShareHolder {
 
   /** Completes once this keeper holds every page that a root reaches. */
   public CompletableFuture<Void> gather(Root root) {
-    return enqueue(() -> fetchMissing(root.top(), keepers.get()));
+    return refuseIfFull(enqueue(() -> fetchMissing(root.top(), keepers.get())));
   }
 
   private <Q, R> void serve(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {

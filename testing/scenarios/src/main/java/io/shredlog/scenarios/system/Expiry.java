@@ -91,7 +91,8 @@ final class Expiry {
           .replicaOn(node)
           .ifPresent(one -> machine.disk().failNextWriteIn(one.replica().id().logFolder()));
     }
-    site.admin(EventDeletion.TRIM, new EventDeletion.Trim(trimmed.partition().stream(), 0, end, true));
+    site.admin(
+        EventDeletion.TRIM, new EventDeletion.Trim(trimmed.partition().stream(), 0, end, true));
     world.runFor(SEVERAL_PASSES);
     cast.cutAllPower();
     cast.recover();

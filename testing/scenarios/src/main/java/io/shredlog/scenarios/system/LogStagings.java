@@ -80,7 +80,8 @@ final class LogStagings {
   }
 
   /**
-   * A is imaged as the witnesses see it stop. It starts where it reaches only B, which leads, before C is cut off. Then the image is put back, and left alone with stale C.
+   * A is imaged as the witnesses see it stop. It starts where it reaches only B, which leads,
+   * before C is cut off. Then the image is put back, and left alone with stale C.
    */
   void hideRunBehindImage() {
     List<NodeId> voters = shuffledVoters();
