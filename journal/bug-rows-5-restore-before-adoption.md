@@ -7,8 +7,10 @@
 **Cause.** Borrowed keepers were no witnesses, so nobody knew that the disks had gone back. The metadata then used its versions again, and passed that of the revocation's note.
 
 **Fix.** Once the ledger names a cluster as its owner, that records the keepers as its witnesses (`InheritedKeepers`). A drill still has none.
-They hold no metadata to go on from. So a controller whose disk they show to be old renumbers its own image as a recovery, past the number of old disks that they have met, and the notes of revocations are then applied.
 
-**Test.** `RestoredTogetherTest.keepersThatWereTakenOverNoticeItBeforeTheyAreAdopted`.
+The first fix stopped there, and renumbered the restored metadata as a recovery, so that the notes of revocations were applied. But a migration since the images was still forgotten, and a person who had been erased was served in the clear.
+So the controller now gives those keepers each change (`Depositor`, `GuestImages`), and goes on from their copy as it would from its own keepers'. The renumbering remains for keepers of an earlier release.
 
-**Cost.** One row. After a cut of all power, such a cluster waits for half of the keepers, as any other does. Until the adoption, a restore still loses the other changes to the metadata since the images.
+**Tests.** `RestoredTogetherTest.keepersThatWereTakenOverNoticeItBeforeTheyAreAdopted` and `aMigrationAndAnErasureHoldThoughTheKeepersAreNotYetAdopted`.
+
+**Cost.** One row and one call. After a cut of all power, such a cluster waits for half of the keepers, as any other does. Keepers of an earlier release hold no metadata until they are adopted.

@@ -5,11 +5,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keepers that a cluster has taken over. They witness its disks from then on, though they hold
- * none of its metadata until they are adopted. A drill has none, or its nodes would be awaited
- * after a power cut of the cluster that it tries out.
+ * The keepers that a cluster has taken over. They witness its disks from then on. A drill has none,
+ * or its nodes would be awaited after a power cut of the cluster that it tries out.
+ *
+ * @param holdMetadata whether they keep a copy of it, which those of an earlier release can't
  */
-public record InheritedKeepers(List<NodeId> hosts) {
+public record InheritedKeepers(List<NodeId> hosts, boolean holdMetadata) {
   private static final Table<InheritedKeepers> TABLE =
       new Table<>("inherited-keepers", InheritedKeepers.class);
   private static final String KEY = "ledger";
@@ -19,9 +20,18 @@ public record InheritedKeepers(List<NodeId> hosts) {
     return Placement.find(rows, GroupKind.LEDGER.group(0)) == null ? rows.get(TABLE, KEY) : null;
   }
 
-  public void record(Transaction tx) {
-    if (!equals(tx.get(TABLE, KEY))) {
-      tx.put(TABLE, KEY, this);
+  /** None can be replaced before the adoption, so the first list stands. */
+  public static void record(Transaction tx, List<NodeId> hosts) {
+    if (tx.get(TABLE, KEY) == null) {
+      tx.put(TABLE, KEY, new InheritedKeepers(hosts, false));
+    }
+  }
+
+  /** Most of them have shown that they can keep the metadata. */
+  public static void noteHolding(Transaction tx) {
+    InheritedKeepers keepers = tx.get(TABLE, KEY);
+    if (keepers != null && !keepers.holdMetadata) {
+      tx.put(TABLE, KEY, new InheritedKeepers(keepers.hosts, true));
     }
   }
 }

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every log node is put back to one moment's image. The stream has no keys that would tell. */
 class RestoredTogetherTest {
@@ -49,7 +51,7 @@ class RestoredTogetherTest {
   @Test
   void itIsNoticedThoughTheNodesRunAndRestartWhileTheKeepersAreAway() {
     site.visit("ben").sleep(Duration.ofSeconds(3));
-    List<Integer> keepers = List.of(4, 5, 6, 7);
+    List<Integer> keepers = List.of(101, 102, 103, 104);
     keepers.forEach(keeper -> site.cluster.machine(keeper).cutPower());
     for (int node : site.logNodes()) {
       site.cluster.machine(node).replaceDisk(images.get(node - 1));
@@ -146,8 +148,12 @@ class RestoredTogetherTest {
     }
   }
 
+  /** Like keepers of an earlier release, these take no metadata. */
   @Test
   void keepersThatWereTakenOverNoticeItBeforeTheyAreAdopted() {
+    site.world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("metadata.deposit") ? null : Duration.ZERO);
     var store = new MemoryStore();
     site.backUp(store);
     site.loseLogNodes();
@@ -172,6 +178,29 @@ class RestoredTogetherTest {
     heir.eventually("it is served", () -> !heir.fetch(heir.leader(), kept).batches().isEmpty());
     var next = heir.fetch(heir.leader(), kept).batches().getFirst();
     assertThat(BatchHeader.baseOffset(next)).isGreaterThan(used);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMigrationAndAnErasureHoldThoughTheKeepersAreNotYetAdopted(boolean keepersComeLate) {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.loseLogNodes();
+    Site heir = site.attached().restoreAndTakeOver(store);
+    List<SimDisk> ofHeir = heir.images();
+    heir.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    heir.erase("ada", ErasureState.KEY_DESTROYED);
+    heir.sleep(Duration.ofSeconds(3));
+
+    List<Integer> keepers = keepersComeLate ? List.of(101, 102, 103, 104) : List.of();
+    keepers.forEach(keeper -> site.cluster.machine(keeper).kill());
+    heir.putBack(ofHeir);
+    heir.sleep(Duration.ofSeconds(10));
+    keepers.forEach(site.cluster::start);
+    heir.sleep(Duration.ofSeconds(20));
+    heir.recoverPartitions(1);
+
+    assertThat(heir.names()).containsExactly("null");
   }
 
   @Test

@@ -75,8 +75,11 @@ public final class ErasureWatcher implements Timer {
   }
 
   private CompletableFuture<Boolean> inheritIf(boolean owns) {
-    var keepers = new InheritedKeepers(node.leaders().keepers().hosts());
-    return (owns ? node.metadata().update(keepers::record) : Futures.done()).thenApply(_ -> owns);
+    var keepers = node.leaders().keepers().hosts();
+    return (owns
+            ? node.metadata().update(tx -> InheritedKeepers.record(tx, keepers))
+            : Futures.done())
+        .thenApply(_ -> owns);
   }
 
   private void follow(long erased) {

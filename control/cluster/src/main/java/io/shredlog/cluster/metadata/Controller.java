@@ -154,10 +154,15 @@ final class Controller {
     }
   }
 
-  /** Keepers that are not yet adopted can say that the disks went back, but not what was lost. */
+  /**
+   * Inherited keepers of an earlier release can say that the disks went back, but not what was
+   * lost.
+   */
   private boolean mayRepeatVersions() {
+    InheritedKeepers inherited = InheritedKeepers.unadopted(image());
     return foundOld.isDone()
-        && InheritedKeepers.unadopted(image()) != null
+        && inherited != null
+        && !inherited.holdMetadata()
         && Terms.recoveries(image().version()) < Math.max(1, groups.rollbacksMet());
   }
 

@@ -89,6 +89,9 @@ public final class ControllerCalls {
     }
   }
 
+  /** For a keeper that the caller's cluster has taken over, and not yet adopted. */
+  record Deposit(String cluster, Update update) {}
+
   record Proposal(Asker asker, OpenTransaction.Commit commit) implements Addressed {
     @Override
     public @Nullable String cluster() {
@@ -121,7 +124,7 @@ public final class ControllerCalls {
   static final Method<Since, Nothing> SPREAD =
       Method.of("metadata.spread", Lane.CONTROL, Since.class, Nothing.class);
 
-  /** Asks any node for its own image, if that is newer and of the same cluster. */
+  /** Asks any node for its own image, of the caller's cluster, if that is newer. */
   static final Method<Rumour, Update> HEARSAY =
       Method.of(HEARSAY_NAME, Lane.BULK, Rumour.class, Update.class);
 
@@ -132,6 +135,10 @@ public final class ControllerCalls {
   /** Gives a node that has no image the controller's. */
   static final Method<Offer, Nothing> SEED =
       Method.of("metadata.seed", Lane.BULK, Offer.class, Nothing.class);
+
+  /** Gives the stamp of what the keeper then has of that cluster. */
+  static final Method<Deposit, Stamp> DEPOSIT =
+      Method.of("metadata.deposit", Lane.BULK, Deposit.class, Stamp.class);
 
   static final Method<Offer, Nothing> OFFER =
       Method.of("metadata.offer", Lane.BULK, Offer.class, Nothing.class);

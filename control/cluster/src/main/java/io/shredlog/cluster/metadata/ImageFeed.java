@@ -53,6 +53,7 @@ final class ImageFeed {
   private final String cluster;
   private final Loop loop;
   private final ImageCache cache;
+  private final GuestImages guests;
   private final Leaders leaders;
   private final Watchers below;
   private final Set<NodeId> acquaintances = new TreeSet<>();
@@ -75,6 +76,7 @@ final class ImageFeed {
     this.env = env;
     this.loop = loop;
     this.cache = cache;
+    this.guests = new GuestImages(env);
     this.leaders = leaders;
     this.place = RelayTree.of(env.self(), settings.founders());
     this.startedAtNanos = env.clock().nanos();
@@ -86,14 +88,20 @@ final class ImageFeed {
 
   void start() {
     var rpc = env.rpc();
-    rpc.serve(ControllerCalls.HEARSAY, (_, since) -> loop.submit(() -> newerThan(since)));
+    rpc.serve(
+        ControllerCalls.HEARSAY,
+        (_, since) ->
+            copyOf(since.cluster())
+                .thenApplyAsync(copy -> copy.chronicle().since(since.stamp()), loop));
     rpc.serve(
         ControllerCalls.STAMP,
-        (_, asker) ->
-            CompletableFuture.completedFuture(
-                cluster.equals(asker.cluster())
-                    ? cache.stored().stamp()
-                    : StoredImage.EMPTY.stamp()));
+        (_, asker) -> copyOf(asker.cluster()).thenApply(copy -> copy.stored().stamp()));
+    rpc.serve(
+        ControllerCalls.DEPOSIT,
+        (_, deposit) ->
+            cluster.equals(deposit.cluster())
+                ? CompletableFuture.failedFuture(Refusal.conflict("This keeper has been adopted."))
+                : guests.take(deposit));
     rpc.serve(
         ControllerCalls.SEED,
         (_, seed) -> {
@@ -239,10 +247,10 @@ final class ImageFeed {
     }
   }
 
-  private Update newerThan(Rumour since) {
-    return since.cluster().equals(cluster)
-        ? cache.chronicle().since(since.stamp())
-        : Update.none(0);
+  private CompletableFuture<ImageCache> copyOf(@Nullable String whose) {
+    return whose == null || whose.equals(cluster)
+        ? CompletableFuture.completedFuture(cache)
+        : guests.of(whose);
   }
 
   /** Takes whatever another node has that is newer. */

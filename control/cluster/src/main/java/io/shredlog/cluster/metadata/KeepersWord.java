@@ -2,6 +2,7 @@ package io.shredlog.cluster.metadata;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
@@ -25,10 +26,16 @@ public record KeepersWord(Env env, String cluster) {
   private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
 
-  /** Borrowed keepers are not among them, as they hold another cluster's metadata. */
+  /** Borrowed keepers are not among them, as they follow another cluster's controller. */
   static List<NodeId> keepersIn(Rows rows) {
     Placement ledger = Placement.find(rows, GroupKind.LEDGER.group(0));
     return ledger == null ? List.of() : ledger.replicas();
+  }
+
+  /** Those that hold the metadata, if only as a deposit. */
+  private static List<NodeId> holdersIn(Rows rows) {
+    InheritedKeepers inherited = InheritedKeepers.unadopted(rows);
+    return inherited != null && inherited.holdMetadata() ? inherited.hosts() : keepersIn(rows);
   }
 
   /** The stamps of those of an image's keepers that answer. */
@@ -36,7 +43,7 @@ public record KeepersWord(Env env, String cluster) {
     var stamps = new ConcurrentSkipListMap<NodeId, Stamp>();
 
     return Futures.all(
-            keepersIn(image).stream()
+            holdersIn(image).stream()
                 .map(
                     keeper ->
                         stampOf(keeper)
@@ -51,7 +58,7 @@ public record KeepersWord(Env env, String cluster) {
     return stamps(image)
         .thenApply(
             stamps -> {
-              if (2 * stamps.size() < keepersIn(image).size()
+              if (2 * stamps.size() < holdersIn(image).size()
                   && Releases.allows(image, Release.V0_3)) {
                 throw Refusal.unavailable(
                     "Half of the keepers must say whether they have newer metadata. Start them, on empty folders if their disks are lost, and try again.");

@@ -62,6 +62,9 @@ public final class MetadataClient implements Metadata {
     this.leaders = leaders;
     this.feed = new ImageFeed(env, loop, cache, leaders, settings);
     feed.start();
+    if (!settings.borrowedKeepers().isEmpty()) {
+      whileLeading(loop, () -> new Depositor(env, loop, this, cache, leaders).start());
+    }
   }
 
   /** Names nodes to ask while this one hosts nothing, as the controller may have moved. */
