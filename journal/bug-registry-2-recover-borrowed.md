@@ -10,4 +10,4 @@
 
 **Test.** `BorrowedKeepersTest.itRecoversTheLedgerFromHalfOfThem`.
 
-**Cost.** None. A takeover that begins with only half of the keepers can fence, but its last step needs a new root, and so a third keeper. Adopting them in between has not been tried.
+**Cost.** None. A takeover that begins with only half of the keepers can fence, but its last step needs a new root, and so a third keeper. Adopting them in between was later tried on real processes, with a zone of six keepers lost: the takeover failed at that step, and finished when run again after `keeper adopt` and one `keeper replace`.
