@@ -31,6 +31,8 @@ final class Kcat implements AutoCloseable {
                 "client.id=" + consumer,
                 "auto.offset.reset=" + reset,
                 "auto.commit.interval.ms=200",
+                // So that each unwanted event gets an answer of its own.
+                "fetch.wait.max.ms=100",
                 "session.timeout.ms=10000"));
     if (site.profile().secure()) {
       Path authority = site.scratch().resolve(stream + ".pem");
