@@ -10,4 +10,4 @@
 
 **Test.** `EarlierBackupsTest.butNotForOneFromTheMiddleOfAMigrationThatEndedBeforeTheSwitch`.
 
-**Cost.** More backups need `backup verify`, including those from before an amendment of a migrated stream. The times come from two nodes' clocks, since an earlier release's note of a backup has nothing else to go by.
+**Cost.** More backups need `backup verify`, including those from before an amendment of a migrated stream. The times come from two nodes' clocks, since an earlier release's note of a backup has nothing else to go by. That was [storm-22](bug-storm-22-backup-dated-by-a-wrong-clock.md).

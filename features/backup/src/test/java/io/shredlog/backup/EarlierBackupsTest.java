@@ -183,6 +183,21 @@ class EarlierBackupsTest {
   }
 
   @Test
+  void norIfTheClocksWereAheadWhenThatOneBegan() {
+    Site owner = Site.owner(11, null).visit("ada");
+    owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
+    owner.logNodes().forEach(n -> owner.cluster.machine(n).jumpWallClock(Duration.ofHours(1)));
+    String during = backUpBeforeTheSearch(owner, false);
+    owner.logNodes().forEach(n -> owner.cluster.machine(n).jumpWallClock(Duration.ofHours(-1)));
+    owner.migrate(Site.POLICY, Step.BACKFILL, Step.RETIRE);
+
+    backUpBeforeTheSearch(owner, false);
+    owner.sleep(Duration.ofSeconds(20));
+
+    assertThat(search(owner).due()).contains(during);
+  }
+
+  @Test
   void aTakeoverKnowsWhoWasGivenPersonalData() {
     Site owner = Site.owner(10, null).visit("ada");
     for (String name : List.of("archive", "crm")) {

@@ -68,26 +68,11 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       StreamInfo stream = StreamInfo.withId(rows, held.streamId());
       if (stream != null
           && catalogue.awaitsSearch(backup.backup(), held, rows)
-          && MisplacedValues.isBackupSound(rows, stream, oldestShared(backup, held))) {
+          && MisplacedValues.areBackupsSound(rows, stream)) {
         sound.add(new Sound(backup.backup(), held.streamId()));
       }
     }
     return sound;
-  }
-
-  /** When the first backup began whose unsearched chunks this one may share. */
-  private long oldestShared(Begun backup, Held held) {
-    return catalogue.all(Begun.class).stream()
-        .filter(
-            other ->
-                other.held().stream()
-                    .anyMatch(
-                        one ->
-                            one.streamId().equals(held.streamId())
-                                && one.generation() == held.generation()
-                                && catalogue.isUnsearched(other.backup(), one)))
-        .mapToLong(Begun::createdAtMillis)
-        .reduce(backup.createdAtMillis(), Math::min);
   }
 
   /** What it lacks for a stream that has those copies. */

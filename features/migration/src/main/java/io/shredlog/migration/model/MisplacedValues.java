@@ -84,18 +84,16 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
   }
 
   /**
-   * Whether the stream's search has shown the same of a backup of its present generation. One from
-   * before its migration ended has history that was sealed on the way out, perhaps by another
-   * release.
+   * Whether the stream's search has shown the same of its backups. One from the middle of a
+   * migration has history that was sealed on the way out, perhaps by another release, and only a
+   * wall clock says when an earlier release's backup began.
    */
-  public static boolean isBackupSound(Rows rows, StreamInfo stream, long begunAtMillis) {
+  public static boolean areBackupsSound(Rows rows, StreamInfo stream) {
     MisplacedValues row = rows.get(TABLE, stream.id());
-    Migration migration = Migration.find(rows, stream.id());
     return row != null
         && !row.inherited
         && row.coversBackups
-        && (migration == null
-            || migration.journal().stream().allMatch(step -> step.epochMillis() < begunAtMillis));
+        && Migration.find(rows, stream.id()) == null;
   }
 
   /** The stream's copy, if it is listed. */
