@@ -101,7 +101,7 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.addAll(new GroupAdminApi(node, gate).apis());
-    var late = new LateChanges(node, partitions::confirmAwake);
+    var late = new LateChanges(node, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);

@@ -7,6 +7,8 @@ import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
+import io.shredlog.kafka.groups.CommittedOffsets;
+import io.shredlog.kafka.groups.EmbeddedCoordinator;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Limits;
 import io.shredlog.kafka.wire.Reply;
@@ -21,7 +23,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -65,12 +69,19 @@ final class LateChanges {
 
   private record Group(String id) implements Subject {}
 
+  /** All of a group's offsets, when they are set or deleted other than by a commit. */
+  private record Reset(String group) implements Subject {}
+
+  /** Another node may have taken commits before this one began to lead it. */
+  private record Shard(int number) implements Subject {}
+
   private record Position(String group, String topic, int partition) implements Subject {}
 
   /** One request doesn't overtake another that ended the same silence. */
   private record Change(long atNanos, Errands.@Nullable Silence after) {}
 
   private final NodeContext node;
+  private final EmbeddedCoordinator coordinator;
   private final Clock clock;
   private final Errands errands;
   private final Supplier<CompletableFuture<Void>> awake;
@@ -78,11 +89,18 @@ final class LateChanges {
   private Map<String, List<?>> streams = Map.of();
   private long streamsVersion;
 
-  LateChanges(NodeContext node, Supplier<CompletableFuture<Void>> awake) {
+  LateChanges(
+      NodeContext node,
+      EmbeddedCoordinator coordinator,
+      CommittedOffsets offsets,
+      Supplier<CompletableFuture<Void>> awake) {
+    this.coordinator = coordinator;
     this.awake = awake;
     this.node = node;
     clock = node.env().clock();
     errands = new Errands(node);
+    coordinator.onTaking(shard -> note(new Shard(shard)));
+    offsets.onSetting(group -> note(new Reset(group)));
     Loop loop = node.env().threads().sharedLoop();
     node.metadata().watch(loop, _ -> noteStreams());
     loop.every(
@@ -122,7 +140,7 @@ final class LateChanges {
         .run(
             request.sender(),
             isCommit ? checked : () -> awake.get().thenCompose(_ -> checked.get()))
-        .thenApply(reply -> noteCommit(request, reply));
+        .thenApply(reply -> noteOffsets(request, reply));
   }
 
   private CompletableFuture<Void> requireNotOvertaken(Request<?> request, Errands.Silence silence) {
@@ -145,7 +163,7 @@ final class LateChanges {
   }
 
   /** A member's commit has its generation to date it, and a topic's id names one stream. */
-  private static Stream<? extends Subject> subjectsOf(AbstractRequest body) {
+  private Stream<? extends Subject> subjectsOf(AbstractRequest body) {
     return switch (body) {
       case DeleteTopicsRequest delete ->
           delete.topicNames().stream().filter(Objects::nonNull).map(Topic::new);
@@ -154,17 +172,38 @@ final class LateChanges {
           alter.data().resources().stream().map(r -> new Topic(r.resourceName()));
       case IncrementalAlterConfigsRequest alter ->
           alter.data().resources().stream().map(r -> new Topic(r.resourceName()));
-      case DeleteGroupsRequest delete -> delete.data().groupsNames().stream().map(Group::new);
-      case OffsetDeleteRequest delete -> Stream.of(new Group(delete.data().groupId()));
+      case DeleteGroupsRequest delete ->
+          delete.data().groupsNames().stream()
+              .flatMap(group -> ofGroup(group, Stream.of(new Group(group))));
+      case OffsetDeleteRequest delete ->
+          ofGroup(delete.data().groupId(), Stream.of(new Group(delete.data().groupId())));
       case OffsetCommitRequest commit when commit.data().generationIdOrMemberEpoch() < 0 ->
-          commit.offsets().keySet().stream()
-              .map(p -> new Position(commit.data().groupId(), p.topic(), p.partition()));
+          ofGroup(
+              commit.data().groupId(),
+              commit.offsets().keySet().stream()
+                  .map(p -> new Position(commit.data().groupId(), p.topic(), p.partition())));
       default -> Stream.empty();
     };
   }
 
-  private Reply noteCommit(Request<?> request, Reply reply) {
-    if (request.body() instanceof OffsetCommitRequest commit
+  private Stream<Subject> ofGroup(String group, Stream<? extends Subject> more) {
+    return Stream.concat(Stream.of(new Reset(group), new Shard(coordinator.shardOf(group))), more);
+  }
+
+  private void note(Subject subject) {
+    changes.put(subject, new Change(clock.nanos(), null));
+  }
+
+  private Reply noteOffsets(Request<?> request, Reply reply) {
+    if (reply instanceof Reply.Plain(DeleteGroupsResponseData response)) {
+      response.results().stream()
+          .filter(result -> result.errorCode() == Errors.NONE.code())
+          .forEach(result -> note(new Reset(result.groupId())));
+    } else if (request.body() instanceof OffsetDeleteRequest delete
+        && reply instanceof Reply.Plain(OffsetDeleteResponseData response)
+        && response.errorCode() == Errors.NONE.code()) {
+      note(new Reset(delete.data().groupId()));
+    } else if (request.body() instanceof OffsetCommitRequest commit
         && reply instanceof Reply.Plain(OffsetCommitResponseData response)) {
       String group = commit.data().groupId();
       var now = new Change(clock.nanos(), request.sender().silence());
@@ -193,7 +232,7 @@ final class LateChanges {
     streams.forEach(
         (name, choices) -> {
           if (!choices.equals(before.get(name))) {
-            changes.put(new Topic(name), new Change(clock.nanos(), null));
+            note(new Topic(name));
           }
         });
   }

@@ -108,6 +108,33 @@ class PausedMachineTest {
         .hasMessageContaining("paused");
   }
 
+  /** The calls that are dropped stand for the second before it next asks the time. */
+  @Test
+  @KnownBug("clocks-5")
+  void aPauseIsNoticedThoughTheNodeHadOnlyJustGotItsLeasesBack() {
+    var log = LogWorld.sealed(1);
+    SimMachine machine = log.cluster.machine(log.follower());
+    log.world.network().isolate(machine.id());
+    log.world.runFor(Duration.ofSeconds(7));
+    log.world.network().heal();
+    log.world
+        .network()
+        .intercept(
+            (from, _, method, _) ->
+                from.equals(machine.id()) && method.equals("clock.steady") ? null : Duration.ZERO);
+    log.world.runUntil(
+        "it is informed", log.cluster.context(machine.id().value()).metadata()::isInformed);
+    log.world.network().isolate(machine.id());
+    machine.pause();
+    machine.driftClock(1e-6);
+    log.world.runFor(Duration.ofSeconds(20));
+    machine.driftClock(1);
+    machine.resume();
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(machine.id().value()).confirmAwake()))
+        .hasMessageContaining("paused");
+  }
+
   private static LogWorld afterTwoNodesPausedTogether() {
     var log = LogWorld.sealed(1);
     log.world.runFor(Duration.ofSeconds(3));

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -95,6 +96,7 @@ public final class CommittedOffsets {
 
   private final NodeContext node;
   private final EmbeddedCoordinator coordinator;
+  private volatile Consumer<String> onSetting = _ -> {};
 
   // Guarded by this: how many of each group's own commits are on their way into its shard.
   private final Map<String, Integer> committing = new HashMap<>();
@@ -331,6 +333,11 @@ public final class CommittedOffsets {
     return Boolean.TRUE.equals(offset.copied()) ? COPIED : OWN;
   }
 
+  /** Sets who is told of each group whose offsets are set here by the admin API. */
+  public void onSetting(Consumer<String> listener) {
+    onSetting = listener;
+  }
+
   private CompletableFuture<Errors> put(List<Committed> offsets, int origin) {
     return origin == WITHDRAWN ? delete(offsets) : write(offsets, origin, Committer.ADMIN);
   }
@@ -383,6 +390,9 @@ public final class CommittedOffsets {
 
   /** Commits one group's offsets, as a client would. */
   private CompletableFuture<Errors> write(List<Committed> offsets, int origin, Committer as) {
+    if (origin == OWN && as.equals(Committer.ADMIN)) {
+      onSetting.accept(offsets.getFirst().group());
+    }
     Image image = node.metadata().image();
     var data =
         new OffsetCommitRequestData()

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -63,6 +64,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   private final ShardLogs logs = new ShardLogs();
   private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
+  private volatile IntConsumer onTaking = _ -> {};
   private final GroupCoordinator kafka;
   private final Supplier<CompletableFuture<Void>> awake;
   private final GroupRoom room;
@@ -135,13 +137,18 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   }
 
   /** The number of the shard that holds a group. */
-  int shardOf(String group) {
+  public int shardOf(String group) {
     return kafka.partitionFor(group);
   }
 
   /** Whether this node alone may answer for the group. A deposed one would give stale offsets. */
   boolean answersFor(String group) {
     return answersFor(shardOf(group));
+  }
+
+  /** Sets who is told of each shard that this node begins to lead. */
+  public void onTaking(IntConsumer listener) {
+    onTaking = listener;
   }
 
   boolean answersFor(int shard) {
@@ -227,6 +234,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
     public void take(GroupShard state, ShardTerm tenure) {
       synchronized (EmbeddedCoordinator.this) {
         if (!closed) {
+          onTaking.accept(shard);
           led.put(shard, state);
           logs.elect(shard, tenure);
           kafka.onElection(shard, ++elections);

@@ -3,6 +3,7 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,39 @@ class GroupAuditTest extends SharedCluster {
     Program.await(() -> trail().contains("t/0@3"), GroupAuditTest::trail);
     Time.sleep(Duration.ofSeconds(2));
     assertThat(trail()).contains("t/0@4");
+  }
+
+  @Test
+  @KnownBug("clocks-6")
+  void aSecondSkipIsRecordedThoughAnotherGroupOfTheSameNameHasReadThatFar() throws Exception {
+    cluster.shredlog().run("stream", "create", "u", "--partitions", 1, "--no-personal-data");
+    var partition = new TopicPartition("u", 0);
+    Map<String, Object> named =
+        Map.of("bootstrap.servers", cluster.bootstrap(), "client.id", "app");
+    try (var producer =
+            new KafkaProducer<>(named, new ByteArraySerializer(), new ByteArraySerializer());
+        var reader =
+            new KafkaConsumer<>(named, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        var admin = Admin.create(named)) {
+      for (int event = 0; event < 5; event++) {
+        producer.send(new ProducerRecord<>("u", new byte[1])).get();
+      }
+      reader.assign(List.of(partition));
+      reader.seek(partition, 0);
+      while (reader.position(partition) < 5) {
+        reader.poll(Duration.ofMillis(100));
+      }
+      for (int offset : List.of(1, 4)) {
+        admin
+            .alterConsumerGroupOffsets("fraud", Map.of(partition, new OffsetAndMetadata(offset)))
+            .all()
+            .get();
+      }
+    }
+
+    Program.await(() -> trail().contains("u/0@1"), GroupAuditTest::trail);
+    Time.sleep(Duration.ofSeconds(2));
+    assertThat(trail()).contains("u/0@4");
   }
 
   private static String trail() {

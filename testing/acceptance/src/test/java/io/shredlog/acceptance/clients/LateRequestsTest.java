@@ -235,6 +235,51 @@ class LateRequestsTest extends SharedCluster {
     }
   }
 
+  @Test
+  void aCommitThatAProxyHeldUpUndoesNoResetAndNoDeletion() throws Exception {
+    create("replayed");
+    var partition = new TopicPartition("replayed", 0);
+    var late = new ArrayList<Wire>();
+    try (var admin = Admin.create(Map.of("bootstrap.servers", cluster.bootstrap()))) {
+      admin
+          .alterConsumerGroupOffsets("gone", Map.of(partition, new OffsetAndMetadata(5)))
+          .all()
+          .get();
+      for (int n = 0; n < 6; n++) {
+        late.add(new Wire(SocketFactory.getDefault(), cluster.bootstrap(), n % 3, "late"));
+      }
+      Time.sleep(LONG_SILENCE);
+      var rewound =
+          Map.of(
+              "group", "reset", "stream", "replayed", "partition", 0, "offset", 10, "metadata", "");
+      new Http(cluster.profile()).post("offsets/set", Map.of("offsets", List.of(rewound)));
+      admin.deleteConsumerGroups(List.of("gone")).all().get();
+
+      var offset = new OffsetCommitRequestPartition().setCommittedOffset(90);
+      var topic = new OffsetCommitRequestTopic().setName("replayed").setPartitions(List.of(offset));
+      for (int n = 0; n < 6; n++) {
+        String group = n < 3 ? "reset" : "gone";
+        late.get(n)
+            .call(new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(topic)), 7);
+      }
+
+      assertThat(
+              admin
+                  .listConsumerGroupOffsets("reset")
+                  .partitionsToOffsetAndMetadata()
+                  .get()
+                  .get(partition)
+                  .offset())
+          .isEqualTo(10);
+      assertThat(admin.listConsumerGroupOffsets("gone").partitionsToOffsetAndMetadata().get())
+          .isEmpty();
+    } finally {
+      for (Wire wire : late) {
+        wire.close();
+      }
+    }
+  }
+
   /** The node gets the same bytes at the same times as from a tool that was idle, and waits. */
   @Test
   @KnownBug("errands-2")
