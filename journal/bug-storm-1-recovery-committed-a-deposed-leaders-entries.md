@@ -11,9 +11,11 @@
 **Cause.** Behind the cut, the leader had logged new keys that it could not commit. Its successor gave those slots to other people, and other keys to the same people.
 A recovery committed the survivor's whole log. So the keys passed for their owners' first, and their slots for accounted. By reading, a partition would in the same way put other events at offsets that had been used.
 
-**Fix.** A leader that steps down notes the first of its own entries that it has not committed (`AbandonedEntries`). A recovery drops those, unless a later leader has settled them. The note is saved with the commit marks, so it outlives a restart.
+**Fix.** A leader that steps down notes the first of its own entries that it has not committed (`AbandonedEntries`). A key shard's recovery drops those, unless a later leader has settled them. The note is saved with the commit marks, so it outlives a restart.
 
 Dropping everything past the known commit was rejected. A follower, or a leader that has restarted, has acknowledged entries there.
+
+At first every group did so, which lost acknowledged events ([clocks-2](bug-clocks-2-recovery-drops-acknowledged-event.md)). The others now keep them.
 
 **Test.** `DeposedSurvivorTest`, and the planted bug "a recovery commits what a deposed leader had abandoned".
 

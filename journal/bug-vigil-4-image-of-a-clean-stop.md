@@ -16,4 +16,4 @@
 
 **Tests.** `StoppedForAnImageTest.whatIsCommittedOutOfTheKeepersSightOutlivesTheImageOfOne`, and `BrieflyWitnessedTest`.
 
-**Cost.** A node that restarts while both other voters of one of its groups are down stays in doubt, so its other groups that lack a voter wait too, or need `node vouch`. A start waits for one sync at each witness. `disk-count` and the answer gain fields.
+**Cost.** A node that restarts while both other voters of one of its groups are down stays in doubt. At first its other groups waited too ([clocks-4](bug-clocks-4-restart-beside-a-lost-group.md)). A start waits for one sync at each witness. `disk-count` and the answer gain fields.

@@ -65,4 +65,13 @@ public interface StateMachine<R> {
   default long snapshotEveryBytes() {
     return 16 << 20;
   }
+
+  /**
+   * Whether a recovery drops what this replica logged as leader and never committed. A successor
+   * may have committed those very entries, or others in their place. So say yes only if a wrong
+   * entry does more harm than a lost one.
+   */
+  default boolean prefersLossToDoubt() {
+    return false;
+  }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class DeposedSurvivorTest {
   private final TestGroup group = TestGroup.founded(1);
   private int survivor;
+  private boolean likeAKeyShard = true;
 
   @BeforeEach
   void commit() {
@@ -72,6 +73,31 @@ class DeposedSurvivorTest {
     assertRecoveryKeepsOnly("old", "late");
   }
 
+  @Test
+  void anyOtherGroupKeepsWhatItsSuccessorCommittedUnknownToIt() {
+    likeAKeyShard = false;
+    sendButHearNothing();
+
+    assertRecoveryKeepsOnly("old", "sent");
+  }
+
+  @Test
+  @KnownBug("clocks-1")
+  void soDoesAKeyShard() {
+    sendButHearNothing();
+
+    assertRecoveryKeepsOnly("old", "sent");
+  }
+
+  private void sendButHearNothing() {
+    group.world.network().intercept((_, to, _, _) -> to.value() == survivor ? null : Duration.ZERO);
+    group.propose(survivor, "sent");
+    group.world.runFor(Duration.ofMillis(100));
+    group.isolate(survivor);
+    others().forEach(node -> group.awaitLines(node, "old", "sent"));
+    group.runSeconds(6);
+  }
+
   private void logBehindCut() {
     group.isolate(survivor);
     group.propose(survivor, "never committed");
@@ -88,6 +114,7 @@ class DeposedSurvivorTest {
     group.world.network().heal();
     group.runSeconds(5);
 
+    group.journal(survivor).prefersLoss = likeAKeyShard;
     group.world.await(group.replica(survivor).recoverAlone());
     group.commit("new");
 

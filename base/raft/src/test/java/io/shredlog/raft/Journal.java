@@ -9,6 +9,7 @@ import java.util.List;
 
 /** A state machine that lists its commands. */
 final class Journal implements StateMachine<Integer> {
+  boolean prefersLoss;
   final List<String> lines = new ArrayList<>();
   long keepFrom = Long.MAX_VALUE;
   int restores;
@@ -38,5 +39,10 @@ final class Journal implements StateMachine<Integer> {
   @Override
   public long keepFrom() {
     return keepFrom;
+  }
+
+  @Override
+  public boolean prefersLossToDoubt() {
+    return prefersLoss;
   }
 }

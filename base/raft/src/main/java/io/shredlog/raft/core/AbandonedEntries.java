@@ -5,7 +5,7 @@ import io.shredlog.raft.core.CommittedEntries.Mark;
 /**
  * The entries that a replica logged as leader, and had not committed when it stopped leading. It
  * acknowledged none of them, and a successor may have put others in their place. An election would
- * find that out. A recovery can't, so it drops them.
+ * find that out. A recovery can't, so it either drops them all or keeps them all.
  */
 public final class AbandonedEntries {
   private final RaftLog log;

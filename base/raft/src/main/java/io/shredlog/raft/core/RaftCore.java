@@ -124,10 +124,7 @@ public final class RaftCore {
   /** The witnesses have said which era the disk is in. */
   public void witnessed(long diskEra) {
     voteState.witnessed(diskEra);
-    if (role instanceof Ballot) {
-      resign();
-      campaignAtNanos = context.now();
-    }
+    campaignAfresh();
   }
 
   /**
@@ -137,6 +134,19 @@ public final class RaftCore {
   public void afterPowerCut(Set<NodeId> longDead, boolean lostOnlyLastWrites) {
     if (knownLeader() == null) {
       voteState.afterPowerCut(longDead, lostOnlyLastWrites);
+    }
+  }
+
+  /** Whatever is found of the disk later, nothing is missing from this replica. */
+  public void knownWhole() {
+    voteState.knownWhole();
+    campaignAfresh();
+  }
+
+  private void campaignAfresh() {
+    if (role instanceof Ballot) {
+      resign();
+      campaignAtNanos = context.now();
     }
   }
 
@@ -266,8 +276,12 @@ public final class RaftCore {
    * Leads as the only voter, in a term that overrules what others have committed.
    *
    * @param leastRecoveries how many recoveries the term counts, even if this replica knows of fewer
+   * @param dropsAbandoned whether to go on without the {@link AbandonedEntries}
    */
-  public void recoverAlone(long leastRecoveries) {
+  public void recoverAlone(long leastRecoveries, boolean dropsAbandoned) {
+    if (!dropsAbandoned) {
+      abandonedEntries.recall(CommittedEntries.Mark.NONE);
+    }
     NodeId self = context.self();
     var alone = new Membership(List.of(self), log.membership().without(self).all());
     enter(Terms.afterRecovery(term(), leastRecoveries));

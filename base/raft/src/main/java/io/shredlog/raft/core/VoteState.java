@@ -105,6 +105,10 @@ final class VoteState {
     }
   }
 
+  void knownWhole() {
+    readmitted |= record.standing() == Standing.SOUND;
+  }
+
   /** An operator says that the bad bytes at the end of the log were only a torn write. */
   void vouchedFor() {
     if (record.standing() == Standing.UNPROVEN && record.everVoted()) {

@@ -79,6 +79,8 @@ final class DiskCounter {
   private final CompletableFuture<Long> partitionEra = new CompletableFuture<>();
   private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
   private volatile Set<NodeId> longDead = Set.of();
+  private final Set<NodeId> agreeing = ConcurrentHashMap.newKeySet();
+  private volatile boolean believed;
   private volatile boolean screened;
   private volatile long rollbacks;
   private final long[] writeNanos = new long[5];
@@ -88,7 +90,7 @@ final class DiskCounter {
   private boolean counted;
   private boolean waitingForAll;
   private boolean waitingForOutsiders;
-  private boolean judged;
+  private volatile boolean judged;
   private boolean shownOld;
   private boolean refuted;
   private boolean stopped;
@@ -184,6 +186,11 @@ final class DiskCounter {
     List<NodeId> witnesses = witnesses();
     return witnesses.stream().filter(told::contains).count()
         >= Testimony.answersNeeded(witnesses.size());
+  }
+
+  /** Whether the witnesses vouch for the disk, and one of these has answered with no objection. */
+  boolean isBelievedFor(List<NodeId> voters) {
+    return believed && !judged && voters.stream().anyMatch(agreeing::contains);
   }
 
   /** Whether the outsiders have had their say. If they know better, partitions have a new era. */
@@ -365,6 +372,9 @@ final class DiskCounter {
     }
     if (!judged) {
       testimony.add(node, witnesses().contains(node), answer);
+      if (!refuted) {
+        agreeing.add(node);
+      }
       weighOutsiders();
       weighVouchers();
     }
@@ -388,6 +398,7 @@ final class DiskCounter {
     }
     shownOld = true;
     refuted = true;
+    believed = false;
     if (!outsiders.test(node)) {
       judge(old -> old.judged(newEra()));
     }
@@ -416,7 +427,7 @@ final class DiskCounter {
     if (!testimony.vouches(witnesses()) || !testimony.halfAnswered(outsideWitnesses())) {
       return;
     }
-    if (testimony.allAnswered(informed())) {
+    if (believed || testimony.allAnswered(informed())) {
       believeVouchers();
     } else if (!waitingForAll) {
       waitingForAll = true;
@@ -428,7 +439,10 @@ final class DiskCounter {
   private void believeVouchers() {
     if (!judged && !refuted) {
       longDead = testimony.longDead();
-      judge(old -> old.judged(old.era()));
+      believed = true;
+      if (testimony.eachGroupAnswered()) {
+        judge(old -> old.judged(old.era()));
+      }
     }
   }
 

@@ -78,6 +78,7 @@ final class HostedReplica<R> implements Replica<R> {
   private boolean superseded;
   private boolean knownToRun;
   private boolean eraKnown;
+  private boolean cleared;
   private boolean appendQueued;
   private long handOverAtNanos = Long.MIN_VALUE;
   private volatile ReplicaStatus status;
@@ -148,6 +149,7 @@ final class HostedReplica<R> implements Replica<R> {
       executor.post(
           () -> {
             tickQueued.set(false);
+            clearIfItsVotersAgree();
             core.tick();
             handOverIfUnfit();
             publish();
@@ -321,7 +323,7 @@ final class HostedReplica<R> implements Replica<R> {
             throw Refusal.conflict(
                 "This replica of " + id() + " has no usable log. Choose another.");
           }
-          core.recoverAlone(oneOfMany ? counter.rollbacks() : 0);
+          core.recoverAlone(oneOfMany ? counter.rollbacks() : 0, machine.prefersLossToDoubt());
           return Futures.done();
         });
   }
@@ -390,6 +392,14 @@ final class HostedReplica<R> implements Replica<R> {
   private boolean isKnownToRun() {
     knownToRun = knownToRun || counter.isKnownToRun(log.membership().voters());
     return knownToRun;
+  }
+
+  /** The disk may stay in doubt for the sake of another group, whose other voters are all away. */
+  private void clearIfItsVotersAgree() {
+    if (started && !eraKnown && !cleared && counter.isBelievedFor(log.membership().voters())) {
+      cleared = true;
+      core.knownWhole();
+    }
   }
 
   private boolean givesWay() {

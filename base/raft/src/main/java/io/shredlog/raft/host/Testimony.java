@@ -80,13 +80,12 @@ final class Testimony {
     return 2 * nodes.stream().filter(answered::contains).count() >= nodes.size();
   }
 
-  /** Whether the disk can be trusted, if nobody objects. */
+  /** Whether the disk can be trusted for each group that has answered, if nobody objects. */
   boolean vouches(List<NodeId> witnesses) {
     return 2 * witnesses.stream().filter(vouchers::contains).count() >= witnesses.size()
         && witnesses.stream().filter(answered::contains).count() >= answersNeeded(witnesses.size())
         // Those that seem to have stopped together may have been seconds apart.
         && witnesses.stream().filter(atCut.running::contains).allMatch(remembering::contains)
-        && eachGroupAnswered()
         && (endWasSeen || enoughPartnersAnswered());
   }
 
@@ -97,7 +96,7 @@ final class Testimony {
 
   // A later run may have been hidden from most witnesses. It then joined a group only once every
   // other voter had heard of it.
-  private boolean eachGroupAnswered() {
+  boolean eachGroupAnswered() {
     return lastRun.circles().stream()
         .allMatch(voters -> voters.stream().map(NodeId::new).anyMatch(answered::contains));
   }

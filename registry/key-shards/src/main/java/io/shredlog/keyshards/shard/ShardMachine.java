@@ -338,4 +338,10 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
       feed = view.ledger().feed(number, this);
     }
   }
+
+  /** Another key in a slot would pass for its owner's, and outlive an erasure. */
+  @Override
+  public boolean prefersLossToDoubt() {
+    return true;
+  }
 }
