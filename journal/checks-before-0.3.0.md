@@ -13,9 +13,14 @@ All ran on one machine that was busy with other clusters.
 | 78bdf460 | `desk 4471 --secure`, by the tester of the fixes to late requests (a model) | 200 s of faults, and a drill | No rule was broken. |
 | Before c82a4184 | 48 `system` seeds from 82,000,000, with no halt excused | The simulation's own | 7 failed, on [a keeper's full disk](bug-keeper-full-disk.md). |
 | c82a4184, less the fixes that landed beside it | 100 `system` seeds and 300 `raft` seeds from 82,000,000 | The same | All passed. |
+| 6359a1d2 | `testing/history/run 90419`, by the tester of the core (a model): 481,961 acknowledged appends, 202,397 people erased | 24 | No rule was broken. The tester stepped in once, for vigil-6. |
+| 6359a1d2 | `desk 90418`, by the same: 5,418 events, 2,348 admin requests | One each of 12 kinds | No rule was broken. |
+| 6359a1d2 | `90417 --secure`, by the same: 225,162 appends | One each of 6 kinds | Failed as `live stuck` in the storm, on four starved cores. |
+| 6359a1d2 | Every row of "More is lost" in mid-migration, by the tester of recoveries (a model), with no load | Each row's own | Ten bugs, rows-1 to rows-10. The last release of a hold was not checked. |
+| Just before 42f4277b | `90417 --secure`, by the tester of the fixes to the core (a model) | Not counted | Failed at its backup with a group that was not available, on four cores that three more clusters shared. |
 
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
-The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing, and the test was not changed, so it can meet that again.
+The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing. The test now starts the node first in just that case, which a tester judged slightly weaker.
 
 At a425dc78, `RollingUpgradeTest` once failed to parse a line of its reader's output. The kept files had all 17,760 lines well formed, so it had read one that was still being written. It now reads whole lines only.
 
@@ -27,32 +32,23 @@ At a425dc78, `RollingUpgradeTest` once failed to parse a line of its reader's ou
 |---|---|---|---|
 | 0.2.0 | 10,768; 12,153; 11,235 | 1.06; 0.51; 0.79 | The lag, in the first run |
 | a425dc78 | 8,512; 10,648; 10,644 | 6.55; 1.45; 1.02 | The lag, in all three. The first also had an append refused, whose cause was not looked into. |
+| 0.2.0, again | 11,306; 11,748; 10,805 | 1.22; 1.37; 0.61 | The lag, in the first two |
+| ef8dc3ac | 6,630; 8,327; 7,573 | 3.70; 2.11; 1.68 | The lag, in all three |
 
+In the second comparison the median append took 53 to 57 ms on 0.2.0, and 86 to 133 ms on ef8dc3ac, where every append also waits for the clock to be confirmed. No append was refused.
 Every check of answers passed. Two to four of each later run's five erasures in an idle cluster took a second longer, which fits the wait for a change on a long-silent connection. No fix was timed alone.
 
 ## Leads that nobody has tried
 
-Testers (models) suspect these from reading the code.
+Testers and fixers (models) suspect these from reading the code.
 
 | part | suspicion |
 |---|---|
-| Recovery | `cluster recover` on restored images while the keepers are away makes `Lineage.covers` take their newer metadata for given up. |
-| Recovery | A second migration's old generation is listed again only once a restored node runs, so an erasure may finish while it is down. |
-| Recovery | 32 revocations of one user that fail for want of keepers push out the id of the note that stands, which a recovery would then apply. |
-| Recovery | After `cluster recover` with the keepers away, only administrators are served, which promise J6 doesn't allow for. |
-| Disks | The patrol skips the files of votes. A quota raises no `disk-full`. |
-| Migration | A leader that is cut off from the controller hears of a cutover up to 0.7 s late. |
-| Migration | An amendment after retirement records no scrub's reach, so restored replicas may differ. |
-| Sealing | A person who is renamed in framed JSON still goes to the other as drift. The search after an upgrade passes over clear JSON values of one or two bytes. |
-| Backups | A restore swallows a hold's refusal to trim, so trimmed events in a shared chunk come back. Sealing on the way out may turn lost values into erased ones. |
-| Backups | An amendment to `unattributed: refuse` may fail every later backup. One that is taken before the switch seals quoted ids by the old rule, and later ones share its chunks. |
-| Takeovers | A `--types` declaration comes back though the later policy lacks the type. Retention may delete imported events that the source still has. |
-| Clients | kafkajs may never get a request through whose batches are too large together. Its concurrent sends may be reordered in a stream that was recovered or made again. |
-| Clients | What 0.2.0's retention deleted has no note of its types, so an upgrade's restarts can reset a filtered consumer. |
-| Imports | A group that waits for an import to reach its position raises no alarm. `stream promote --source-lost` may lack the position of a group that has members here. |
-| Audit | While the trail is away, each commit by a tool leaves a file and a retry, with no bound. One run reached 5,800 files and 100 MB a node. |
-| Leases | A witness that returns on a machine with a longer uptime makes the nodes that ask it refuse reads for 5 s. |
-| Upgrades | A record that a `sealed` consumer kept, of any event that the search finds, still opens under the wrong key once its owner is `erased`. |
-| Upgrades | The search of a backup goes by the newest policy alone, and passes an event that was sealed under a placeholder. A drill of a revoked, unsearched backup can only be written off. |
-| Sealing | One JSON event's `shredlog-erased` header can reach about 19 MB for each `*` in its path. |
-| Alarms | `consumer-missed-type`, `consumer-wrong-stream` and `damaged-range` end when their node restarts. Background work that hangs, and doesn't fail, raises none. |
+| Disks | A witness whose machine was paused, with its clock stopped, vouches as if it had been awake. A disk that an operator vouched for votes on after a peer has shown it to be old. |
+| Access | A cluster that is not secure never makes revocations again, though its admin tokens count. A user who is reset after a recovery, while the keepers are away, gets an older note applied on top. |
+| Audit | With the controller away, a committer whose client id differs from its fetcher's may be refused after about 1,000 commits. |
+| Migration | If a proof of keys takes over 30 s, partitions' proofs may never all be fresh, which would stall retirement. Saved assignments are not dropped when their events expire. |
+| Sealing | One JSON event of 500 KB got a `shredlog-erased` header of 72 MB in the simulator. Memory and real clients were not tried. |
+| Sealing | A JSON schema with `additionalProperties: true` may have events refused for an id that it doesn't list. Before a cutover, a damaged Protobuf event shows an erased person whose id lies after the damage. |
+| Clients | A producer that heard of the deletion of a stream that never had an event is refused by its namesake until its delivery timeout. A later kafkajs `seek(-1)` on a paused partition may get the end from when it joined. |
+| Upgrades | Backups that 0.1.0 or 0.2.0 chained share one key. While keepers that were taken over run an earlier release, a restore from images forgets a later migration. |
