@@ -47,7 +47,12 @@ The runs below found two faults in the server and two in the check, and that tes
 | `ParcelsAndTrimsTest` | | A trim straight after a release succeeded, and left the released person's event. It had used an answer about holds from before the release. | The server's | `261ae080` |
 
 The first guess about the look-up was a late copy of a commit, which the group's log ruled out. The first replacement gave the answer after a time-out an older bound, and a review found that weaker than before.
-Members now ask two different questions in turn, so that no request is reused, and every answer has the newest bound again. The runs on `261ae080` had the weaker form, and seed 1510402347 was not repeated.
+Members now ask two different questions in turn, so that no request is reused, and every answer has the newest bound again. The runs on `261ae080` had the weaker form.
+
+Seed 1510402347 was repeated much later on `a12a9d15`, with TLS and 17 faults in 15 minutes. The first run's list of faults had not been kept, so the repeat took six kinds, five of which freeze a server.
+No rule was reported broken. A member of the group was stopped by the error that `0648c17f` later fixed, which crashed the run's last checks. So that run says little.
+The suspected cause was then tried by itself, on a healthy cluster of that commit: a look-up times out, another client commits, and the first looks again. With the same question, 30 answers of 30 were stale. With another question, as the check now asks, none was.
+So the client does this with no fault of the server's. That it did so in the first run can't be proven, since look-ups weren't recorded.
 
 The stalled producer needs a leader to freeze between replicating a batch and answering, and seven other runs had no append acknowledged after a later one.
 The same seed on `261ae080` had 12 such appends, and passed. Seed 604383115 passed there too, but on six cores where it had had three, so that says little about a race.
