@@ -12,4 +12,4 @@
 
 **Cost.** Such events are refused or quarantined. Serializers write them only when messages are joined.
 
-**Not covered.** Two choices that lie in two parts of a nested message which is given twice.
+Two choices in two parts of one nested message were a bug of their own, [shelves-3](bug-shelves-3-oneof-in-two-parts.md).

@@ -237,6 +237,34 @@ class FieldOrderTest {
     assertThat(stream.flaw(event)).isEqualTo(damaged ? Finding.Reason.REPEATED_MEMBER : null);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1a021801 1a022001, true",
+    "1a021801 1a00 1a022001, true",
+    "1a043a021801 1a043a022001, true",
+    "1a021801 1a043a022001, false",
+    "1a022001 1a022001, false",
+    "1a022801 1a022001, false",
+    "22021801 22022001, false"
+  })
+  void soTheyAreInTwoPartsOfOneMessage(String parts, boolean damaged) {
+    FramedStream stream =
+        new FramedStream(
+                "{version: 2, entities: {o: {clear: [$.a, $.b], people: [{id: $.a, owns: [$.m.q, $.m.r, $.m.m.q, '$.l[*].q']}, {id: $.b, owns: [$.m.p, $.m.m.p, $.m.m.r, '$.l[*].p', '$.l[*].r']}]}}}")
+            .with(
+                1,
+                PROTOBUF,
+                """
+                syntax = "proto3";
+                message O { int32 a = 1; int32 b = 2; M m = 3; repeated N l = 4; }
+                message M { oneof o { bool p = 3; bool q = 4; bool r = 5; } N m = 7; }
+                message N { oneof o { bool p = 3; bool q = 4; bool r = 5; } }
+                """);
+    Event event = event(framed(1, HexFormat.of().parseHex("0008011002" + parts.replace(" ", ""))));
+
+    assertThat(stream.flaw(event)).isEqualTo(damaged ? Finding.Reason.REPEATED_MEMBER : null);
+  }
+
   @Test
   void untilEveryNodeCanPutFieldsBackTheyAreListedWhereTheyLie() {
     FramedStream stream = twoPeople();

@@ -9,6 +9,7 @@ import io.shredlog.sealing.schema.Type.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -61,6 +62,9 @@ final class ProtobufScanner extends Scanner {
     int row = tape.open(root, -1, 0, NO_LENGTH, at, at);
     message(root.children, row, end, 0);
     tape.close(row, end);
+    if (merged) {
+      chooseAcrossParts();
+    }
     if (lacksRequired) {
       // Another part of the same message may have the field.
       throw new Stop(merged ? Result.REPEATED_MEMBER : Result.MALFORMED);
@@ -140,6 +144,33 @@ final class ProtobufScanner extends Scanner {
       }
     }
     choices.add(new Choice(field, start));
+  }
+
+  /** A decoder merges the parts of a message, so a choice also overrides one in an earlier part. */
+  private void chooseAcrossParts() {
+    record Slot(int message, int number) {}
+    var firstParts = new HashMap<Slot, Integer>();
+    var latest = new HashMap<Slot, Integer>();
+    int[] wholes = new int[tape.count()];
+    for (int row = 1; row < wholes.length; row++) {
+      wholes[row] = row;
+      int parent = tape.parent(row);
+      if (tape.isAbsent(row) || tape.field(parent).kind != Kind.RECORD) {
+        continue;
+      }
+      Field field = tape.field(row);
+      if (field.kind == Kind.RECORD) {
+        Integer first = firstParts.putIfAbsent(new Slot(wholes[parent], field.number), row);
+        wholes[row] = first == null ? row : first;
+      }
+      Integer earlier =
+          field.lastChoice == 0 ? null : latest.put(new Slot(wholes[parent], field.lastChoice), row);
+      if (earlier != null
+          && tape.parent(earlier) != parent
+          && tape.field(earlier).number != field.number) {
+        tape.addOverride(tape.start(earlier), tape.start(row));
+      }
+    }
   }
 
   private static void checkDepth(int depth) {
