@@ -39,19 +39,24 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.schemas.SchemaRoutes;
+import io.shredlog.schemas.StoredSchema;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.schema.Schema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -170,6 +175,38 @@ class UnknownSchemaTest {
     assertThat(quayside.call(ExportRoutes.EXPORT, search).events())
         .extracting(ExportRoutes.Exported::value)
         .containsExactly("{\"buyer\":7,\"name\":\"" + Orders.secretOf(7) + "\"}");
+  }
+
+  @Test
+  void anExportCountsNestedMessagesAsThePolicySays() throws IOException {
+    String policy =
+        "{version: 2, message_indexes: count-maps, entities: {o: {people: [{id: $.by, owns: [$.name]}]}}}";
+    String proto =
+        """
+        syntax = "proto3";
+        message Order {
+          map<string, string> tags = 1;
+          message Placed { string name = 1; string by = 2; }
+          message Paid { string note = 1; }
+        }""";
+    var quayside =
+        new Quayside(1, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, policy, 0, 0));
+    // Only an earlier release took such a text.
+    byte[] deflated =
+        new DeflaterInputStream(new ByteArrayInputStream(proto.getBytes(ISO_8859_1))).readAllBytes();
+    var held =
+        new StoredSchema(
+            "1", 0, Schema.Format.PROTOBUF, deflated, Map.of(), null, null, null, null, 0, "tester");
+    quayside.world.await(
+        quayside.anyNode().metadata().update(tx -> tx.put(StoredSchema.TABLE, "1", held)));
+    quayside.world.runFor(ofSeconds(1));
+    byte[] placed = HexFormat.of().parseHex("0000000001" + "040002" + "0a03416461" + "120137");
+    quayside.append(0, List.of(new Event(0, 1, null, placed, List.of())));
+
+    var search = new ExportRoutes.Search("7", new ExportRoutes.Place(STREAM, 0, 0, null));
+    assertThat(quayside.call(ExportRoutes.EXPORT, search).events())
+        .extracting(ExportRoutes.Exported::value)
+        .containsExactly("{\"name\":\"Ada\",\"by\":\"7\"}");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.FramedJson.View;
 import io.shredlog.sealing.schema.Schemas;
@@ -23,9 +24,12 @@ public final class EventText {
 
   private final FramedJson framed;
 
-  /** Shows as JSON what is framed under one of these schemas. One thread at a time may use it. */
-  public EventText(Schemas schemas) {
-    this.framed = new FramedJson(schemas);
+  /**
+   * Shows as JSON what is framed under one of these schemas, with nested messages counted as the
+   * rules count them. One thread at a time may use it.
+   */
+  public EventText(Schemas schemas, StreamRules rules) {
+    this.framed = new FramedJson(rules.schemas().counting().applyTo(schemas));
   }
 
   public Exported of(PartitionId partition, Event event, String type) {

@@ -21,6 +21,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.schema.Schemas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,7 +64,7 @@ final class PartitionSearch {
   PartitionSearch(
       Env env,
       Keys keys,
-      EventText text,
+      Schemas schemas,
       Partition partition,
       List<KeyId> person,
       Place place,
@@ -74,13 +75,13 @@ final class PartitionSearch {
       throw Refusal.unavailable("The partition has yet to attach its policy. Try again.");
     }
     this.env = env;
-    this.text = text;
     this.page = new EventPage(largestEventBytes);
     this.keys = keys;
     this.partition = partition;
     this.person = person;
     this.view = new View(state.oldestGeneration(), true, true);
     this.rules = partition.rules(policy);
+    this.text = new EventText(schemas, rules);
     this.next = Math.max(place.offset(), state.startOffset());
     this.end =
         Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.endOffset());

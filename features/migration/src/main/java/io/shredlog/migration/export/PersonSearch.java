@@ -122,7 +122,7 @@ public final class PersonSearch {
                 new PartitionSearch(
                         node.env(),
                         keys,
-                        new EventText(schemas),
+                        schemas,
                         partition,
                         request.forms(),
                         request.place(),

@@ -18,7 +18,6 @@ import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.QuarantineRoutes.Found;
-import io.shredlog.migration.export.EventText;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.model.Migration;
@@ -143,7 +142,7 @@ public final class QuarantineReview {
 
   private QuarantinedEvents eventsOf(Partition partition, List<KeyId> quarantineKeys) {
     return new QuarantinedEvents(
-        node.env(), keys, new EventText(schemas), partition, quarantineKeys);
+        node.env(), keys, schemas, partition, quarantineKeys);
   }
 
   private void noteEarlierAssignments() {

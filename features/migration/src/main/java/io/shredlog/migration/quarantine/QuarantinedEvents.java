@@ -28,6 +28,7 @@ import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.StreamRules.Assigned;
+import io.shredlog.sealing.schema.Schemas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class QuarantinedEvents {
 
   private final Env env;
   private final Keys keys;
-  private final EventText text;
+  private final Schemas schemas;
   private final Partition partition;
   private final PartitionState state;
   private final List<KeyId> quarantineKeys;
@@ -55,9 +56,9 @@ final class QuarantinedEvents {
   private long next;
 
   QuarantinedEvents(
-      Env env, Keys keys, EventText text, Partition partition, List<KeyId> quarantineKeys) {
+      Env env, Keys keys, Schemas schemas, Partition partition, List<KeyId> quarantineKeys) {
     this.env = env;
-    this.text = text;
+    this.schemas = schemas;
     this.keys = keys;
     this.partition = partition;
     this.state = partition.state();
@@ -124,6 +125,8 @@ final class QuarantinedEvents {
     return open(offset)
         .thenApply(
             _ -> {
+              var text =
+                  new EventText(schemas, partition.rules(Objects.requireNonNull(state.policy())));
               Exported event = text.of(partition.id(), page.events().event(0), page.type(0));
               ErasureGuard ticket = page.ticket();
               if (ticket != null && ticket.check() != ErasureGuard.State.VALID) {
