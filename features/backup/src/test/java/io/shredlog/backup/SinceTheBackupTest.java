@@ -19,12 +19,16 @@ import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -268,6 +272,26 @@ class SinceTheBackupTest {
     heir.migrate(QUARANTINING, Step.BACKFILL, Step.RETIRE);
     assertThat(heir.read().getLast().valueText()).isEqualTo(expected);
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+  }
+
+  @Test
+  void historyWhoseQuarantineKeyWasDestroyedIsNotBackedUpUnderANewOne() {
+    Site owner = Site.owner(15, null).visit("ada");
+    owner.tryAppend(List.of("about ben"));
+    // A partition that has gone back is here again, with its history unsealed and the key gone.
+    owner.migrate(QUARANTINING, Step.READERS, Step.WRITERS);
+    var metadata = owner.node().metadata();
+    StreamInfo stream = StreamInfo.require(metadata.image(), Site.STREAM);
+    KeyId key = owner.hasher().quarantine(stream.id(), 0);
+    owner.world.await(metadata.update(tx -> Quarantines.noteDestruction(tx, stream, key)));
+    owner.world.await(Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+    owner.sleep(Duration.ofSeconds(2));
+
+    owner.backUp(store);
+
+    List<Event> restored = owner.attached().restore(store).read();
+    assertThat(Site.nameIn(restored.getFirst())).isEqualTo("ADA");
+    assertThat(restored.getLast().valueText()).isNull();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -168,18 +169,13 @@ class CatchUpTest {
     AmendmentTest.assertReplicasServeTheSame(behind);
   }
 
-  @Test
-  void whatWentWithTheQuarantineKeyDoesNotComeBackUnderANewOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatWentWithTheQuarantineKeyDoesNotComeBackUnderANewOne(boolean noted) {
     String policy = Orders.POLICY + "version: 1\nunattributed: quarantine\n";
     quayside.append(0, List.of(Orders.event(600, "a note about secret-7-")));
     quayside.readers(policy).writers();
-    var node = quayside.anyNode();
-    StreamInfo stream = StreamInfo.require(node.metadata().image(), STREAM);
-    KeyId key = quayside.keys.get(node.self().id()).hasher().quarantine(stream.id(), 0);
-    quayside.world.await(
-        node.metadata().update(tx -> Quarantines.noteDestruction(tx, stream, key)));
-    quayside.world.await(Ledger.connect(node).erase(KeyIds.of(List.of(key)), "gone", "tester"));
-    quayside.world.runFor(Duration.ofSeconds(2));
+    destroyQuarantineKey(noted);
 
     skipTo(Stage.RETIRED, policy);
 
@@ -187,6 +183,32 @@ class CatchUpTest {
     assertThat(quayside.read("app", 0, 600).getFirst().value()).isNull();
     quayside.append(0, List.of(Orders.event(601, "later junk")));
     assertThat(quayside.read("app", 0, 601).getFirst().valueText()).isEqualTo("later junk");
+  }
+
+  @Test
+  @KnownBug("rows-8")
+  void norDoesWhatALaterMigrationPutUnderAKeyThatAnEarlierReleaseDestroyed() {
+    String clear = "entities: {order: {clear: [key, value]}}\n";
+    quayside.append(0, List.of(Orders.event(600, "a note about secret-7-")));
+    destroyQuarantineKey(false);
+
+    skipTo(Stage.RETIRED, clear, Orders.POLICY + "version: 1\nunattributed: quarantine\n");
+
+    quayside.await(Step.RETIRE);
+    assertThat(quayside.read("app", 0, 600).getFirst().valueText()).isNull();
+  }
+
+  /** Releases before 0.3.0 made no note of it. */
+  private void destroyQuarantineKey(boolean noted) {
+    var node = quayside.anyNode();
+    StreamInfo stream = StreamInfo.require(node.metadata().image(), STREAM);
+    KeyId key = quayside.keys.get(node.self().id()).hasher().quarantine(stream.id(), 0);
+    if (noted) {
+      quayside.world.await(
+          node.metadata().update(tx -> Quarantines.noteDestruction(tx, stream, key)));
+    }
+    quayside.world.await(Ledger.connect(node).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+    quayside.world.runFor(Duration.ofSeconds(2));
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -49,6 +50,12 @@ class RecoveredAssignmentsTest {
     quayside.call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
   }
 
+  private void destroyQuarantineKey() {
+    var listed = Quarantines.listed(quayside.anyNode().metadata().image());
+    var keys = KeyIds.of(listed.stream().map(Quarantines::keyOf).toList());
+    quayside.world.await(Ledger.connect(quayside.anyNode()).erase(keys, "gone", "tester"));
+  }
+
   private String served() {
     return quayside.read("app", 0, 20).getFirst().valueText();
   }
@@ -68,9 +75,7 @@ class RecoveredAssignmentsTest {
 
   @Test
   void itIsStillTheirsThoughTheQuarantineKeyWasDestroyed() {
-    var listed = Quarantines.listed(quayside.anyNode().metadata().image());
-    var keys = KeyIds.of(listed.stream().map(Quarantines::keyOf).toList());
-    quayside.world.await(Ledger.connect(quayside.anyNode()).erase(keys, "gone", "tester"));
+    destroyQuarantineKey();
 
     putImagesBack();
 
@@ -87,6 +92,19 @@ class RecoveredAssignmentsTest {
     assertThat(served()).isEqualTo(JUNK);
     quayside.erase(KEY_DESTROYED, "7");
     assertThat(served()).isNull();
+  }
+
+  @Test
+  @KnownBug("rows-2")
+  void itIsStillTheirsAfterBothALaterMigrationAndTheDestructionOfTheKey() {
+    quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
+    quayside.eventually("its event goes", ofSeconds(20), () -> !saved().getFirst().hasEvent());
+    destroyQuarantineKey();
+    assertThat(served()).as("before the recovery").isEqualTo(JUNK);
+
+    putImagesBack();
+
+    assertThat(served()).as("after the recovery").isEqualTo(JUNK);
   }
 
   @Test

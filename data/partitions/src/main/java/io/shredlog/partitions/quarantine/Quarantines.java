@@ -12,6 +12,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.CopyListings;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,16 +72,27 @@ public final class Quarantines {
   /**
    * The key that a generation's history was sealed under, if it has been destroyed. A partition
    * that has gone back seals that history again, and must not bring those events back under a new
-   * one.
+   * one. Earlier releases noted no destruction, but a stream's plaintext went under its first key.
    */
   public static @Nullable KeyId destroyedKeyOf(
       Rows rows, Keys keys, String streamId, int generation) {
-    return rows.withPrefix(DOOMED, streamId + "/").stream()
-        .filter(doomed -> doomed.generation >= generation)
-        .map(Doomed::key)
+    StreamInfo stream = StreamInfo.withId(rows, streamId);
+    boolean plaintextIsRetired = generation == 1 && stream != null && stream.oldestGeneration() > 0;
+    return Stream.concat(
+            rows.withPrefix(DOOMED, streamId + "/").stream()
+                .filter(doomed -> doomed.generation >= generation)
+                .map(Doomed::key),
+            plaintextIsRetired ? Stream.of(keys.hasher().quarantine(streamId, 0)) : Stream.empty())
         .filter(key -> keys.erasedAt(key.hi(), key.lo()) != 0)
         .findFirst()
         .orElse(null);
+  }
+
+  /** The rules for a generation's history, with {@link #destroyedKeyOf} it if there is one. */
+  public static StreamRules forHistory(
+      Rows rows, Keys keys, String streamId, int generation, StreamRules rules) {
+    KeyId destroyed = destroyedKeyOf(rows, keys, streamId, generation);
+    return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
   }
 
   /** Lists the key as a copy. Nothing may be sealed under it until this completes. */

@@ -32,6 +32,7 @@ import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -226,12 +227,17 @@ final class ChunkReader {
     }
     var parts = new ArrayList<Part>();
     var sealing = new Sealing(env, keys, quarantines);
+    StreamRules rules =
+        stored
+            ? partition.rules(policy)
+            : Quarantines.forHistory(
+                metadata.image(), keys, stream.id(), policy.generation(), partition.rules(policy));
     for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
       var events = new EventBatch();
       SealPlan plan = stored ? SealPlan.forWindows().refusingNothing() : SealPlan.forWindows();
       var part = new Part(events, source.decode(events, BATCH_BYTES), plan);
       parts.add(part);
-      sealing.scan(partition, policy, part.events, part.form, part.plan);
+      sealing.scan(stream.id(), rules, part.events, part.form, part.plan);
       source.resumeAfter(part.plan);
       bytes += Math.max(events.heldBytes(), part.plan.growthBytes());
       if (!part.plan.unknownSchemas().isEmpty()) {

@@ -86,10 +86,8 @@ public final class Auditor {
 
   private StreamRules rulesOf(Partition partition, RangeRef range) {
     StreamRules rules = partition.rules(policyOf(partition, range));
-    KeyId destroyed =
-        Quarantines.destroyedKeyOf(
-            metadata.image(), keys, partition.streamId(), range.generation());
-    return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
+    return Quarantines.forHistory(
+        metadata.image(), keys, partition.streamId(), range.generation(), rules);
   }
 
   /** An amendment does not seal a range again, so each is held to the version that it names. */
