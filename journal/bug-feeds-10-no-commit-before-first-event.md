@@ -20,4 +20,4 @@ These were weighed and not built:
 
 **Cost.** kafkajs logs an error and makes a commit once for each partition. Until its first wanted event, a consumer with `autoCommit: false` sends the same requests as one without. So a filtered one that never commits now resumes where its group began, and not at the end: it repeats events, where the other lost them.
 
-A group with an assigner of its own is not known for kafkajs, and a commit on an import that isn't promoted would end the following of its source. Both still need `autoCommitInterval`. So does a connection that is made again between joining and asking, until the next rebalance.
+**Still open.** A group with an assigner of its own is not known for kafkajs, and a commit on an import that isn't promoted would end the following of its source. Both still need `autoCommitInterval`. So does a connection that is made again between joining and asking, until the next rebalance. No fix was tried for these. `StockClientsTest.soDoesOneWithAnAssignerOfItsOwn` is expected to fail.

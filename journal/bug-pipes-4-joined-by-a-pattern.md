@@ -11,3 +11,6 @@
 **Test.** `ImportFaultsTest.aGroupThatHasJoinedByAPatternKeepsItsPositionToo`.
 
 **Cost.** None.
+
+**Still open.** A consumer that uses `assign()`, and has committed nothing here, loses its position when its group is deleted or expires at the source. Counting every group whose position is asked for would keep positions that the source has rightly dropped, so it was not tried. `ImportFaultsTest.soDoesOneWhoseConsumerAssignsItselfPartitions` is expected to fail.
+By reading, a group also loses it if the controller is away when its joining is noted.

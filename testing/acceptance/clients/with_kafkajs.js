@@ -1,6 +1,6 @@
-// Usage: (produce CODEC | consume | follow) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow | assign) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
-const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
+const { Kafka, CompressionTypes, PartitionAssigners, Partitioners, logLevel } = require('kafkajs')
 
 const { BOOTSTRAP, NAME, PASSWORD, AUTHORITY } = process.env
 const kafka = new Kafka({
@@ -24,14 +24,24 @@ async function produce(codec, topic) {
   await producer.disconnect()
 }
 
-async function consume(topic, fromBeginning = true) {
-  const consumer = kafka.consumer({ groupId: NAME, maxWaitTimeInMs: 200 })
+async function consume(topic, fromBeginning = true, partitionAssigners) {
+  const consumer = kafka.consumer({ groupId: NAME, maxWaitTimeInMs: 200, partitionAssigners })
   process.on('SIGTERM', () => consumer.disconnect())
   await consumer.connect()
   await consumer.subscribe({ topic, fromBeginning })
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
 }
 
+function ownAssigner(context) {
+  const stock = PartitionAssigners.roundRobin(context)
+  return { ...stock, name: 'own' }
+}
+
 const [action, ...rest] = process.argv.slice(2)
-const actions = { produce, consume, follow: topic => consume(topic, false) }
+const actions = {
+  produce,
+  consume,
+  follow: topic => consume(topic, false),
+  assign: topic => consume(topic, false, [ownAssigner]),
+}
 actions[action](...rest)

@@ -284,7 +284,8 @@ class SinceTheBackupTest {
     StreamInfo stream = StreamInfo.require(metadata.image(), Site.STREAM);
     KeyId key = owner.hasher().quarantine(stream.id(), 0);
     owner.world.await(metadata.update(tx -> Quarantines.noteDestruction(tx, stream, key)));
-    owner.world.await(Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+    owner.world.await(
+        Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
     owner.sleep(Duration.ofSeconds(2));
 
     owner.backUp(store);

@@ -193,10 +193,21 @@ class UnknownSchemaTest {
         new Quayside(1, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, policy, 0, 0));
     // Only an earlier release took such a text.
     byte[] deflated =
-        new DeflaterInputStream(new ByteArrayInputStream(proto.getBytes(ISO_8859_1))).readAllBytes();
+        new DeflaterInputStream(new ByteArrayInputStream(proto.getBytes(ISO_8859_1)))
+            .readAllBytes();
     var held =
         new StoredSchema(
-            "1", 0, Schema.Format.PROTOBUF, deflated, Map.of(), null, null, null, null, 0, "tester");
+            "1",
+            0,
+            Schema.Format.PROTOBUF,
+            deflated,
+            Map.of(),
+            null,
+            null,
+            null,
+            null,
+            0,
+            "tester");
     quayside.world.await(
         quayside.anyNode().metadata().update(tx -> tx.put(StoredSchema.TABLE, "1", held)));
     quayside.world.runFor(ofSeconds(1));

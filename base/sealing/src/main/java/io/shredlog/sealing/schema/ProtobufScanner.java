@@ -164,7 +164,9 @@ final class ProtobufScanner extends Scanner {
         wholes[row] = first == null ? row : first;
       }
       Integer earlier =
-          field.lastChoice == 0 ? null : latest.put(new Slot(wholes[parent], field.lastChoice), row);
+          field.lastChoice == 0
+              ? null
+              : latest.put(new Slot(wholes[parent], field.lastChoice), row);
       if (earlier != null
           && tape.parent(earlier) != parent
           && tape.field(earlier).number != field.number) {

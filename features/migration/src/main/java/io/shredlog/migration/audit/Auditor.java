@@ -19,7 +19,6 @@ import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;

@@ -141,8 +141,7 @@ public final class QuarantineReview {
   }
 
   private QuarantinedEvents eventsOf(Partition partition, List<KeyId> quarantineKeys) {
-    return new QuarantinedEvents(
-        node.env(), keys, schemas, partition, quarantineKeys);
+    return new QuarantinedEvents(node.env(), keys, schemas, partition, quarantineKeys);
   }
 
   private void noteEarlierAssignments() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -620,6 +621,28 @@ class ImportFaultsTest extends Importing {
     Program.await(
         () -> !offsetsForAnUnnamedClient("onlooker", "matched").contains(5L), () -> "a withdrawal");
     assertThat(committedHere("matcher", partition)).isEqualTo(10);
+  }
+
+  @Test
+  @KnownBug("pipes-4")
+  void soDoesOneWhoseConsumerAssignsItselfPartitions() throws Exception {
+    TopicPartition partition = create("picked", 1);
+    write(kafka.account("w"), "picked", 0, 10);
+    commitAtSource("picker", partition, 10);
+    commitAtSource("bystander", partition, 5);
+    importTopic("picked");
+    awaitCaughtUp("picked");
+    try (var consumer = Account.on(cluster, "picker").consumer("enable.auto.commit=false")) {
+      consumer.assign(List.of(partition));
+      assertThat(consumer.poll(A_WHILE)).isEmpty();
+      assertThat(consumer.position(partition)).isEqualTo(10);
+    }
+
+    source.deleteConsumerGroups(List.of("picker", "bystander")).all().get();
+
+    Program.await(
+        () -> !offsetsForAnUnnamedClient("bystander", "picked").contains(5L), () -> "a withdrawal");
+    assertThat(offsetsForAnUnnamedClient("picker", "picked")).as("its position").contains(10L);
   }
 
   private static String importAsUser(String topic) {

@@ -71,6 +71,12 @@ enum StockClient {
         account.scratch(), KAFKAJS.script("follow", topic), account.environment(), List.of());
   }
 
+  /** As {@link #kafkajsFollowing}, with a partition assigner of the program's own. */
+  static Program kafkajsAssigning(Account account, String topic) {
+    return new Program(
+        account.scratch(), KAFKAJS.script("assign", topic), account.environment(), List.of());
+  }
+
   /** Starts kcat printing each value on a line, until it has reached the end of every partition. */
   static Program kcatToTheEnd(Account account, String topic, String... options) {
     List<String> command = kcat(account, "-Ceq", "-t", topic);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.envsim.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -170,6 +171,40 @@ class StockClientsTest extends SharedCluster {
       Program all = track(StockClient.KAFKAJS.consume(Account.on(cluster, "rare-all"), "rare"));
       assertThat(all.awaitLines(refunds.size())).containsExactlyInAnyOrderElementsOf(refunds);
     }
+  }
+
+  @Test
+  @KnownBug("feeds-10")
+  void soDoesOneWithAnAssignerOfItsOwn() throws Exception {
+    Shredlog shredlog = cluster.shredlog();
+    Path policy = Orders.policyIn(cluster.scratch());
+    shredlog.run("stream", "create", "scarce", "--partitions", 1, "--policy", policy);
+    shredlog.run(
+        "consumer", "set", "picky", "--stream", "scarce", "--reads", "sealed", "--types", "refund");
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "w").admin()) {
+      producer.send(new ProducerRecord<>("scarce", Orders.refund("w", 0))).get();
+      Program reader = track(StockClient.kafkajsAssigning(Account.on(cluster, "picky"), "scarce"));
+      Program.await(() -> hasAssignment(admin, "picky"), () -> "its partition");
+      Thread.sleep(3000);
+      assertThat(reader.stop()).isEmpty();
+
+      assertThat(committed(admin, "picky")).as("where it will resume").isOne();
+    }
+  }
+
+  private static boolean hasAssignment(Admin admin, String group) {
+    return admin
+        .describeConsumerGroups(List.of(group))
+        .all()
+        .toCompletionStage()
+        .thenApply(
+            groups ->
+                groups.get(group).members().stream()
+                    .anyMatch(member -> !member.assignment().topicPartitions().isEmpty()))
+        .exceptionally(_ -> false)
+        .toCompletableFuture()
+        .join();
   }
 
   private static long committed(Admin admin, String group) {
