@@ -13,4 +13,6 @@ Receipts name the `sealed` consumers of any stream with a find, an amendment's i
 
 **Tests.** `AmendmentTest.whatASealedConsumerMayHaveKeptOfItHoldsErasuresUntilThatIsPurged`, `soItDoesOnceTheStreamHasDeletedWhatWasFound` and `receiptsNameASealedConsumerOfEventsThatWereDeletedBeforeTheSearch`.
 
-**Cost.** One more step after an upgrade whose search finds something. After a takeover, such a consumer is named in receipts, and erasures no longer wait for it.
+**Cost.** One more step after an upgrade whose search finds something.
+
+shelves-2, shelves-4 and shelves-6 closed three gaps in this fix.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The consumers that may have personal data which no erasure reaches: those that are given it now,
@@ -16,6 +17,15 @@ public final class Recipients {
 
   /** A consumer has no record of its stream from before this generation. */
   private record Purged(int generation) {}
+
+  /** A stream's generations up to this one may have records that are sealed wrongly. */
+  private record Suspect(int generation) {}
+
+  /** By {@link ConsumerInfo#key}: those that read a stream sealed, and no longer do. */
+  private static final Table<Former> ONCE_SEALED = new Table<>("once-sealed", Former.class);
+
+  /** By stream id. */
+  private static final Table<Suspect> SUSPECT = new Table<>("suspect-generations", Suspect.class);
 
   /** By consumer's name. */
   private static final Table<Former> FORMER = new Table<>("former-recipients", Former.class);
@@ -48,6 +58,26 @@ public final class Recipients {
         && before.reads() == Reads.OPEN) {
       tx.put(FORMER, before.name(), new Former(before.name()));
     }
+    if (before != null && next.reads() != Reads.SEALED) {
+      rememberIfSealed(tx, stream, before);
+    }
+    awaitPurgeIfSuspect(tx, stream, next);
+  }
+
+  /** Has erasures wait for a consumer that is declared while it can get wrongly sealed records. */
+  public static void awaitPurgeIfSuspect(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+    Suspect suspect = tx.get(SUSPECT, stream.id());
+    if (suspect != null
+        && stream.oldestGeneration() <= suspect.generation
+        && consumer.reads() == Reads.SEALED) {
+      awaitPurge(tx, stream.id(), stream.name(), consumer.name());
+    }
+  }
+
+  private static void rememberIfSealed(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+    if (stream.policy() != null && consumer.declared() && consumer.reads() == Reads.SEALED) {
+      tx.put(ONCE_SEALED, consumer.key(), new Former(consumer.name()));
+    }
   }
 
   /** Deletes a consumer's row. What it was given stays with it. */
@@ -55,6 +85,7 @@ public final class Recipients {
     if (isOne(tx, stream, consumer)) {
       tx.put(FORMER, consumer.name(), new Former(consumer.name()));
     }
+    rememberIfSealed(tx, stream, consumer);
     tx.delete(ConsumerInfo.TABLE, consumer.key());
     tx.delete(PURGED, consumer.key());
   }
@@ -66,31 +97,43 @@ public final class Recipients {
 
   /** Counts the stream's sealed consumers, which may have been served something sealed wrongly. */
   public static void suspectSealed(Transaction tx, StreamInfo stream) {
-    sealedConsumers(tx, stream).stream()
+    sealedConsumers(tx, stream.id()).stream()
         .filter(name -> tx.get(FORMER, name) == null)
         .forEach(name -> tx.put(FORMER, name, new Former(name)));
   }
 
   /**
    * The same, and has erasures wait until each is {@link #purged}. They were told that destroying a
-   * key reaches those records.
+   * key reaches those records. The stream may have been deleted.
    */
-  public static void awaitPurges(Transaction tx, StreamInfo stream) {
-    suspectSealed(tx, stream);
-    for (String name : sealedConsumers(tx, stream)) {
-      String description =
-          "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %<s`"
-              .formatted(stream.name(), name);
-      String id = keptId(stream.id(), name);
-      new PlaintextCopy(id, KEPT, description, stream.name(), stream.id(), null, null, 0, null)
-          .listIn(tx);
-    }
+  public static void awaitPurges(Transaction tx, String streamId, String streamName) {
+    sealedConsumers(tx, streamId).forEach(name -> awaitPurge(tx, streamId, streamName, name));
   }
 
-  private static List<String> sealedConsumers(Rows rows, StreamInfo stream) {
-    return ConsumerInfo.of(rows, stream).stream()
-        .filter(consumer -> consumer.reads() == Reads.SEALED)
-        .map(ConsumerInfo::name)
+  /** The same, also for those that are declared before the oldest generation is retired. */
+  public static void awaitPurgesOfOldGeneration(Transaction tx, StreamInfo stream) {
+    tx.put(SUSPECT, stream.id(), new Suspect(stream.oldestGeneration()));
+    awaitPurges(tx, stream.id(), stream.name());
+  }
+
+  private static void awaitPurge(Transaction tx, String streamId, String streamName, String name) {
+    tx.put(FORMER, name, new Former(name));
+    String description =
+        "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %<s`"
+            .formatted(streamName, name);
+    String id = keptId(streamId, name);
+    new PlaintextCopy(id, KEPT, description, streamName, streamId, null, null, 0, null).listIn(tx);
+  }
+
+  /** Those that read the stream sealed, or did and have not been purged since. */
+  private static List<String> sealedConsumers(Rows rows, String streamId) {
+    String prefix = ConsumerInfo.keyOf(streamId, "");
+    return Stream.concat(
+            rows.withPrefix(ConsumerInfo.TABLE, prefix).stream()
+                .filter(consumer -> consumer.reads() == Reads.SEALED)
+                .map(ConsumerInfo::name),
+            rows.withPrefix(ONCE_SEALED, prefix).stream().map(Former::name))
+        .distinct()
         .toList();
   }
 
@@ -118,7 +161,11 @@ public final class Recipients {
     unlistKept(tx, name);
     tx.delete(FORMER, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-      ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
+      String key = ConsumerInfo.keyOf(stream.id(), name);
+      if (tx.get(ONCE_SEALED, key) != null) {
+        tx.delete(ONCE_SEALED, key);
+      }
+      ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, key);
       if (consumer != null) {
         tx.put(PURGED, consumer.key(), new Purged(consumer.generation()));
       }

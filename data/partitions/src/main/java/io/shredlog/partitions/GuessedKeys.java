@@ -1,10 +1,13 @@
 package io.shredlog.partitions;
 
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.sealing.Policy;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,17 +37,39 @@ public final class GuessedKeys {
     return rows.get(PlaintextCopy.TABLE, idOf(streamId)) != null;
   }
 
-  /** Whether the copy is listed though the policy has since said what the keys are. */
-  public static boolean areSettled(Rows rows, StreamInfo stream) {
-    return areListed(rows, stream.id()) && !areGuessedIn(stream);
+  /** Whether the stream has had such events, and its policy has yet to say what the keys are. */
+  public static boolean areInDoubt(Rows rows, StreamInfo stream) {
+    return areListed(rows, stream.id()) && areGuessedIn(stream);
   }
 
-  /** Removes the copy if it is settled. A migration's old generation is listed by itself. */
+  /** The ids of the streams whose copy is listed, though they are gone or no longer in doubt. */
+  public static List<String> settled(Rows rows) {
+    return rows.withPrefix(PlaintextCopy.TABLE, idOf("")).stream()
+        .filter(copy -> isSettled(rows, copy))
+        .map(copy -> Objects.requireNonNull(copy.streamId()))
+        .toList();
+  }
+
+  /**
+   * Removes the copy if it is settled. A migration's old generation is listed by itself, and so are
+   * backups.
+   */
   public static void unlistIfSettled(Transaction tx, String streamId) {
-    StreamInfo stream = StreamInfo.withId(tx, streamId);
-    if (stream != null && areSettled(tx, stream)) {
-      tx.delete(PlaintextCopy.TABLE, idOf(streamId));
+    PlaintextCopy copy = tx.get(PlaintextCopy.TABLE, idOf(streamId));
+    if (copy == null || !isSettled(tx, copy)) {
+      return;
     }
+    tx.delete(PlaintextCopy.TABLE, copy.id());
+    if (StreamInfo.withId(tx, streamId) == null) {
+      // Nobody has said that the keys were framed.
+      Recipients.awaitPurges(tx, streamId, Objects.requireNonNull(copy.stream()));
+    }
+  }
+
+  /** The write-off of a deleted stream's copy stays, for receipts to name. */
+  private static boolean isSettled(Rows rows, PlaintextCopy copy) {
+    StreamInfo stream = StreamInfo.withId(rows, Objects.requireNonNull(copy.streamId()));
+    return stream == null ? copy.writtenOff() == null : !areGuessedIn(stream);
   }
 
   private static Optional<PlaintextCopy> copyOf(Rows rows, String streamId) {

@@ -18,6 +18,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.erasureapi.CopyHandler;
@@ -35,12 +36,15 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.schemas.Definition;
+import io.shredlog.schemas.SchemaRoutes;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.schema.Schema;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +55,15 @@ import org.junit.jupiter.api.Test;
 /** What a restore makes of a backup that a release before 0.3.0 took. */
 class EarlierBackupsTest {
   private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
+
+  private static final String GUESSING =
+      """
+      version: 2
+      type: schema
+      entities: {"*": {clear: [key], people: [{id: key, owns: [$.name]}]}}
+      """;
+  private static final MigrationRoutes.Amend KEYS_ARE_FRAMED =
+      new MigrationRoutes.Amend(Site.STREAM, GUESSING.replace("id: key,", "id: key, as: schema,"));
 
   private final MemoryStore store = new MemoryStore();
 
@@ -274,6 +287,86 @@ class EarlierBackupsTest {
     Site heir = takeOver(owner);
     heir.sleep(Duration.ofSeconds(10));
     assertThat(heir.kindsOfCopy()).doesNotContain(MisplacedValues.KIND);
+  }
+
+  @Test
+  void oneWithGuessedKeysIsSoundOnlyOnceThePolicySaysThatTheyAreFramed() {
+    Site owner = withGuessedKey(15);
+    String id = backUpBeforeTheSearch(owner, true);
+
+    assertThat(search(owner).run(id)).containsExactly(Site.STREAM);
+
+    owner.call(MigrationRoutes.AMEND, KEYS_ARE_FRAMED);
+    assertThat(search(owner).run(id)).isEmpty();
+    owner.erase("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void backupsOfGuessedKeysHoldErasuresAfterTheirStreamIsDeleted() {
+    Site owner = withGuessedKey(16);
+    String earlier = backUpBeforeTheSearch(owner, false);
+    String later = owner.backUp(store).backup().id();
+
+    owner.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(Site.STREAM, null));
+    owner.eraseAndSeeHeld("ada");
+
+    assertThat(search(owner).due()).containsExactly(earlier, later);
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(earlier));
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(later));
+    owner.awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void afterATakeoverThePolicyCanStillSayWhatGuessedKeysAre() {
+    Site owner = withGuessedKey(17);
+    backUpBeforeTheSearch(owner, false);
+    Site heir = takeOver(owner);
+    heir.eraseAndSeeHeld("ada");
+
+    heir.call(MigrationRoutes.AMEND, KEYS_ARE_FRAMED);
+    search(heir).due().forEach(search(heir)::run);
+
+    heir.awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void aBackupOfThisReleaseNeedsNoSearchOnceThePolicySaysThatTheKeysAreFramed() {
+    Site owner = withGuessedKey(19);
+    owner.backUp(store);
+    Site heir = takeOver(owner);
+    heir.eraseAndSeeHeld("ada");
+
+    heir.call(MigrationRoutes.AMEND, KEYS_ARE_FRAMED);
+
+    heir.awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void afterATakeoverAConsumerCanStillPurgeWhatItKept() {
+    Site owner = Site.owner(18, Site.POLICY);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    owner.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("archive", Site.STREAM, Reads.SEALED, List.of(), null));
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backUpBeforeTheSearch(owner, false)));
+    owner.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    owner.backUp(store);
+    Site heir = takeOver(owner);
+    heir.eraseAndSeeHeld("ben");
+
+    heir.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+
+    heir.awaitErasure("ben", ErasureState.ERASED);
+  }
+
+  private static Site withGuessedKey(long seed) {
+    Site owner = Site.owner(seed, GUESSING);
+    owner.call(
+        SchemaRoutes.ADD,
+        new Definition(1, null, Schema.Format.AVRO, "\"long\"", null, null, null));
+    assertThat(owner.tryAppend(Event.of(0, "\0\0\0\0\1\16", "{\"name\":\"ADA\"}")))
+        .isEqualTo(Outcome.OK);
+    return owner;
   }
 
   private static SortedSet<String> recipients(Site site) {

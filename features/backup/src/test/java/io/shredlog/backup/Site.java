@@ -469,6 +469,14 @@ final class Site implements AdminCalls, JobHost {
   Outcome tryAppend(List<String> values) {
     var events = new EventBatch();
     values.forEach(value -> events.add(Event.of(events.count(), null, value)));
+    return tryAppend(events);
+  }
+
+  Outcome tryAppend(Event event) {
+    return tryAppend(EventBatch.of(List.of(event)));
+  }
+
+  private Outcome tryAppend(EventBatch events) {
     var bytes = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(events).toArray());
     var appender = services(leader()).partitions.appender();
     appendersKeys = services(leader()).keys;

@@ -317,7 +317,46 @@ entities:
     assertThat(quayside.refusal(ConsumerRoutes.PURGED, purged)).contains("migrate retire");
     quayside.retire();
 
-    assertErasuresWaitForTheArchive(quayside);
+    assertErasuresWaitFor("archive", quayside);
+  }
+
+  @Test
+  void soItDoesIfItIsDeclaredDuringTheMigration() {
+    var quayside = archivedThoughSealedWrongly(134);
+    inherit(quayside);
+
+    quayside.readers(COURIERS).declare("lake", Reads.SEALED);
+    assertThat(served(quayside, "lake")).isNotEmpty();
+    quayside.writers().backfill().cutover().retire();
+    quayside.declare("later", Reads.SEALED);
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+
+    assertErasuresWaitFor("lake", quayside);
+  }
+
+  @Test
+  void soItDoesIfItWasDeclaredOpenOrRemovedBeforeTheMigration() {
+    var quayside = archivedThoughSealedWrongly(135).declare("lake", Reads.SEALED);
+    inherit(quayside);
+    quayside.declare("archive", Reads.OPEN);
+    quayside.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("lake", STREAM));
+
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly("kept", "kept");
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    assertErasuresWaitFor("lake", quayside);
+  }
+
+  @Test
+  void soItDoesIfTheMigrationBeganBeforeTheUpgrade() {
+    var quayside = archivedThoughSealedWrongly(136);
+    quayside.readers(COURIERS + "# again\n");
+    inherit(quayside);
+
+    quayside.writers().backfill().cutover().retire();
+
+    assertErasuresWaitFor("archive", quayside);
   }
 
   @Test
@@ -329,7 +368,7 @@ entities:
     quayside.call(EventDeletion.TRIM, TRIM_FIRST);
     quayside.world.runFor(Duration.ofSeconds(70));
 
-    assertErasuresWaitForTheArchive(quayside);
+    assertErasuresWaitFor("archive", quayside);
   }
 
   @Test
@@ -352,13 +391,13 @@ entities:
     return quayside;
   }
 
-  private static void assertErasuresWaitForTheArchive(Quayside quayside) {
+  private static void assertErasuresWaitFor(String consumer, Quayside quayside) {
     quayside.erase(ErasureState.KEY_DESTROYED, "4");
     quayside.world.runFor(Duration.ofSeconds(10));
     assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
     assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(Recipients.KEPT);
 
-    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged(consumer));
     quayside.awaitErasure("4", ErasureState.ERASED);
   }
 

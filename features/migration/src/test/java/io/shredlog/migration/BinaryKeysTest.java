@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.GuessedKeys;
@@ -155,6 +158,19 @@ class BinaryKeysTest {
     quayside.world.runFor(ofSeconds(5));
 
     assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(GuessedKeys.KIND);
+  }
+
+  @Test
+  void deletingTheStreamLeavesOnlyWhatItsSealedConsumersKept() {
+    Quayside quayside = upgradedWith(8, user(LOOKS_FRAMED)).declare("archive", Reads.SEALED);
+
+    quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
+    quayside.erase(ErasureState.KEY_DESTROYED, ITS_NAME);
+    quayside.world.runFor(ofSeconds(5));
+
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(Recipients.KEPT);
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    quayside.awaitErasure(ITS_NAME, ErasureState.ERASED);
   }
 
   @Test

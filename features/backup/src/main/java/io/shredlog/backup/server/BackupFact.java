@@ -34,6 +34,7 @@ sealed interface BackupFact {
    * @param revision as {@link PolicyAttached} counted it when the backup began
    * @param sound whether it was then known to have nothing that a release before 0.3.0 sealed
    *     wrongly. Those releases did not say.
+   * @param soundIfFramed the same, but for record keys that its policy only guessed to be framed
    */
   record Held(
       String stream,
@@ -41,7 +42,8 @@ sealed interface BackupFact {
       int generation,
       boolean personal,
       int revision,
-      boolean sound) {
+      boolean sound,
+      boolean soundIfFramed) {
     static Held of(StreamInfo stream, Rows rows, int revision) {
       return new Held(
           stream.name(),
@@ -49,6 +51,7 @@ sealed interface BackupFact {
           RestoredGenerations.newest(rows, stream),
           stream.policy() == null && stream.contents() == StreamInfo.Contents.PLAINTEXT,
           revision,
+          MisplacedValues.isSoundToBackUp(rows, stream),
           MisplacedValues.isSound(rows, stream));
     }
 

@@ -250,7 +250,7 @@ final class Backups {
     // The command sends this back with each request, and a node of 0.2.0 would refuse it.
     Boolean sound =
         Releases.allows(notes.rows(), Release.V0_3)
-            ? MisplacedValues.isSound(notes.rows(), stream)
+            ? MisplacedValues.isSoundToBackUp(notes.rows(), stream)
             : null;
     if (parent != null
         && notes.catalogue().holdsAlike(parent.id(), notes.held(stream), notes.rows())) {

@@ -80,14 +80,17 @@ final class ChunkInspection {
    * Whether any event has something that its owner's erasure would not reach.
    *
    * @param first the earliest version of the policy that is known
+   * @param keysAreFramed whether a later version has said so of the keys that look it
    */
-  CompletableFuture<Boolean> hasMisplacedValues(Policy first) {
+  CompletableFuture<Boolean> hasMisplacedValues(Policy first, boolean keysAreFramed) {
     var judge = Misplacement.ofBackup(first, rules.policy());
     StreamRules withOwners = rules.assigning(offset -> assigned.getOrDefault(offset, List.of()));
     return eachPage(
             () -> {
               MissingSchemas.requireNone(plan);
-              misplaced = judge.isIn(withOwners, opening, opened);
+              misplaced =
+                  judge.isIn(withOwners, opening, opened)
+                      || (judge.guessedKeyIsFramed() && !keysAreFramed);
             })
         .thenApply(_ -> misplaced);
   }

@@ -181,9 +181,21 @@ final class PartitionCalls {
         .thenComposeAsync(
             bytes ->
                 new ChunkInspection(keys, bulk, rules, bytes, Integer.MAX_VALUE)
-                    .hasMisplacedValues(first),
+                    .hasMisplacedValues(first, hasSaidKeysAreFramed(stream, rules.policy())),
             bulk)
         .thenApply(Searched::new);
+  }
+
+  /** Whether the stream's policy now guesses at no key, and reads each as the saved one did. */
+  private boolean hasSaidKeysAreFramed(StreamInfo saved, Policy savedPolicy) {
+    StreamInfo now = StreamInfo.withId(node.metadata().image(), saved.id());
+    if (now == null || now.policy() == null) {
+      return false;
+    }
+    Policy present = Policy.parse(now.policy());
+    return savedPolicy.guessesAtKeys()
+        && !present.guessesAtKeys()
+        && present.effectOn(savedPolicy).reattribution() == null;
   }
 
   /** The policy that a saved stream's generation began with, if that is known. */

@@ -10,6 +10,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.sealing.Policy;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,8 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       StreamInfo stream = StreamInfo.withId(rows, held.streamId());
       if (stream != null
           && catalogue.awaitsSearch(backup.backup(), held, rows)
-          && MisplacedValues.areBackupsSound(rows, stream)) {
+          && (MisplacedValues.areBackupsSound(rows, stream)
+              || (held.soundIfFramed() && !GuessedKeys.areGuessedIn(stream)))) {
         sound.add(new Sound(backup.backup(), held.streamId()));
       }
     }

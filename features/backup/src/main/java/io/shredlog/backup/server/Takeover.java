@@ -19,7 +19,9 @@ import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.List;
@@ -124,12 +126,18 @@ final class Takeover {
     if (copy.id().startsWith(BackupCopies.drillPrefix(drills.name(tx)))) {
       return;
     }
+    // The restore has the stream searched here, and the old disks are listed anyway.
+    if (copy.kind().equals(MisplacedValues.UNSEARCHED) && copy.writtenOff() == null) {
+      return;
+    }
     boolean disk = copy.disk() != null;
     boolean kept =
         List.of(
                 BackupCopies.KIND,
                 BackupCopies.DRILL,
                 Quarantines.KIND,
+                GuessedKeys.KIND,
+                Recipients.KEPT,
                 PlaintextCopy.IMPORT_SOURCE)
             .contains(copy.kind());
     String id = kept ? copy.id() : "old-" + copy.id();

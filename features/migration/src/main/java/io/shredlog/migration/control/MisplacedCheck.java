@@ -94,13 +94,11 @@ public final class MisplacedCheck {
         occupy(id, () -> node.metadata().update(tx -> MisplacedValues.endWait(tx, id)));
       }
     }
+    for (String id : GuessedKeys.settled(image)) {
+      occupy(id, () -> node.metadata().update(tx -> GuessedKeys.unlistIfSettled(tx, id)));
+    }
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
       OrderedPolicy ordered = OrderedPolicy.inForce(image, stream);
-      if (GuessedKeys.areSettled(image, stream)) {
-        occupy(
-            stream.id(),
-            () -> node.metadata().update(tx -> GuessedKeys.unlistIfSettled(tx, stream.id())));
-      }
       if (ordered != null && (ordered.amended() || isInherited(image, stream))) {
         consider(image, stream, ordered.policy().version());
       }
@@ -198,7 +196,7 @@ public final class MisplacedCheck {
     boolean foundBefore = before != null && before.searchedVersion() == version;
     if (inherited && foundBefore && !found) {
       // The stream has deleted them, but an archive need not have.
-      Recipients.awaitPurges(tx, stream);
+      Recipients.awaitPurges(tx, stream.id(), stream.name());
     } else if (found || (inherited && !result.whole)) {
       Recipients.suspectSealed(tx, stream);
     }

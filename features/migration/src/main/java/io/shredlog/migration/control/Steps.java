@@ -138,7 +138,7 @@ final class Steps {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
-      Recipients.awaitPurges(tx, stream);
+      Recipients.awaitPurgesOfOldGeneration(tx, stream);
     }
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());
@@ -463,7 +463,10 @@ final class Steps {
   private void declare(ConsumerInfo.@Nullable Reads reads, boolean strict) {
     List<ConsumerInfo> undeclared = consumers(null).stream().filter(c -> !c.declared()).toList();
     if (reads != null) {
-      undeclared.forEach(c -> tx.put(ConsumerInfo.TABLE, c.key(), c.declaredAs(reads)));
+      for (ConsumerInfo consumer : undeclared) {
+        tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.declaredAs(reads));
+        Recipients.awaitPurgeIfSuspect(tx, stream, consumer.declaredAs(reads));
+      }
     } else if (strict && !undeclared.isEmpty()) {
       throw conflict(
           "has consumers that a policy would lock out, since nobody declared them: %s. Use `shredlog consumer set`, or add --all open."

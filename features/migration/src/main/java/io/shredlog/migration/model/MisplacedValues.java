@@ -1,10 +1,12 @@
 package io.shredlog.migration.model;
 
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.partitions.GuessedKeys;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
   private static final String ID_PREFIX = KIND + "-";
 
   /** The kind of the copy that stands for an inherited stream until its first search has ended. */
-  private static final String UNSEARCHED = "unsearched";
+  public static final String UNSEARCHED = "unsearched";
 
   /** No stream has this id. */
   private static final String INHERITANCE_NOTED = "inheritance-noted";
@@ -53,6 +55,10 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         // A backup in mid-migration has history that was sealed on the way out.
         inherit(tx, stream, !stream.migrating());
+        if (stream.migrating() && stream.oldestGeneration() > 0) {
+          // No search looks at the generation that is being replaced.
+          Recipients.awaitPurgesOfOldGeneration(tx, stream);
+        }
       }
     }
     tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false));
@@ -77,6 +83,11 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
     return knowsInheritance(rows) && !isInherited(rows, stream.id());
   }
 
+  /** Whether a backup that is taken now needs no search. */
+  public static boolean isSoundToBackUp(Rows rows, StreamInfo stream) {
+    return isSound(rows, stream) && !GuessedKeys.areInDoubt(rows, stream);
+  }
+
   /** Whether it awaits its search for those, or has some. */
   public static boolean isInherited(Rows rows, String streamId) {
     MisplacedValues row = rows.get(TABLE, streamId);
@@ -93,6 +104,7 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
     return row != null
         && !row.inherited
         && row.coversBackups
+        && !GuessedKeys.areInDoubt(rows, stream)
         && Migration.find(rows, stream.id()) == null;
   }
 
