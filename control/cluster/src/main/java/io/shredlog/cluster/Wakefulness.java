@@ -107,7 +107,7 @@ public final class Wakefulness {
     leaseNanos = lease.toNanos();
     doubtedUntilNanos = env.clock().nanos();
     begunNanos = doubtedUntilNanos;
-    heardNanos = doubtedUntilNanos - leaseNanos;
+    heardNanos = doubtedUntilNanos - longestLeasedSilence();
     loop.execute(this::chooseAndAsk);
     loop.every(ASK_ALL_EVERY, this::chooseAndAsk);
   }
@@ -128,8 +128,8 @@ public final class Wakefulness {
    */
   public synchronized CompletableFuture<Void> confirmSince(long mark) {
     long now = env.clock().nanos();
-    // A node that has heard from nobody for a lease has none, and serves only what needs none.
-    if (confirmed > mark || now - heardNanos >= leaseNanos) {
+    // A node that has heard from nobody for that long has no lease, and serves only what needs none.
+    if (confirmed > mark || now - heardNanos >= longestLeasedSilence()) {
       return Futures.done();
     }
     var waiter = new Waiter(mark, now, new CompletableFuture<>());
@@ -254,8 +254,8 @@ public final class Wakefulness {
     if (last != null && asked - last.askedNanos < 0) {
       return List.of();
     }
-    // No lease outlasts a silence as long as itself, so nothing from before it needs vouching for.
-    boolean afresh = now - heardNanos >= leaseNanos;
+    // No lease outlasts such a silence, so nothing from before it needs vouching for.
+    boolean afresh = now - heardNanos >= longestLeasedSilence();
     heardNanos = now;
     if (afresh) {
       freshRound = round;
@@ -298,7 +298,11 @@ public final class Wakefulness {
     return confirmed > reading.firstRound || now - reading.firstNanos >= leaseNanos;
   }
 
-  /** A keeper may have renewed a lease until it was next asked. */
+  /** A lease may have been renewed until the time was next asked. */
+  private long longestLeasedSilence() {
+    return leaseNanos + ASK_ALL_EVERY.toNanos();
+  }
+
   private List<NodeId> keepersInTouch(long now) {
     return keepers.stream().filter(keeper -> isInTouch(readings.get(keeper), now)).toList();
   }
@@ -306,7 +310,7 @@ public final class Wakefulness {
   private boolean isInTouch(@Nullable Reading last, long now) {
     return last != null
         && isTrusted(last, now)
-        && now - last.askedNanos < leaseNanos + ASK_ALL_EVERY.toNanos();
+        && now - last.askedNanos < longestLeasedSilence();
   }
 
   private boolean wasReadIn(NodeId witness, long round) {

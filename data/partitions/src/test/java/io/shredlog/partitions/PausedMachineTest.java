@@ -108,6 +108,23 @@ class PausedMachineTest {
         .hasMessageContaining("paused");
   }
 
+  /** Leases are renewed more often than the time is asked, so the last renewal may be the later. */
+  @Test
+  void aNodeThatIsCutOffIsDoubtedForAsLongAsItHasALease() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    for (int millis = 0; millis < 1000; millis += 150) {
+      log.world.network().heal();
+      log.world.runFor(Duration.ofSeconds(8).plusMillis(millis));
+      log.world.network().isolate(log.cluster.machine(node).id());
+      assertThat(log.keys(node).leased()).isTrue();
+      while (log.keys(node).leased()) {
+        assertThat(log.partitions(node).confirmAwake()).isNotDone();
+        log.world.runFor(Duration.ofMillis(50));
+      }
+    }
+  }
+
   /** The calls that are dropped stand for the second before it next asks the time. */
   @Test
   @KnownBug("clocks-5")
