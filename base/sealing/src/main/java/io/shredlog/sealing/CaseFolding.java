@@ -24,8 +24,8 @@ public final class CaseFolding {
       return text.toLowerCase(Locale.ROOT);
     }
     var folded = new StringBuilder();
-    Normalizer.normalize(text, Form.NFD).codePoints().forEach(next -> folded.append(fold(next)));
-    return Normalizer.normalize(folded, Form.NFC);
+    NormalForms.decomposed(text).codePoints().forEach(next -> folded.append(fold(next)));
+    return NormalForms.composed(folded.toString());
   }
 
   // The JDK has no folding. A round trip through upper case matches the same letters, but for this
@@ -59,8 +59,8 @@ public final class CaseFolding {
       for (String spelling : List.copyOf(spellings)) {
         String finalSigmas = spelling.replaceAll("σ(?![\\p{L}\\p{M}])", "ς");
         for (String each : List.of(spelling, finalSigmas)) {
-          spellings.add(Normalizer.normalize(each, Form.NFC));
-          spellings.add(Normalizer.normalize(each, Form.NFD));
+          spellings.add(NormalForms.composed(each));
+          spellings.add(NormalForms.decomposed(each));
         }
       }
     }

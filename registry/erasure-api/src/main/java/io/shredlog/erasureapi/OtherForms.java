@@ -3,10 +3,10 @@ package io.shredlog.erasureapi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.sealing.NormalForms;
 import io.shredlog.sealing.PersonId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -47,8 +47,8 @@ final class OtherForms {
     if (!UUID_TEXT.matcher(own).matches()) {
       cases(own, mostCases).forEach(other -> forms.add(lowerKind + other));
     }
-    forms.add(Normalizer.normalize(id, Normalizer.Form.NFC));
-    forms.add(Normalizer.normalize(id, Normalizer.Form.NFD));
+    forms.add(NormalForms.composed(id));
+    forms.add(NormalForms.decomposed(id));
     bytesOf(own).flatMap(OtherForms::readings).forEach(other -> forms.add(kind + other));
     new PersonId(id).inQuotes().forEach(quoted -> forms.add(quoted.text()));
     String halved =
