@@ -1,5 +1,7 @@
 package io.shredlog.formats;
 
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -52,6 +54,7 @@ final class ProtoFiles {
       throw Refusal.invalid("The Protobuf file " + path + " imports itself.");
     }
     FileDescriptorProto file = parse(path, text.strip());
+    file.getMessageTypeList().forEach(ProtoFiles::requireTypes);
     var imports = new ArrayList<FileDescriptor>();
     var missing = new ArrayList<String>();
     var proto =
@@ -86,6 +89,19 @@ final class ProtoFiles {
                   ? ""
                   : " It has no reference for " + String.join(", ", missing) + "."));
     }
+  }
+
+  /** The library takes this for granted. */
+  private static void requireTypes(DescriptorProto message) {
+    for (var fields : List.of(message.getFieldList(), message.getExtensionList())) {
+      for (FieldDescriptorProto field : fields) {
+        if (!field.hasType() && !field.hasTypeName()) {
+          throw new IllegalArgumentException(
+              "The field %s.%s has no type.".formatted(message.getName(), field.getName()));
+        }
+      }
+    }
+    message.getNestedTypeList().forEach(ProtoFiles::requireTypes);
   }
 
   /** Confluent's clients in other languages than Java register a descriptor, in Base64. */

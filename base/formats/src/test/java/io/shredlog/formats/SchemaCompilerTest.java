@@ -143,6 +143,16 @@ class SchemaCompilerTest {
   }
 
   @Test
+  void aDescriptorWithAFieldOfNoTypeIsRefused() {
+    var file = FileDescriptorProto.newBuilder();
+    var nested = file.addMessageTypeBuilder().setName("A").addNestedTypeBuilder().setName("B");
+    nested.addFieldBuilder().setName("b").setNumber(1);
+
+    assertRefused(
+        PROTOBUF, Base64.getEncoder().encodeToString(file.build().toByteArray()), "has no type");
+  }
+
+  @Test
   void aJsonSchemaIsTypedByItsTitle() {
     assertThat(view(compile(JSON, "{\"title\":\"Order\"}"), "7b7d")).isEqualTo("Order {}");
   }
