@@ -2,6 +2,7 @@ package io.shredlog.migration;
 
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -128,6 +129,24 @@ class HoldsTest {
     assertEquals(2001, state(quayside).startOffset());
     LOG_NODES.forEach(node -> assertTrue(logBytes(quayside, node) < 3000));
     assertEquals(List.of(), quayside.alarms().stream().filter(a -> a.stream() != null).toList());
+  }
+
+  @Test
+  void releasedEventsGoThoughAMigrationHasPutThemInARangeWithUnexpiredOnes() {
+    var quayside = sealed(18, Duration.ofDays(1).toMillis(), 0);
+    hold(quayside, 7, "CASE-7");
+    List<Event> old = quayside.append(0, Orders.history(0, 100, 50));
+    awaitOnly(quayside, about(old, 7));
+    long now = quayside.anyNode().env().clock().epochMillis();
+    String order = "{\"type\":\"refund\",\"n\":100,\"buyer\":{\"id\":8}}";
+    var unexpired = new Event(100, now, null, order.getBytes(UTF_8), List.of());
+    List<Event> fresh = quayside.append(0, List.of(unexpired));
+    quayside.readers(Orders.POLICY + "# Again.\n").writers().backfill().cutover().retire();
+
+    release(quayside, 7);
+
+    quayside.world.runFor(Duration.ofSeconds(60));
+    assertEquals(fresh, quayside.read("app", 0, state(quayside).startOffset()));
   }
 
   static LongStream seeds() {

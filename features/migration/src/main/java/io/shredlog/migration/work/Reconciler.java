@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,8 +186,10 @@ public final class Reconciler {
                 history.namedFiles().map(RangeRef::to),
                 segments.stream().map(Partition.Segment::endOffset))
             .toList();
-    return new MigrationRecord.Planned(
-        generation, round, RangeBounds.of(start, marker, fileEnds, count));
+    var bounds = new TreeSet<>(RangeBounds.of(start, marker, fileEnds, count));
+    // Retention drops whole ranges, so the events that only a hold has kept share none with others.
+    bounds.add(Math.clamp(state.expiredOffset(), start, marker));
+    return new MigrationRecord.Planned(generation, round, List.copyOf(bounds));
   }
 
   private void raiseAlarms(History history) {
