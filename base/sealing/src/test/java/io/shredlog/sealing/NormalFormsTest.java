@@ -15,9 +15,7 @@ class NormalFormsTest {
   @Test
   void longTextsGetTheFormsThatTheJdkGivesThem() {
     int[] odd =
-        IntStream.rangeClosed(0, Character.MAX_CODE_POINT)
-            .filter(NormalFormsTest::isOdd)
-            .toArray();
+        IntStream.rangeClosed(0, Character.MAX_CODE_POINT).filter(NormalFormsTest::isOdd).toArray();
     var random = new Random(1);
     for (int round = 0; round < 500; round++) {
       var text = new StringBuilder();

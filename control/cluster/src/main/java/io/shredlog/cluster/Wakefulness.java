@@ -128,7 +128,8 @@ public final class Wakefulness {
    */
   public synchronized CompletableFuture<Void> confirmSince(long mark) {
     long now = env.clock().nanos();
-    // A node that has heard from nobody for that long has no lease, and serves only what needs none.
+    // A node that has heard from nobody for that long has no lease, and serves only what needs
+    // none.
     if (confirmed > mark || now - heardNanos >= longestLeasedSilence()) {
       return Futures.done();
     }
@@ -308,9 +309,7 @@ public final class Wakefulness {
   }
 
   private boolean isInTouch(@Nullable Reading last, long now) {
-    return last != null
-        && isTrusted(last, now)
-        && now - last.askedNanos < longestLeasedSilence();
+    return last != null && isTrusted(last, now) && now - last.askedNanos < longestLeasedSilence();
   }
 
   private boolean wasReadIn(NodeId witness, long round) {

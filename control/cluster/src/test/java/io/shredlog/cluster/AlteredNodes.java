@@ -21,14 +21,20 @@ public final class AlteredNodes {
             node.consumers().seen(consumer, stream);
           }
         };
-    return with(node, node.memoryBytes(), router);
+    return with(node, node.memoryBytes(), node.access(), router);
   }
 
   public static NodeContext withMemory(NodeContext node, long bytes) {
-    return with(node, bytes, node.consumers());
+    return with(node, bytes, node.access(), node.consumers());
   }
 
-  private static NodeContext with(NodeContext node, long memoryBytes, Consumers router) {
+  /** The same node, whose services find other grants. Its router is not changed. */
+  public static NodeContext withAccess(NodeContext node, Access access) {
+    return with(node, node.memoryBytes(), access, node.consumers());
+  }
+
+  private static NodeContext with(
+      NodeContext node, long memoryBytes, Access access, Consumers router) {
     return new NodeContext(
         node.env(),
         node.self(),
@@ -41,7 +47,7 @@ public final class AlteredNodes {
         node.alarms(),
         node.fitness(),
         node.time(),
-        node.access(),
+        access,
         node.streams(),
         router,
         node.admin());

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** History that the policy cannot attribute. */
 class FindingsTest {
+  private static final String QUARANTINING =
+      Orders.POLICY + "version: 1\nunattributed: quarantine\n";
   private static final String WITH_REVIEWS =
       Orders.POLICY
           + """
@@ -68,6 +71,32 @@ class FindingsTest {
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
     quayside.cutover().retire();
     assertEquals(Orders.without(events, 7), Orders.without(quayside.read("app", 0, 0)));
+  }
+
+  @Test
+  void noCutoverTakesQuarantinedValuesFromAConsumerThatReadsOpen() {
+    var quayside = new Quayside(32, 1).declare("app", Reads.OPEN).declare("lake", Reads.SEALED);
+    quayside.lacking.add(Grant.QUARANTINE);
+    historyWith(quayside, Orders.event(300, "{\"broken"));
+    quayside.readers(QUARANTINING).writers().backfill().cutover("lake");
+
+    String refusal = quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving());
+
+    assertTrue(refusal.contains("'app' reads open but lacks the quarantine grant"), refusal);
+    assertEquals(1, quayside.status().consumersMoved());
+    quayside.lacking.clear();
+    assertEquals(2, quayside.cutover().status().consumersMoved());
+  }
+
+  @Test
+  void aCutoverNeedsNoQuarantineGrantIfNothingIsQuarantined() {
+    var quayside = new Quayside(32, 1).declare("app", Reads.OPEN);
+    quayside.lacking.add(Grant.QUARANTINE);
+    quayside.append(0, Orders.history(0, 100, 50));
+
+    quayside.readers(QUARANTINING).writers().backfill().cutover();
+
+    assertEquals(1, quayside.status().consumersMoved());
   }
 
   @Test

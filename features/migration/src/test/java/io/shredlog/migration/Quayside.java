@@ -9,6 +9,7 @@ import io.shredlog.cluster.AlteredNodes;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Consumers;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -52,10 +53,12 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -86,6 +89,9 @@ final class Quayside {
   /** Each log node's view of the key registry. */
   final Map<NodeId, Keys> keys = new HashMap<>();
 
+  /** The grants that a migration finds nobody to have. */
+  final Set<Grant> lacking = EnumSet.noneOf(Grant.class);
+
   /** Changes what every node's router decides. */
   UnaryOperator<Consumers.View> misrouting = UnaryOperator.identity();
 
@@ -112,7 +118,10 @@ final class Quayside {
     Keys keys = KeyService.start(node);
     this.keys.put(node.self().id(), keys);
     ErasureService.start(node, keys.inspector());
-    MigrationService migration = MigrationService.create(node, withHearsay(keys));
+    MigrationService migration =
+        MigrationService.create(
+            AlteredNodes.withAccess(node, (_, grant, _) -> !lacking.contains(grant)),
+            withHearsay(keys));
     Partitions partitions =
         LogService.start(withRoutingFaults(node), keys, migration.histories(), SEGMENT_BYTES);
     migration.start(partitions);

@@ -1,7 +1,6 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -119,7 +118,7 @@ public final class MigrationAdmin {
             round ->
                 steps ->
                     steps.cutover(
-                        names, round, name -> node.access().allows(name, Grant.OPEN, stream)),
+                        names, round, (name, grant) -> node.access().allows(name, grant, stream)),
             rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
             record);
     return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));

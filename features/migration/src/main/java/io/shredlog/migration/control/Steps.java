@@ -1,6 +1,7 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
@@ -23,11 +24,12 @@ import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -179,18 +181,27 @@ final class Steps {
   /**
    * Moves the named consumers, or all, to a stream that was seen verified in that round.
    *
-   * @param mayOpen whether a consumer has the grant that it will need to read open
+   * @param holds whether a consumer has a grant on the stream
    */
-  void cutover(@Nullable List<String> names, int round, Predicate<String> mayOpen) {
+  void cutover(@Nullable List<String> names, int round, BiPredicate<String, Grant> holds) {
     Migration migration = verifiedIn(round);
     requireRunning(migration);
+    boolean hidesParts =
+        stream.contents() != StreamInfo.Contents.SEALED
+            && Quarantines.listed(tx).stream().anyMatch(key -> stream.id().equals(key.streamId()));
     for (ConsumerInfo consumer : consumers(names)) {
       if (consumer.moved(stream)) {
         continue;
       }
-      if (consumer.reads() == ConsumerInfo.Reads.OPEN && !mayOpen.test(consumer.name())) {
+      boolean open = consumer.reads() == ConsumerInfo.Reads.OPEN;
+      if (open && !holds.test(consumer.name(), Grant.OPEN)) {
         throw Refusal.conflict(
             "Consumer '%s' reads open but lacks the open grant, so the new stream would refuse it. See `shredlog grant`."
+                .formatted(consumer.name()));
+      }
+      if (open && hidesParts && !holds.test(consumer.name(), Grant.QUARANTINE)) {
+        throw Refusal.conflict(
+            "Consumer '%s' reads open but lacks the quarantine grant, so quarantined values that it gets now would become null. See `shredlog grant`. If that is what you want, revoke the grant after the cutover."
                 .formatted(consumer.name()));
       }
       tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(migration.generation()));
