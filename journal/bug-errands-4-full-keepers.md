@@ -16,6 +16,8 @@ Setting room aside in the ledger's open file was weighed too. No other program c
 
 **Test.** `newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull`. It used to shrink the disks to nothing, which no program could survive. It now fills them with another program's file, as the reproducer does, and writes 2 MB to the ledger. The reproducer passes, with both alarms.
 
-**Cost.** That room. A program that goes on taking whatever is freed uses it up, and half of the keepers that can't write are then as good as down. The simulation's full disks have it used up already, so they are as full as before.
+**Still open.** A program that goes on taking whatever is freed uses the room up, and half of the keepers that can't write are then as good as down. A key that is handed out unrecorded brings the false `erased` back. The old test stays, as `andEvenOnceTheirSpareRoomIsUsedUp`, after a checker (a model) found the new one weaker.
+
+**Cost.** That room. The simulation's full disks have it used up already, so they are as full as before.
 
 Before the spare room, with real processes, every event was served after the restarts when the ledger's leader had room. In another run, in which the first two keepers were full, the ledger lost its leader and could elect none, so all appends and open reads waited, with `no-leader`. Each new key is now a write, so a full leader gets there sooner.

@@ -12,6 +12,6 @@ So a recovery no longer begins in the state in which only administrators are ser
 Letting the keepers' image win when they return was rejected. After an ordinary recovery it would drop every later change for the sake of one that is slightly newer.
 
 **Tests.** `RestoredControllerTest.aRecoveryOfOneRestoredNodeIsRefusedUntilTheKeepersCanSayWhatItLacks` and `aRecoveryThatTheKeepersLeaveWaitsForThem`.
-Two older tests recovered with no keeper running. One now starts two keepers that lack its change, and the other cuts off only the ledger. Their assertions are unchanged.
+Two older tests recovered with no keeper running. One now starts two keepers that lack its change, and the other cuts off only the ledger. That left their assertions unchanged. The fix of vigil-5 later narrowed what the second lets an administrator do.
 
 **Cost.** `cluster recover` needs half of the keepers, if only on empty folders.

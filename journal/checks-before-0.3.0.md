@@ -18,6 +18,15 @@ All ran on one machine that was busy with other clusters.
 | 6359a1d2 | `90417 --secure`, by the same: 225,162 appends | One each of 6 kinds | Failed as `live stuck` in the storm, on four starved cores. |
 | 6359a1d2 | Every row of "More is lost" in mid-migration, by the tester of recoveries (a model), with no load | Each row's own | Ten bugs, rows-1 to rows-10. The last release of a hold was not checked. |
 | Just before 42f4277b | `90417 --secure`, by the tester of the fixes to the core (a model) | Not counted | Failed at its backup with a group that was not available, on four cores that three more clusters shared. |
+| bdbefff6, 7307a234, 5dc1ed24 | 100 `system` seeds each, from 84,000,000, with amendments, assignments, holds and chains of backups | The simulation's own | All passed. Earlier drafts had found storm-20 and storm-21. |
+| Drafts of dc2855be | 398 `recovery` seeds and 40 `system` seeds | Also failed writes, clock leaps and disks replaced in turn | 15 failed: on storm-1, storm-2 and storm-3, and on faults of the new checks. |
+| dc2855be to 4c0075ed | 160 `system` seeds and 200 `recovery` seeds from 83,000,000 | The same | One failed, on storm-4. |
+| bd146a14 | 120 `recovery` seeds from 86,000,000 | The same | All passed. |
+| ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
+| a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
+
+Three changes made the simulation milder, by the judgement of a checker (a model), and have not been undone. A reader that is over 5,000 events behind fetches eight times as much, since one seed missed its limit by 84 events while the reader rested between fetches.
+A producer repeats a batch that must wait on the same connection. Half of the seeds take no backup.
 
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing. The test now starts the node first in just that case, which a tester judged slightly weaker.

@@ -357,6 +357,7 @@ class UnknownSchemaTest {
       add(quayside, id);
       quayside.cluster.startAll();
     } catch (Refusal refusal) {
+      assertThat(refusal.retriable()).isTrue();
       assertThat(unproven)
           .as("why else: %s", refusal)
           .anyMatch(replica -> replica.status().standing() == Standing.UNPROVEN);

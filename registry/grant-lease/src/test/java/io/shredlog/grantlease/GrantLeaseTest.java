@@ -175,6 +175,7 @@ class GrantLeaseTest {
     world.runFor(Duration.ofSeconds(10));
     assertThat(serves(3, "ada") || serves(3, "ben")).isFalse();
     assertThat(cluster.services(3).coversRescueBy(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(cluster.services(3).covers(ClusterSettings.ADMINISTRATOR)).isFalse();
 
     world.network().heal();
     world.runUntil("ben is served", () -> serves(3, "ben"));

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards;
 
+import io.shredlog.envsim.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Disk;
@@ -101,6 +102,16 @@ class RecordedKeysTest {
     full.forEach(keeper -> registry.world.machine(keeper).disk().remove(OTHERS_FILE));
     registry.advance(5);
     assertThat(fullDisks()).isZero();
+  }
+
+  @Test
+  @KnownBug("errands-4")
+  void andEvenOnceTheirSpareRoomIsUsedUp() {
+    List<String> people = neighbours(2);
+    registry.create(1, people.getFirst());
+    fillHalfOfTheKeepers();
+
+    assertThat(registry.create(1, people.getLast())).hasSize(64);
   }
 
   private long fullDisks() {

@@ -246,7 +246,9 @@ public final class SystemScenario implements Nemesis.Target {
     operator.hurry();
     eraser.stop();
     site.demand("the migration ends", COMPLETION, operator::isDone, operator::toString);
-    archivist.catchUp();
+    if (!truth.revisions().isPlain()) {
+      archivist.catchUp();
+    }
     site.demand(
         "everyone is erased",
         COMPLETION,
