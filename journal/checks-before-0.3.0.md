@@ -22,6 +22,8 @@ All ran on one machine that was busy with other clusters.
 | Drafts of dc2855be | 398 `recovery` seeds and 40 `system` seeds | Also failed writes, clock leaps and disks replaced in turn | 15 failed: on storm-1, storm-2 and storm-3, and on faults of the new checks. |
 | dc2855be to 4c0075ed | 160 `system` seeds and 200 `recovery` seeds from 83,000,000 | The same | One failed, on storm-4. |
 | bd146a14 | 120 `recovery` seeds from 86,000,000 | The same | All passed. |
+| bd146a14 | 100 `system` seeds from 86,000,000 | The same | All passed. |
+| 340373bb | `90417 --secure`, on twelve cores: 319,451 acknowledged appends | Its whole list | It ran to its end, and failed on one false alarm, history-9. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 

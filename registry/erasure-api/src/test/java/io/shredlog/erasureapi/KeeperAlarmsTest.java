@@ -83,6 +83,26 @@ class KeeperAlarmsTest {
   }
 
   @Test
+  void oneLostDiskIsNeverTakenForEnoughToOpenAnOldRoot() {
+    registry.enrol("ada");
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> Duration.ofMillis(method.equals("keeper.settle") ? 300 : 0));
+
+    for (int turn = 0; turn < 6; turn++) {
+      registry.emptyDisk(registry.followers().getFirst());
+      registry.world.runFor(Duration.ofMillis(170L * turn));
+      registry.cluster.startAll();
+      for (int look = 0; look < 10; look++) {
+        registry.world.runFor(Duration.ofSeconds(2));
+        assertThat(registry.alarms()).doesNotContain("lost-shares");
+      }
+    }
+  }
+
+  @Test
   void twoKeepersShareAZone() {
     List<NodeInfo> keepers =
         registry.keepers().stream().map(id -> registry.cluster.context(id).self()).toList();

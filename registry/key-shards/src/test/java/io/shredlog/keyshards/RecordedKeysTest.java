@@ -1,10 +1,10 @@
 package io.shredlog.keyshards;
 
-import io.shredlog.envsim.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys.Need;
 import java.time.Duration;

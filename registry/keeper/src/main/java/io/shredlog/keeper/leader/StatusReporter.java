@@ -11,6 +11,7 @@ import io.shredlog.keeper.ledger.Root;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Tells operators how one leader stands, and what it waits for. It changes nothing. */
@@ -93,28 +94,44 @@ record StatusReporter(
               "master-key-locked",
               "Too few keepers hold a share of the master key. Start the keepers that are down."));
     }
-    if (term.state().roots().eras().size() > 1 && !status.unconfirmedShares().isEmpty()) {
+    List<String> lost = blockers(this::isAway).map(this::describe).toList();
+    if (term.state().roots().eras().size() > 1 && !lost.isEmpty()) {
       raise(
           Alarm.of(
               "lost-shares",
               "Erasures are waiting, because these could open an old master key between them: "
-                  + String.join("; ", status.unconfirmedShares())
+                  + String.join("; ", lost)
                   + ". Bring them back, or destroy them and run `shredlog keeper write-off`."));
     }
   }
 
   // The keepers that, between them, may still be able to open an old root.
   private Stream<Custody.Keeper> blockers() {
+    return blockers(_ -> true);
+  }
+
+  private Stream<Custody.Keeper> blockers(Predicate<Custody.Keeper> counted) {
     Root root = term.state().roots().root();
     return root == null
         ? Stream.empty()
         : term.state().roots().eras().stream()
             .flatMap(
                 era -> {
-                  List<Custody.Keeper> late = era.unconfirmed(root, keepers::settledBy);
+                  List<Custody.Keeper> late =
+                      era.unconfirmed(root, keepers::settledBy).stream().filter(counted).toList();
                   return late.size() < era.custody().threshold() ? Stream.empty() : late.stream();
                 })
             .distinct();
+  }
+
+  /** One that is in reach on the same disk will confirm in a moment. */
+  private boolean isAway(Custody.Keeper keeper) {
+    Custody present = keepers.intended();
+    boolean sameDisk =
+        present != null
+            && present.keepers().stream().anyMatch(one -> one.disk().equals(keeper.disk()));
+    return !sameDisk
+        || (keepers.answerOf(keeper.node()) == null && !keepers.isUnheard(keeper.node()));
   }
 
   private void raise(Alarm alarm) {
