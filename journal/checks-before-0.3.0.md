@@ -56,10 +56,13 @@ Testers and fixers (models) suspect these from reading the code.
 | part | suspicion |
 |---|---|
 | Disks | A witness whose machine was paused, with its clock stopped, vouches as if it had been awake. A disk that an operator vouched for votes on after a peer has shown it to be old. |
-| Access | A cluster that is not secure never makes revocations again, though its admin tokens count. A user who is reset after a recovery, while the keepers are away, gets an older note applied on top. |
+| Disks | A snapshot that can't be put in place halts its node, and may do so at each start. |
+| Migration | A partition that a consumer never fetches is not watched for it. Ranges are cut by offsets, not bytes. A type can't be renamed under a filtered consumer. |
+| Sealing | Masked events with sealed map keys, or a Protobuf id given twice, attributed otherwise than their originals in one fuzz run, which could lose a value. |
 | Audit | With the controller away, a committer whose client id differs from its fetcher's may be refused after about 1,000 commits. |
 | Migration | If a proof of keys takes over 30 s, partitions' proofs may never all be fresh, which would stall retirement. Saved assignments are not dropped when their events expire. |
 | Sealing | One JSON event of 500 KB got a `shredlog-erased` header of 72 MB in the simulator. Memory and real clients were not tried. |
 | Sealing | A JSON schema with `additionalProperties: true` may have events refused for an id that it doesn't list. Before a cutover, a damaged Protobuf event shows an erased person whose id lies after the damage. |
 | Clients | A producer that heard of the deletion of a stream that never had an event is refused by its namesake until its delivery timeout. A later kafkajs `seek(-1)` on a paused partition may get the end from when it joined. |
+| Upgrades | An erasure may finish too soon if a node is down when a stream with guessed keys is deleted, or a backup is under way at its first such key. A `sealed` consumer that 0.2.0 removed is not waited for after a later find. |
 | Upgrades | Backups that 0.1.0 or 0.2.0 chained share one key. While keepers that were taken over run an earlier release, a restore from images forgets a later migration. |

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.envsim.SimDisk;
@@ -32,6 +33,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasures during a migration. */
 class ErasureTest {
@@ -334,6 +337,30 @@ class ErasureTest {
 
     quayside.writers().awaitErasure("7", ErasureState.ERASED);
     quayside.awaitEndOf("erasure-blocked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theAlarmAboutADeadNodesDiskIsThereAsSoonAsTheControllerIsBack(int frozen) {
+    var quayside = new Quayside(23, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    quayside.readers(Orders.POLICY).writers().machine(3).kill();
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    quayside.awaitAlarm("erasure-blocked");
+    quayside.world.runFor(Duration.ofSeconds(2));
+
+    quayside.machine(frozen).pause();
+    quayside.world.runFor(Duration.ofSeconds(10));
+    quayside.machine(frozen).resume();
+    var asked = quayside.cluster.context(3 - frozen);
+    quayside.world.await(asked.metadata().latest());
+
+    for (int look = 0; look < 40; look++) {
+      List<String> kinds =
+          quayside.world.await(asked.alarms().list()).stream().map(Alarm::kind).toList();
+      assertTrue(kinds.contains("erasure-blocked"), "look " + look + ": " + kinds);
+      quayside.world.runFor(Duration.ofMillis(250));
+    }
   }
 
   @Test

@@ -5,21 +5,30 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Rpc;
+import io.shredlog.env.RpcEndpoint;
 import io.shredlog.env.Words;
 import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Raises the alarms about erasures that are late, or that only an operator can finish. */
 record ErasureAlarms(NodeContext node, LedgerClient ledger) {
   private static final Duration ALARM_LASTS = Duration.ofSeconds(6);
   private static final Duration OVERDUE_AFTER = Duration.ofDays(1);
   private static final Duration KEY_OVERDUE_AFTER = Duration.ofSeconds(30);
+  private static final Duration ANSWERS_WITHIN = Duration.ofSeconds(1);
 
-  void check() {
+  /** A controller that was {@code justElected} can't yet list the nodes that are down. */
+  void check(boolean justElected) {
     ledger
         .progress()
         .thenAccept(
@@ -29,7 +38,17 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
                 alarmIfOverdue(progress.erased(), OVERDUE_AFTER, progress, "erasure-overdue");
                 alarmIfOverdue(
                     progress.keyDestroyed(), KEY_OVERDUE_AFTER, progress, "erasure-delayed");
-                node.alarms().list().thenAccept(raised -> alarmAboutCopies(progress, raised));
+                if (justElected) {
+                  alarmAboutCopies(progress, this::isSilent);
+                } else {
+                  node.alarms()
+                      .list()
+                      .thenAccept(
+                          raised ->
+                              alarmAboutCopies(
+                                  progress,
+                                  id -> CompletableFuture.completedFuture(isDown(id, raised))));
+                }
               }
             });
   }
@@ -69,24 +88,46 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
   }
 
   // A live disk that waits for its scrub needs no operator.
-  private void alarmAboutCopies(Progress progress, List<Alarm> raised) {
+  private void alarmAboutCopies(
+      Progress progress, Function<NodeId, CompletableFuture<Boolean>> isDown) {
     Image image = node.metadata().image();
+    var down = new HashMap<NodeId, CompletableFuture<Boolean>>();
     for (PlaintextCopy copy : Copies.all(image, progress)) {
-      if (progress.keyDestroyed() > progress.erased()
-          && copy.holdsUp(progress.keyDestroyed())
-          && (!Copies.awaitsScrub(image, copy) || isDown(image, copy, raised))) {
-        String message =
-            "Erasures are held at key-destroyed by %s. See `shredlog copy list`."
-                .formatted(Copies.reason(image, copy));
-        var alarm = new Alarm("erasure-blocked", copy.stream(), message, null, null, copy.id());
-        node.alarms().raise(alarm, ALARM_LASTS);
+      if (progress.keyDestroyed() <= progress.erased() || !copy.holdsUp(progress.keyDestroyed())) {
+        continue;
+      }
+      NodeId host = copy.node();
+      if (!Copies.awaitsScrub(image, copy)) {
+        alarmAbout(image, copy);
+      } else if (host != null) {
+        down.computeIfAbsent(host, isDown)
+            .thenAccept(
+                away -> {
+                  if (away) {
+                    alarmAbout(image, copy);
+                  }
+                });
       }
     }
   }
 
-  private static boolean isDown(Image image, PlaintextCopy copy, List<Alarm> raised) {
-    String name = copy.node() == null ? null : NodeInfo.nameOf(image, copy.node());
-    return name != null
-        && raised.stream().anyMatch(a -> a.kind().equals("node-down") && name.equals(a.subject()));
+  private void alarmAbout(Image image, PlaintextCopy copy) {
+    String message =
+        "Erasures are held at key-destroyed by %s. See `shredlog copy list`."
+            .formatted(Copies.reason(image, copy));
+    var alarm = new Alarm("erasure-blocked", copy.stream(), message, null, null, copy.id());
+    node.alarms().raise(alarm, ALARM_LASTS);
+  }
+
+  private CompletableFuture<Boolean> isSilent(NodeId host) {
+    return node.env()
+        .rpc()
+        .call(host, Rpc.STEADY_TIME, Nothing.NOTHING, ANSWERS_WITHIN)
+        .handle((_, error) -> error != null && !RpcEndpoint.showsUnserved(error));
+  }
+
+  private boolean isDown(NodeId host, List<Alarm> raised) {
+    String name = NodeInfo.nameOf(node.metadata().image(), host);
+    return raised.stream().anyMatch(a -> a.kind().equals("node-down") && name.equals(a.subject()));
   }
 }

@@ -62,6 +62,7 @@ public final class ErasureWatcher implements Timer {
   // cluster's copies.
   private void awaitOwnership() {
     if (owner) {
+      new ErasureAlarms(node, ledger).check(true);
       follow(0);
     } else if (!cancelled) {
       loop.when(
@@ -123,7 +124,7 @@ public final class ErasureWatcher implements Timer {
 
   private void checkAlarms() {
     if (owner) {
-      new ErasureAlarms(node, ledger).check();
+      new ErasureAlarms(node, ledger).check(false);
       listing = listing.isDone() ? noted.listAll() : listing;
     }
   }

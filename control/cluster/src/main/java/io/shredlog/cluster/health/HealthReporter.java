@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,13 +43,14 @@ public final class HealthReporter implements Alarms {
   private static final Logger LOG = LoggerFactory.getLogger(HealthReporter.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration OVERVIEW_TRY = Duration.ofSeconds(4);
+  private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int MOST_OF_A_KIND = 1000;
   private static final Alarm NO_CONTROLLER =
       Alarm.of(
           "controller-unreachable",
           "No controller answers, so other nodes' alarms are missing. Start the controller nodes.");
 
-  private record Raised(Alarm alarm, long untilNanos) {}
+  private record Raised(Alarm alarm, long atNanos, long untilNanos) {}
 
   private final Env env;
   private final GroupHost groups;
@@ -60,6 +62,7 @@ public final class HealthReporter implements Alarms {
 
   private final FailingWork failing;
   private final PastAlarms past;
+  private final AtomicLong lookedAtNanos;
   private List<Lead> leads = List.of();
   private long reportDueNanos;
   // A node that has yet to host anything lacks all of it.
@@ -75,6 +78,7 @@ public final class HealthReporter implements Alarms {
     this.leaders = leaders;
     this.failing =
         new FailingWork(env.clock(), this, () -> NodeInfo.nameOf(metadata.image(), env.self()));
+    this.lookedAtNanos = new AtomicLong(env.clock().nanos());
     this.past = new PastAlarms(env);
     past.load(this::remember);
     this.reportDueNanos = env.clock().nanos();
@@ -98,7 +102,8 @@ public final class HealthReporter implements Alarms {
       }
       LOG.warn("Alarm {}: {}", alarm.kind(), alarm.message());
     }
-    raised.put(identity, new Raised(alarm, env.clock().nanos() + lasts.toNanos()));
+    long now = env.clock().nanos();
+    raised.put(identity, new Raised(alarm, now, now + lasts.toNanos()));
   }
 
   @Override
@@ -172,6 +177,7 @@ public final class HealthReporter implements Alarms {
   /** The alarms of this node alone. */
   public List<Alarm> own() {
     long now = env.clock().nanos();
+    skipPause(now);
     raised.values().removeIf(entry -> entry.untilNanos() - now < 0);
     Stream<Alarm> damage =
         groups.replicas().stream()
@@ -179,6 +185,19 @@ public final class HealthReporter implements Alarms {
             .limit(MOST_OF_A_KIND)
             .map(replica -> damagedLog(replica.id()));
     return Stream.concat(raised.values().stream().map(Raised::alarm), damage).toList();
+  }
+
+  /** Nothing could raise an alarm again while the process was frozen, so none runs out for that. */
+  private void skipPause(long now) {
+    long gap = now - lookedAtNanos.getAndSet(now);
+    if (gap > PAUSE_NANOS) {
+      long began = now - gap;
+      raised.replaceAll(
+          (_, old) ->
+              old.atNanos() - began > PERIOD.toNanos()
+                  ? old
+                  : new Raised(old.alarm(), now, old.untilNanos() + gap));
+    }
   }
 
   private Alarm damagedLog(GroupId group) {
