@@ -193,8 +193,8 @@ public final class HealthReporter implements Alarms {
     if (gap > PAUSE_NANOS) {
       long began = now - gap;
       raised.replaceAll(
-          (_, old) ->
-              old.atNanos() - began > PERIOD.toNanos()
+          (identity, old) ->
+              past.has(identity) || old.atNanos() - began > PERIOD.toNanos()
                   ? old
                   : new Raised(old.alarm(), now, old.untilNanos() + gap));
     }

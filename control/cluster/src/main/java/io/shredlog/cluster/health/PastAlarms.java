@@ -53,6 +53,10 @@ final class PastAlarms {
     kept.put(alarm.identity(), new Past(alarm, env.clock().epochMillis(), lasts.toMillis()));
   }
 
+  boolean has(String identity) {
+    return kept.containsKey(identity);
+  }
+
   /** Saves those that are still shown, if they have changed. Blocks. */
   synchronized void save(Map<String, ?> shown) {
     kept.keySet().removeIf(identity -> !shown.containsKey(identity));
