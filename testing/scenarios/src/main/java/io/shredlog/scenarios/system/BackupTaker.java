@@ -106,7 +106,7 @@ final class BackupTaker {
       coverage.reached(OUTDATED);
     }
     if (backup.equals(taken.getLast()) && site.world().random().nextInt(4) == 0) {
-      new Takeover(site, drill, truth, repository).play();
+      new Takeover(site, drill, truth, repository, backup.id).play();
       readAll(drill, backup);
       coverage.reached("backup: taken over and read");
     }

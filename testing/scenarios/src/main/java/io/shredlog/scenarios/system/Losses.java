@@ -1,15 +1,21 @@
 package io.shredlog.scenarios.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.records.Event;
 import io.shredlog.scenarios.Violations;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the manual allows a disaster to have cost. Anything else must still be there. */
 final class Losses {
   private static final String LOST_HEADER = "shredlog-lost";
+  private static final String SEALED_HEADER = "shredlog-sealed";
 
   /** Offsets from the first to before the last. */
   private record Gap(long from, long to) {
@@ -66,14 +72,27 @@ final class Losses {
     truth.served(reader, marked ? Truth.View.EITHER : view, partition, event);
     Integer number = truth.log(partition).get(event.offset());
     if (marked && number != null) {
+      // Every value of a sealed event is blank, so only its list says which are lost.
+      String listed = textOf(event, SEALED_HEADER) == null ? null : textOf(event, LOST_HEADER);
       for (Orders.Secret secret : Orders.secretsOf(number)) {
         violations.require(
             String.valueOf(event.valueText()).contains(secret.text())
+                || (listed != null
+                    && !listed.contains(secret.field().name().toLowerCase(Locale.ROOT)))
                 || truth.revisions().mayHide(secret)
                 || (keyMayBeLost.test(secret.person())
                     && !(sealedAgain && keepsPlaintext.test(number))),
             () -> "P2: %s was told that %s is lost".formatted(reader, secret.text()));
       }
     }
+  }
+
+  private static @Nullable String textOf(Event event, String header) {
+    return event.headers().stream()
+        .filter(one -> one.name().equals(header))
+        .flatMap(one -> Stream.ofNullable(one.value()))
+        .map(value -> new String(value, UTF_8))
+        .findAny()
+        .orElse(null);
   }
 }

@@ -44,13 +44,15 @@ final class Takeover implements Nemesis.Target {
   private final Site heir;
   private final Truth truth;
   private final Repository repository;
+  private final String backup;
   private final SimWorld world;
   private boolean fenced;
 
   /** Whether the old cluster runs on where it can't hear of the takeover. */
   private boolean cutOff;
 
-  Takeover(Site old, Site heir, Truth truth, Repository repository) {
+  Takeover(Site old, Site heir, Truth truth, Repository repository, String backup) {
+    this.backup = backup;
     this.old = old;
     this.heir = heir;
     this.truth = truth;
@@ -172,7 +174,7 @@ final class Takeover implements Nemesis.Target {
   private void takeOver(Terminal terminal) {
     var job = new TakeoverJob(terminal, terminal);
     if (!fenced) {
-      job.fence(repository, repository.newest(), null);
+      job.fence(repository, repository.manifest(backup), null);
       fenced = true;
     }
     job.complete();
