@@ -25,6 +25,7 @@ All ran on one machine that was busy with other clusters.
 | bd146a14 | 100 `system` seeds from 86,000,000 | The same | All passed. |
 | 3639c2b0 | 300 `system` and 300 `recovery` seeds from 87,000,000 | The same | Two failed, on faults of the checks, which are mended. In 87000061 the takeover named a backup that had not finished, and was rightly refused. In 87000088 a sealed value was taken for a lost one, beside another's that was. |
 | 340373bb | `90417 --secure`, on twelve cores: 319,451 acknowledged appends | Its whole list | It ran to its end, and failed on one false alarm, history-9. |
+| 7f7c8d38 | `desk 90501`: 6,445 acknowledged events, 2,889 admin requests | The scenario's own | No rule was broken. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 
