@@ -54,7 +54,7 @@ class AmendedBackupsTest {
     assertThat(showsPhone(owner.attached().restore(store))).isFalse();
     assertThat(owner.backUp(store).backup().plaintext()).isEmpty();
     assertThat(new Repository(store).newest().manifest().outline().streams())
-        .noneMatch(stream -> stream.continued());
+        .noneMatch(stream -> stream.sharing() != null);
     owner.writeOff("drill").awaitErasure("cy", ERASED);
     assertThat(showsPhone(owner.attached().restore(store))).isFalse();
   }

@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.client.Repository;
@@ -187,7 +186,7 @@ final class Burglar {
       Manifest manifest = repository.manifest(id).manifest();
       var place = new Place(id, manifest.outline().streams().getFirst(), 0);
       for (Manifest.Chunk chunk : manifest.eventsOf(place).chunks()) {
-        var events = new Events(chunk.from(), chunk.to(), repository.read(chunk));
+        var events = repository.events(chunk);
         for (byte[] secret : secrets) {
           try {
             chunks.add(ChunkCipher.decrypt(secret, place, events));

@@ -242,11 +242,11 @@ class EarlierBackupsTest {
 
     var place = new BackupRoutes.Place(second.id(), second.outline().streams().getFirst(), 0);
     Manifest.Chunk chunk = first.eventsOf(place).chunks().getFirst();
-    var events = new BackupRoutes.Events(chunk.from(), chunk.to(), repository.read(chunk));
+    var events = repository.events(chunk);
     assertThatThrownBy(
             () -> owner.call(BackupRoutes.SEARCH, new BackupRoutes.Search(place, events)))
         .isInstanceOf(Refusal.class);
-    assertThat(second.chunks()).doesNotContain(chunk);
+    assertThat(second.chunks()).map(Manifest.Chunk::sha256).doesNotContain(chunk.sha256());
   }
 
   @Test
@@ -470,7 +470,7 @@ class EarlierBackupsTest {
               o.epoch(),
               o.keyShards(),
               o.streams().stream()
-                  .map(s -> new SavedStream(s.info(), s.wrappedKey(), s.continued(), null, null))
+                  .map(s -> new SavedStream(s.info(), s.wrappedKey(), false, null, null, null))
                   .toList(),
               o.consumers(),
               o.offsets(),

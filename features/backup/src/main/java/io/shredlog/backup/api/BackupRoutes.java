@@ -60,8 +60,19 @@ public final class BackupRoutes {
   /** Asks for a chunk of the events from an offset, which must be below the partition's end. */
   public record EventsFrom(Place place, long offset) {}
 
-  /** An encrypted chunk, with every event from {@code from} up to but not including {@code to}. */
-  public record Events(long from, long to, byte[] bytes) {}
+  /**
+   * An encrypted chunk, with every event from {@code from} up to but not including {@code to}.
+   *
+   * @param key as its {@link Manifest.Chunk} has it
+   */
+  public record Events(long from, long to, byte[] bytes, byte @Nullable [] key) {
+    public Events(long from, long to, byte[] bytes) {
+      this(from, to, bytes, null);
+    }
+  }
+
+  /** Asks for the keys of some chunks of an earlier backup, for one that shares them. */
+  public record Share(String backup, Place earlier, List<Manifest.Chunk> chunks) {}
 
   /**
    * Asks for a chunk of a key shard's rows.
@@ -140,6 +151,14 @@ public final class BackupRoutes {
           Grant.ADMIN,
           EventsFrom.class,
           Events.class);
+
+  public static final Route<Share, Manifest.Chunk[]> SHARE =
+      Route.query(
+          "backup/share",
+          "Wrap the keys of an earlier backup's chunks for a later one.",
+          Grant.ADMIN,
+          Share.class,
+          Manifest.Chunk[].class);
 
   public static final Route<RowsFrom, KeyTables.Rows> KEYS =
       Route.query(

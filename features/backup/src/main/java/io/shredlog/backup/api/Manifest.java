@@ -30,7 +30,11 @@ public record Manifest(
     List<PlaintextCopy> copies,
     @Nullable List<Chunk> schemas) {
   public static final StoredFormat<Manifest> FORMAT =
-      new StoredFormat<>("SLBK", 1, Codec.cbor(Manifest.class));
+      new StoredFormat<>("SLBK", 2, Codec.cbor(Manifest.class));
+
+  /** For a backup from before the switch to 0.3.0, which earlier releases can still restore. */
+  private static final StoredFormat<Manifest> FIRST_FORMAT =
+      new StoredFormat<>(FORMAT.magic(), 1, FORMAT.codec());
 
   /**
    * The cluster as the backup began.
@@ -93,7 +97,7 @@ public record Manifest(
           epoch,
           keyShards,
           streams.stream()
-              .map(one -> new SavedStream(one.info, one.wrappedKey, one.continued, null, null))
+              .map(one -> new SavedStream(one.info, one.wrappedKey, false, null, null, null))
               .toList(),
           List.of(),
           List.of(),
@@ -105,8 +109,10 @@ public record Manifest(
   /**
    * A stream, of which the backup holds the newest generation.
    *
-   * @param wrappedKey the key to its chunks, under a secret that the keepers destroy on revocation
-   * @param continued whether that key is the parent backup's, whose chunks can so be shared
+   * @param wrappedKey the key to the chunks that this backup wrote, under a secret that the keepers
+   *     destroy on revocation
+   * @param continued whether that is also the parent backup's key, which only earlier releases did
+   * @param sharing present if it may share the parent backup's chunks
    * @param feed the import that was filling it, if any
    * @param sound whether it was known to have nothing that a release before 0.3.0 sealed wrongly;
    *     absent before the switch to 0.3.0
@@ -115,6 +121,7 @@ public record Manifest(
       StreamInfo info,
       byte[] wrappedKey,
       boolean continued,
+      @Nullable Boolean sharing,
       byte @Nullable [] feed,
       @Nullable Boolean sound) {
     /** Whether its events must be searched once they are restored. */
@@ -152,8 +159,26 @@ public record Manifest(
    */
   public record Assigned(long offset, List<String> owners) {}
 
-  /** A stored object that covers {@code from} up to but not including {@code to}. */
-  public record Chunk(String sha256, int bytes, long from, long to) {}
+  /**
+   * A stored object that covers {@code from} up to but not including {@code to}.
+   *
+   * @param key its own key under this backup's secret, if it has events that an earlier one wrote
+   */
+  public record Chunk(String sha256, int bytes, long from, long to, byte @Nullable [] key) {
+    public Chunk(String sha256, int bytes, long from, long to) {
+      this(sha256, bytes, from, to, null);
+    }
+
+    public Chunk withKey(byte[] wrapped) {
+      return new Chunk(sha256, bytes, from, to, wrapped);
+    }
+  }
+
+  /** Its stored form. */
+  public byte[] encode() {
+    boolean switched = outline.streams.stream().anyMatch(stream -> stream.sound != null);
+    return (switched ? FORMAT : FIRST_FORMAT).encode(this);
+  }
 
   public String id() {
     return outline.id;
@@ -161,9 +186,18 @@ public record Manifest(
 
   /** A partition's events, or none if it was added later. The backup must have its stream. */
   public Run eventsOf(BackupRoutes.Place place) {
-    List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
-    List<Run> runs = partitions.get(ids.indexOf(place.stream().info.id()));
+    List<Run> runs = partitions.get(indexOf(place));
     return place.partition() < runs.size() ? runs.get(place.partition()) : new Run(0, List.of());
+  }
+
+  /** Its own name for another backup's partition. It must have the stream. */
+  public BackupRoutes.Place placeOf(BackupRoutes.Place other) {
+    return new BackupRoutes.Place(id(), outline.streams.get(indexOf(other)), other.partition());
+  }
+
+  private int indexOf(BackupRoutes.Place place) {
+    List<String> ids = outline.streams.stream().map(stream -> stream.info.id()).toList();
+    return ids.indexOf(place.stream().info.id());
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupJob {
   static final int ROWS_PER_CHUNK = 1 << 16;
+
+  private static final int SHARED_AT_ONCE = 10_000;
 
   /** How often a partition's end moves on, when retention overtakes its copy. */
   private static final int MOST_EXTENSIONS = 3;
@@ -151,7 +154,7 @@ public final class BackupJob {
     for (int i = 0; i < places.size(); i++) {
       Place place = places.get(i);
       long end = bounds.get(i).end();
-      Run shared = shared(earlierEvents(place, bounds.get(i).past()), bounds.get(i));
+      Run shared = sharedEvents(place, bounds.get(i));
       missing += end - shared.end();
       tasks.add(() -> copyPartition(place, shared, end));
     }
@@ -267,14 +270,30 @@ public final class BackupJob {
     return chunks.isEmpty() ? null : chunks;
   }
 
-  private List<Chunk> earlierEvents(Place place, @Nullable String past) {
+  private Run sharedEvents(Place place, Bounds wanted) {
     Manifest earlier = parent;
-    return earlier != null
-            && place.stream().continued()
-            && past != null
-            && past.equals(earlier.eventsOf(place).past())
-        ? earlier.eventsOf(place).chunks()
-        : List.of();
+    if (earlier == null
+        || place.stream().sharing() == null
+        || earlier.placeOf(place).stream().sound() == null // All its chunks have one key.
+        || wanted.past() == null
+        || !wanted.past().equals(earlier.eventsOf(place).past())) {
+      return shared(List.of(), wanted);
+    }
+    List<Chunk> chunks = shared(earlier.eventsOf(place).chunks(), wanted).chunks();
+    var keyed = new ArrayList<Chunk>();
+    try {
+      for (List<Chunk> some :
+          chunks.stream().gather(Gatherers.windowFixed(SHARED_AT_ONCE)).toList()) {
+        var share = new BackupRoutes.Share(place.backup(), earlier.placeOf(place), some);
+        keyed.addAll(List.of(admin.call(BackupRoutes.SHARE, share)));
+      }
+    } catch (Refusal refusal) {
+      // Not found means that the earlier backup is revoked, so the rest is copied afresh.
+      if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
+        throw refusal;
+      }
+    }
+    return shared(keyed, wanted);
   }
 
   private List<Chunk> earlierKeys(Outline outline, int shard) {

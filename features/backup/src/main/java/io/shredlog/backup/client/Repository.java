@@ -77,6 +77,11 @@ public final class Repository {
     return bytes;
   }
 
+  /** A chunk of events, as a node takes it. */
+  public BackupRoutes.Events events(Chunk chunk) {
+    return new BackupRoutes.Events(chunk.from(), chunk.to(), read(chunk), chunk.key());
+  }
+
   /** Reads every one of the chunks, and refuses the first that is missing or damaged. */
   public void verify(List<Chunk> chunks, JobHost host) {
     check(chunks, host, chunk -> read(chunk).length);
@@ -118,7 +123,7 @@ public final class Repository {
   }
 
   Stored write(Manifest manifest) {
-    byte[] bytes = Manifest.FORMAT.encode(manifest);
+    byte[] bytes = manifest.encode();
     store.put(MANIFESTS + "/" + manifest.id(), bytes);
     return stored(manifest, bytes);
   }

@@ -197,7 +197,7 @@ public final class RestoreJob {
       load(place, new Events(run.start(), run.start(), new byte[0]));
     }
     for (Chunk chunk : run.chunks()) {
-      load(place, new Events(chunk.from(), chunk.to(), repository.read(chunk)));
+      load(place, repository.events(chunk));
       host.advance(chunk.to() - chunk.from());
     }
     Stream.ofNullable(run.assigned())

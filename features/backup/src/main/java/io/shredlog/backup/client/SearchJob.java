@@ -4,7 +4,6 @@ import static io.shredlog.env.Nothing.NOTHING;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.Manifest.Chunk;
@@ -77,7 +76,7 @@ public final class SearchJob {
     var key = new Searched(chunk.sha256(), String.valueOf(place.stream().info().policy()));
     Boolean found = results.get(key);
     if (found == null) {
-      var events = new Events(chunk.from(), chunk.to(), repository.read(chunk));
+      var events = repository.events(chunk);
       found = admin.call(BackupRoutes.SEARCH, new BackupRoutes.Search(place, events)).misplaced();
       results.put(key, found);
     }

@@ -44,6 +44,7 @@ public final class BackupService {
     admin.serve(BackupRoutes.BEGIN, backups::begin);
     admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
     admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));
+    admin.serve(BackupRoutes.SHARE, (_, share) -> cipher.share(share));
     admin.serve(
         BackupRoutes.KEYS,
         (_, from) ->

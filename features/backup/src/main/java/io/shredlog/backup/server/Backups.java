@@ -243,33 +243,21 @@ final class Backups {
                     List.copyOf(Recipients.of(image))));
   }
 
-  /** A key that lived on in a later backup would open the chunks of one that must be revoked. */
+  /** A chunk that lived on in a later backup would outlast one that must be revoked. */
   private CompletableFuture<SavedStream> save(
       String id, StreamInfo stream, @Nullable Outline parent, StreamNotes notes) {
     byte[] feed = imports.save(notes.rows(), stream);
     // The command sends this back with each request, and a node of 0.2.0 would refuse it.
-    Boolean sound =
-        Releases.allows(notes.rows(), Release.V0_3)
-            ? MisplacedValues.isSoundToBackUp(notes.rows(), stream)
-            : null;
-    if (parent != null
-        && notes.catalogue().holdsAlike(parent.id(), notes.held(stream), notes.rows())) {
-      for (SavedStream earlier : parent.streams()) {
-        if (earlier.info().id().equals(stream.id())) {
-          return cipher
-              .inheritKey(id, parent.id(), earlier)
-              .thenApply(key -> new SavedStream(stream, key, true, feed, sound))
-              .exceptionallyCompose(
-                  failure ->
-                      Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
-                          ? save(id, stream, null, notes)
-                          : CompletableFuture.failedFuture(failure));
-        }
-      }
-    }
+    boolean switched = Releases.allows(notes.rows(), Release.V0_3);
+    Boolean sound = switched ? MisplacedValues.isSoundToBackUp(notes.rows(), stream) : null;
+    boolean sharing =
+        switched
+            && parent != null
+            && notes.catalogue().holdsAlike(parent.id(), notes.held(stream), notes.rows())
+            && parent.streams().stream().anyMatch(one -> one.info().id().equals(stream.id()));
     return cipher
-        .newKey(id, stream.id())
-        .thenApply(key -> new SavedStream(stream, key, false, feed, sound));
+        .newKey(id, stream.id(), switched)
+        .thenApply(key -> new SavedStream(stream, key, false, sharing ? true : null, feed, sound));
   }
 
   /** The cluster's own streams are rebuilt from the ledger, and expire. */

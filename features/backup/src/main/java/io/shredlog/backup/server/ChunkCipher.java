@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.BackupRoutes.Share;
+import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Refusal;
@@ -12,17 +14,27 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.sealing.cipher.Gcm;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import javax.crypto.KDF;
+import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encrypts a backup's events, sealed or not, so that revoking it makes every copy unreadable.
  *
- * <p>Backups that share chunks share a stream's chunk key, and each wraps it under a secret of its
- * own. The secret is fetched for every chunk and never kept, so a revocation takes hold at once.
+ * <p>A backup has a key of its own for each stream, from which each of its chunks' keys is derived.
+ * A later backup is given the keys of just the chunks that it shares, so it opens nothing else. All
+ * are wrapped under the backup's secret, which is fetched for every chunk and never kept, so a
+ * revocation takes hold at once.
  */
 public final class ChunkCipher {
+  /** A byte more marks a stream's key as one to derive from. Before 0.3.0 it was every chunk's. */
+  private static final int PARENT_KEY_BYTES = Crypto.KEY_BYTES + 1;
+
   private final Ledger ledger;
   private final Entropy entropy;
   private final Workers workers;
@@ -40,12 +52,9 @@ public final class ChunkCipher {
 
   /** A chunk's batches, for whoever has the secret. */
   public static byte[] decrypt(byte[] secret, Place place, Events events) {
-    byte[] key = unwrap(secret, place.stream());
-    try {
-      return open(key, boundTo(place, events.from(), events.to()), events.bytes());
-    } finally {
-      Crypto.wipe(key);
-    }
+    byte[] boundTo = boundTo(place, events.from(), events.to());
+    return useOnce(
+        keyOf(secret, place, boundTo, events.key()), key -> open(key, boundTo, events.bytes()));
   }
 
   CompletableFuture<byte[]> decrypt(Place place, Events events) {
@@ -57,29 +66,46 @@ public final class ChunkCipher {
         place.backup(),
         place.stream(),
         secret -> {
-          byte[] key = unwrap(secret, place.stream());
-          byte[] sealed = seal(key, boundTo(place, batches.from(), batches.to()), batches.bytes());
-          Crypto.wipe(key);
+          byte[] boundTo = boundTo(place, batches.from(), batches.to());
+          byte[] sealed =
+              useOnce(
+                  keyOf(secret, place, boundTo, null), key -> seal(key, boundTo, batches.bytes()));
           return new Events(batches.from(), batches.to(), sealed);
         });
   }
 
-  /** Wraps a new chunk key for a stream. */
-  CompletableFuture<byte[]> newKey(String backup, String streamId) {
-    return wrap(backup, streamId, entropy.bytes(Crypto.KEY_BYTES));
-  }
-
-  /** Wraps an earlier backup's chunk key again. */
-  CompletableFuture<byte[]> inheritKey(String backup, String parent, SavedStream stream) {
-    return withSecret(parent, stream, secret -> unwrap(secret, stream))
-        .thenCompose(key -> wrap(backup, stream.info().id(), key));
-  }
-
-  private CompletableFuture<byte[]> wrap(String backup, String streamId, byte[] key) {
+  /**
+   * Wraps a new key for a stream, which an earlier release can use only if it isn't derived from.
+   */
+  CompletableFuture<byte[]> newKey(String backup, String streamId, boolean derivedFrom) {
+    byte[] key = entropy.bytes(derivedFrom ? PARENT_KEY_BYTES : Crypto.KEY_BYTES);
     return ledger
         .secret(secretName(backup, streamId))
         .thenApply(secret -> useOnce(secret, _ -> seal(secret, streamId.getBytes(UTF_8), key)))
         .whenComplete((_, _) -> Crypto.wipe(key));
+  }
+
+  /** An earlier backup's chunks, each with its key wrapped for a later one. */
+  CompletableFuture<Chunk[]> share(Share share) {
+    Place earlier = share.earlier();
+    return withSecret(earlier.backup(), earlier.stream(), byte[]::clone)
+        .thenCompose(
+            old ->
+                withSecret(
+                        share.backup(),
+                        earlier.stream(),
+                        secret ->
+                            share.chunks().stream()
+                                .map(chunk -> rewrap(chunk, earlier, old, secret))
+                                .toArray(Chunk[]::new))
+                    .whenComplete((_, _) -> Crypto.wipe(old)));
+  }
+
+  private Chunk rewrap(Chunk chunk, Place place, byte[] oldSecret, byte[] newSecret) {
+    byte[] boundTo = boundTo(place, chunk.from(), chunk.to());
+    return chunk.withKey(
+        useOnce(
+            keyOf(oldSecret, place, boundTo, chunk.key()), key -> seal(newSecret, boundTo, key)));
   }
 
   private <T> CompletableFuture<T> withSecret(
@@ -106,8 +132,24 @@ public final class ChunkCipher {
     }
   }
 
-  private static byte[] unwrap(byte[] secret, SavedStream stream) {
-    return open(secret, stream.info().id().getBytes(UTF_8), stream.wrappedKey());
+  private static byte[] keyOf(
+      byte[] secret, Place place, byte[] boundTo, byte @Nullable [] shared) {
+    if (shared != null) {
+      return open(secret, boundTo, shared);
+    }
+    SavedStream stream = place.stream();
+    byte[] key = open(secret, stream.info().id().getBytes(UTF_8), stream.wrappedKey());
+    return key.length == PARENT_KEY_BYTES ? useOnce(key, parent -> derive(parent, boundTo)) : key;
+  }
+
+  private static byte[] derive(byte[] parent, byte[] boundTo) {
+    try {
+      var key = new SecretKeySpec(parent, "Generic");
+      return KDF.getInstance("HKDF-SHA256")
+          .deriveData(HKDFParameterSpec.expandOnly(key, boundTo, Crypto.KEY_BYTES));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has HKDF", e);
+    }
   }
 
   private static byte[] boundTo(Place place, long from, long to) {
