@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,11 @@ final class Attribution {
         && (classifier.value.isAmbiguous() || walk.keyIsAmbiguous());
   }
 
+  /** Whether the last event's values with no id may have had one, by a name that is now erased. */
+  boolean mayHaveLostAnOwner() {
+    return reason == Reason.NO_ID && walk.hasErasedName;
+  }
+
   Walk.@Nullable KeyGuess keyGuess() {
     return walk.keyGuess;
   }
@@ -170,7 +176,7 @@ final class Attribution {
     mayHaveBeenMisread = false;
     unknownSchema =
         classifier.unknownSchema != null ? classifier.unknownSchema : walk.unknownSchema;
-    reason = flaw(entity);
+    reason = flaw(entity, blanked != null);
     if (reason == null) {
       int first = holes.size();
       assignOwners(holes, events, event, headers);
@@ -220,7 +226,7 @@ final class Attribution {
   }
 
   /** What makes the event as a whole untrustworthy, if anything. */
-  private @Nullable Reason flaw(Entity entity) {
+  private @Nullable Reason flaw(Entity entity, boolean isMasked) {
     if (unknownSchema != null) {
       return Reason.UNKNOWN_SCHEMA;
     }
@@ -233,7 +239,15 @@ final class Attribution {
     if (classifier.value.isPresent() && entity.name().equals(Policy.UNKNOWN_TYPE)) {
       return Reason.UNKNOWN_TYPE;
     }
-    return cast.ambiguous() ? Reason.REPEATED_MEMBER : null;
+    // Two ids that an erased one outranked can be left, with nothing of theirs to dispute.
+    return cast.ambiguous() && (!isMasked || hasDisputedHole()) ? Reason.REPEATED_MEMBER : null;
+  }
+
+  private boolean hasDisputedHole() {
+    return IntStream.range(0, found.size())
+        .filter(hole -> !found.isLength(hole))
+        .map(found::owner)
+        .anyMatch(part -> part >= 0 && cast.isAmbiguous(part));
   }
 
   private static boolean isSound(JsonTape.@Nullable Result result) {

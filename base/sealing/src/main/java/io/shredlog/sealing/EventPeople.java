@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.sealing.json.Tape;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class EventPeople {
   final List<KeyId> aliases = new ArrayList<>();
 
   private final IntRows parts = new IntRows(3);
+  private final BitSet ambiguous = new BitSet();
   private final Map<String, Integer> namedBindings = new HashMap<>();
   private final Map<String, Integer> names = new HashMap<>();
 
@@ -42,7 +44,7 @@ final class EventPeople {
   // By binding and role: a part's number plus one.
   private int[] slots = new int[64];
   private int roles;
-  private boolean ambiguous;
+  private int erasedNames;
 
   void reset(int roles) {
     for (int part = 0; part < parts.size(); part++) {
@@ -59,7 +61,10 @@ final class EventPeople {
     }
     aliases.clear();
     this.roles = roles;
-    ambiguous = false;
+    erasedNames = 0;
+    if (!ambiguous.isEmpty()) {
+      ambiguous.clear();
+    }
   }
 
   /**
@@ -73,6 +78,14 @@ final class EventPeople {
   /** Says that the trail has come to another value at that depth. */
   void moved(int depth) {
     namesOnTrail[depth] = 0;
+  }
+
+  /**
+   * Says that the name there is gone. It then matches no other, since a placeholder is only a
+   * position in its own map.
+   */
+  void forgetName(int depth) {
+    namesOnTrail[depth] = -++erasedNames;
   }
 
   /** The part in a slot. Parts are numbered in the order that they are first asked for. */
@@ -125,7 +138,7 @@ final class EventPeople {
       ids[2 * part] = hi;
       ids[2 * part + 1] = lo;
     } else if (rank == parts.get(part, RANK) && (hi != ids[2 * part] || lo != ids[2 * part + 1])) {
-      ambiguous = true;
+      ambiguous.set(part);
       people.add(hi, lo);
     }
   }
@@ -136,6 +149,10 @@ final class EventPeople {
   }
 
   void offerGone(int part, int rank) {
+    if (rank < parts.get(part, RANK)) {
+      // An erased Protobuf id is met in its field's turn, which may be later than it came.
+      ambiguous.clear(part);
+    }
     offer(part, rank, GONE.hi(), GONE.lo());
   }
 
@@ -165,7 +182,12 @@ final class EventPeople {
     return role < slots.length && slots[role] != 0 && person(slots[role] - 1) >= 0;
   }
 
+  /** Whether any part was given two ids of one rank. */
   boolean ambiguous() {
-    return ambiguous;
+    return !ambiguous.isEmpty();
+  }
+
+  boolean isAmbiguous(int part) {
+    return ambiguous.get(part);
   }
 }

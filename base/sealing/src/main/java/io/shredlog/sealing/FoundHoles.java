@@ -238,6 +238,13 @@ final class FoundHoles {
     }
   }
 
+  /** An erased value counts as the hole that it was, so that masking changes no other. */
+  void noteErased(Place place) {
+    if (paths != null) {
+      noteIdsIn(place);
+    }
+  }
+
   private void noteIdsIn(Place place) {
     Arrays.stream(place.valueIds()).forEach(source -> idsInHoles.set(source.role()));
     place.namedBelow().forEach(this::noteIdsIn);

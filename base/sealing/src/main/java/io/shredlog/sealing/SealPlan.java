@@ -365,7 +365,7 @@ public final class SealPlan {
             && !(isHistory && found.isAmbiguous())
             && (partly
                 || refusesNothing
-                || policy.version() == 1
+                || (policy.version() == 1 && !found.mayHaveLostAnOwner())
                 || reason.isDamage()
                 || named.size() == 0);
     findings.add(

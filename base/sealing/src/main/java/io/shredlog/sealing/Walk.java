@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,9 @@ final class Walk {
 
   /** How the key was taken for an id, if the policy doesn't say and it isn't text. */
   @Nullable KeyGuess keyGuess;
+
+  /** Whether a name on the way to a declared path is erased or lost. */
+  boolean hasErasedName;
 
   /** Takes each document that had to be rebuilt. If null, a damaged one is only noted. */
   @Nullable List<JsonRepair> repairs;
@@ -147,6 +151,7 @@ final class Walk {
     readBinaryKey = false;
     keyGuess = null;
     valueIsErased = false;
+    hasErasedName = false;
     firstIdAt = -1;
     lastPersonalAt = -1;
     int start = events.keyStart(event);
@@ -250,6 +255,7 @@ final class Walk {
 
   private void documentKey(Place place, int start, int length) {
     if (length < 0 && erased != null && erased.contains(place.path())) {
+      found.noteErased(place);
       offerGoneBelow(place, place.value(), 0);
     }
     boolean readable = key.isPresent() && readKey();
@@ -369,15 +375,20 @@ final class Walk {
       // An outline says nothing of a map's keys, or of what a string holds.
       binaryLesson = null;
     }
+    if (isListedName(blanked, document, value)) {
+      cast.forgetName(depth);
+      hasErasedName = true;
+    }
     if ((!place.name().isClear() || place.nameIds().length > 0) && tape.hasOwnName(value)) {
       // A name that matters is likely someone's own, so its skeleton is not one to keep.
       lesson = null;
       name(document, value, place, depth);
     }
     if (erased != null
-        && tape.isNull(value)
+        && (tape.isNull(value) || isSpareId(tape, value, place))
         && (place.valueIds().length > 0 || place.children() != null || place.inside() != null)
         && erased.contains(found.inKey, document, value, "")) {
+      found.noteErased(place);
       offerGone(place.valueIds());
       offerGoneBelow(place, place.value(), depth);
     }
@@ -389,6 +400,14 @@ final class Walk {
     } else if (!place.value().isClear() || place.valueIds().length > 0) {
       visit(document, value, place, place.value(), depth);
     }
+  }
+
+  /** A Protobuf id can be given twice, and the one that names nobody stays when the other goes. */
+  private boolean isSpareId(Tape tape, int value, Place place) {
+    return place.valueIds().length > 0
+        && tape instanceof BinaryTape binary
+        && ids.readValue(binary, value, as(place.valueIds()[0]))
+        && ids.namesNobody();
   }
 
   private void container(Document document, int value, Place place, int depth) {
@@ -575,10 +594,9 @@ final class Walk {
   private void name(Document document, int member, Place place, int depth) {
     Tape tape = document.tape();
     int[] slots = slotsOf(place.name(), place.nameIds());
-    if (erased != null
-        && place.nameIds().length > 0
-        && erased.contains(found.inKey, document, member, "~")) {
+    if (isListedName(erased, document, member)) {
       offerGone(place.nameIds());
+      offerGoneOwner(place.name(), depth);
     }
     boolean harmless =
         tape.nameIsPlaceholder(member)
@@ -589,6 +607,14 @@ final class Walk {
       namesSealed[depth] = true;
       found.addName(document, member, depth, place, slots);
     }
+  }
+
+  /** Two entries of an Avro or Protobuf map can have one path, and only one be erased. */
+  private boolean isListedName(@Nullable ErasedPaths paths, Document document, int value) {
+    return paths != null
+        && document.tape().hasOwnName(value)
+        && document.tape().nameIsPlaceholder(value)
+        && paths.contains(found.inKey, document, value, "~");
   }
 
   private void header(EventBatch events, int event, int header) {
@@ -640,6 +666,7 @@ final class Walk {
     IdSource[] sources = place.valueIds();
     int[] slots = slotsOf(place.value(), sources);
     if (length < 0 && erased != null && erased.contains(place.path())) {
+      found.noteErased(place);
       offerGone(sources);
     }
     boolean placeholder = sources.length > 0;
@@ -693,6 +720,20 @@ final class Walk {
         boolean clear = policy.isAlwaysClear(entity, source);
         cast.offerGone(cast.part(slotOf(source)), clear ? EventPeople.LAST_RANK : source.rank());
       }
+    }
+  }
+
+  /** An erased name may have been all that tied what is under it to its owner's id. */
+  private void offerGoneOwner(Rule name, int depth) {
+    if (name.role() < 0 || Arrays.stream(name.bindingDepths()).noneMatch(step -> step == depth)) {
+      return;
+    }
+    List<IdSource> sources =
+        IntStream.range(0, entity.roles().get(name.role()).ids().size())
+            .mapToObj(rank -> new IdSource(name.role(), rank, name.bindingDepths()))
+            .toList();
+    if (sources.stream().allMatch(source -> policy.isErasedWithItsPerson(entity, source))) {
+      cast.offerGone(cast.part(slotOf(sources.getFirst())), EventPeople.LAST_RANK);
     }
   }
 

@@ -1,0 +1,163 @@
+package io.shredlog.formats;
+
+import static io.shredlog.formats.FramedStream.event;
+import static io.shredlog.formats.FramedStream.framed;
+import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.records.Event;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.schema.Schema.Format;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is left in a scrubbed event belongs to whom it did, so a migration can seal it. */
+class MaskedEventsTest {
+  private static final String GUARDIANS =
+      """
+      version: %d
+      unattributed: quarantine
+      entities:
+        e:
+          clear: [$]
+          people:
+            - {id: "$.pupils.*~", owns: ["$.pupils.*~", "$.phones.*~"]}
+            - {id: "$.pupils.*.guardian", owns: ["$.phones.*"]}
+      """;
+  private static final Event TWO_PUPILS =
+      Event.of(
+          0,
+          null,
+          """
+          {"pupils":{"1":{"guardian":7},"2":{"guardian":8}},"phones":{"2":"of 8","1":"of 7"}}""");
+
+  @Property(tries = 400, seed = "94000000", shrinking = ShrinkingMode.OFF)
+  void scrubbingOnePersonAfterAnotherChangesNobodyElse(@ForAll Format format, @ForAll long seed) {
+    var random = new Random(seed);
+    var tangled = new TangledEvents(format, random);
+    String policy = tangled.policy();
+    for (int n = 0; n < 8; n++) {
+      FramedStream stream = tangled.stream(policy);
+      List<Event> scrubbed = List.of(tangled.event());
+      boolean sound = stream.flaw(scrubbed.getFirst()) == null;
+      List<Event> sealed = stream.seal(scrubbed, Form.PRODUCED);
+      List<Event> sealedLater = sealed;
+      var people = new ArrayList<>(TangledEvents.PEOPLE);
+      Collections.shuffle(people, random);
+      for (String person : people) {
+        List<Event> expected = stream.erase(person).open(sealed);
+        scrubbed = stream.mask(scrubbed, Form.MASKED);
+        assertThat(scrubbed).as(policy).isEqualTo(expected);
+        assertThat(stream.open(sealedLater)).as(policy).isEqualTo(expected);
+        stream.assertPassesAudit(scrubbed, Form.MASKED, sealed);
+        sealedLater = stream.seal(scrubbed, Form.MASKED);
+        assertThat(sound && !stream.plan.findings().isEmpty()).as(policy).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void erasedKeysOfTwoMapsAreNotOneForHavingOnePosition() {
+    var stream = new FramedStream(GUARDIANS.formatted(2)).erase("1", "2");
+    List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
+
+    Event sealed = stream.seal(scrubbed, Form.MASKED).getFirst();
+
+    assertThat(stream.erase("7").open(sealed).valueText()).contains("of 8");
+    assertThat(stream.plan.usesQuarantineKey()).isTrue();
+  }
+
+  @Test
+  void underVersion1AValueWhoseLinkIsErasedDoesNotGoWithTheErased() {
+    var stream = new FramedStream(GUARDIANS.formatted(1)).erase("1");
+    List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
+
+    assertThat(stream.scan(scrubbed, Form.MASKED).sealable()).isFalse();
+  }
+
+  @Test
+  @KnownBug("hunch-131")
+  void aValueKeepsItsOwnerWhenTheKeyThatLinksThemIsErased() {
+    var stream = new FramedStream(GUARDIANS.formatted(2)).erase("1");
+    List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
+
+    assertThat(stream.scan(scrubbed, Form.MASKED).findings()).isEmpty();
+  }
+
+  @Test
+  void whatALaterPolicyGivesToTheOwnerOfAnErasedKeyGoes() {
+    String policy =
+        "{version: 2, entities: {e: {clear: [$], people: [{id: '$.votes.*~', owns: ['$.votes.*~', %s]}]}}}";
+    Event votes =
+        Event.of(0, null, "{\"votes\":{\"1\":1,\"2\":0},\"notes\":{\"2\":\"Bea\",\"1\":\"Ada\"}}");
+    var first = new FramedStream(policy.formatted("'$.notes.*~'")).erase("1");
+    var second = new FramedStream(policy.formatted("'$.notes.*~', '$.notes.*'")).erase("1");
+
+    List<Event> scrubbed = first.mask(List.of(votes), Form.PRODUCED);
+
+    assertThat(second.open(second.seal(scrubbed, Form.MASKED)))
+        .isEqualTo(second.mask(List.of(votes), Form.PRODUCED));
+  }
+
+  @Test
+  void anIdGivenTwiceIsErasedThoughTheOneThatNamesNobodyStays() {
+    String policy = "{version: 2, entities: {e: {clear: [$], people: [{id: $.id, owns: [%s]}]}}}";
+    String schema = "syntax = 'proto3'; message E { string id = 1; string city = 2; }";
+    var first = new FramedStream(policy.formatted("$.id")).with(1, PROTOBUF, schema);
+    var second = new FramedStream(policy.formatted("$.id, $.city")).with(1, PROTOBUF, schema);
+    List<Event> both = List.of(event(framed(1, HexFormat.of().parseHex("000a000a0131120141"))));
+
+    List<Event> scrubbed = first.erase("1").mask(both, Form.PRODUCED);
+
+    assertThat(second.erase("1").open(second.seal(scrubbed, Form.MASKED)))
+        .isEqualTo(second.mask(both, Form.PRODUCED));
+  }
+
+  /** The buyer 1 comes first, then the lesser id twice, and then the seller 2 and their phone. */
+  @ParameterizedTest
+  @CsvSource({"$.buyer_id, 2801", "$.buyer.id, 22020801"})
+  void twoIdsThatAnErasedOneOutrankedAreNoDamage(String id, String buyer) {
+    var stream =
+        new FramedStream(
+                """
+                version: 2
+                unattributed: quarantine
+                entities:
+                  e:
+                    clear: [$.payer]
+                    people:
+                      - {id: [%s, $.payer], owns: [$.buyer]}
+                      - {id: $.seller, owns: [$.phone]}
+                """
+                    .formatted(id))
+            .with(
+                1,
+                PROTOBUF,
+                """
+                syntax = "proto3";
+                message E {
+                  int32 payer = 1; int32 seller = 2; string phone = 3; B buyer = 4; int32 buyer_id = 5;
+                }
+                message B { int32 id = 1; }
+                """);
+    byte[] payload = HexFormat.of().parseHex("00" + buyer + "08030804" + "10021a0141");
+    List<Event> scrubbed = stream.erase("1").mask(List.of(event(framed(1, payload))), Form.PRODUCED);
+
+    SealPlan plan = stream.scan(scrubbed, Form.MASKED);
+
+    assertThat(plan.findings()).isEmpty();
+    assertThat(stream.open(stream.seal(scrubbed, Form.MASKED))).isEqualTo(scrubbed);
+    assertThat(scrubbed.getFirst().value()).endsWith(0x1a, 1, 'A');
+  }
+}
