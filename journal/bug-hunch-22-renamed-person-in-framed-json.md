@@ -10,4 +10,4 @@
 
 **Test.** `FramedEventsTest.inFramedJsonAPersonWithNoPlaceInTheSchemaIsNotAnothersDrift`.
 
-**Cost.** An event with an undeclared field is refused if its JSON schema lists members, and not the id of one of its entity's people.
+**Cost.** An event with an undeclared field is refused if its JSON schema lists members, and neither it nor the event has the id of one of its entity's people.

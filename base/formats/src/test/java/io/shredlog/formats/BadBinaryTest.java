@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
 import io.shredlog.sealing.Finding.Reason;
+import io.shredlog.sealing.Form;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that are damaged, or at a limit, or past it. */
 class BadBinaryTest {
@@ -28,7 +32,8 @@ class BadBinaryTest {
           .with(
               2,
               PROTOBUF,
-              "syntax = 'proto3'; message Node { int64 id = 1; Node next = 2; string name = 3; }")
+              "syntax = 'proto3'; message Node { int64 id = 1; Node next = 2; string name = 3;"
+                  + " repeated int32 nulls = 4; map<string, string> vast = 5; }")
           .with(3, AVRO, record("{'name':'nulls','type':{'type':'array','items':'null'}}"))
           .with(
               4,
@@ -132,6 +137,44 @@ class BadBinaryTest {
     assertThat(stream.plan.mayHideSomeone(0)).isTrue();
     assertThat(sealed.value()).isNull();
     assertThat(stream.erase("17").open(sealed).value()).isNull();
+  }
+
+  /** Each has Ada's name, some damage, and then her id. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1a01ff", // Text that is not UTF-8
+        "120107", // A message with a bad tag
+        "12031a0541", // A length past its message's end
+        "12041202ffff", // The same, two messages down
+        "2201ff", // A packed list that is cut short
+        "2a0107", // A map entry with a bad tag
+        "2a021801", // A map entry with a third field
+        "12022001" + "12022002" // A message given twice, with a list in its second part
+      })
+  void anIdAfterADamagedPartOfProtobufStillNamesItsPerson(String damage) {
+    Event event = event(framed(2, HexFormat.of().parseHex("001a03416461" + damage + "0811")));
+    Event sealed = stream.seal(event);
+    assertThat(stream.plan.mayHideSomeone(0)).isTrue();
+    assertThat(stream.open(sealed)).isEqualTo(event);
+
+    assertThat(stream.erase("17").mask(List.of(event), Form.PRODUCED).getFirst().value()).isNull();
+    assertThat(stream.open(sealed).value()).isNull();
+  }
+
+  @Test
+  void whatFollowsALengthThatIsTooShortNamesNobody() {
+    // The inner message ends in mid-name, and two of the name's bytes then look like an id.
+    assertThat(flaw(2, "00" + "1203" + "1a0541" + "0811" + "4f"))
+        .isEqualTo(Reason.MALFORMED_BINARY);
+    assertThat(stream.plan.nameless(0)).isTrue();
+  }
+
+  @Test
+  void endlessDamageIsGivenUpOn() {
+    assertThat(flaw(2, "00" + "120107".repeat(200_000) + "0811"))
+        .isEqualTo(Reason.MALFORMED_BINARY);
+    assertThat(stream.plan.nameless(0)).isTrue();
   }
 
   @Test

@@ -44,6 +44,7 @@ import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FramedEventsTest {
   private static final String POLICY =
@@ -539,6 +540,21 @@ class FramedEventsTest {
     for (int time = 0; time < 40; time++) {
       assertThat(stream.flaw(event)).isEqualTo(refused ? Reason.UNDECLARED_FIELD : null);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"additionalProperties\":true"})
+  void anIdThatItsJsonSchemaDoesNotListStillNamesSomeone(String more) {
+    FramedStream stream =
+        new FramedStream("{version: 2, entities: {o: {clear: [$.at], people: [{id: $.user}]}}}")
+            .with(1, JSON, "{\"properties\":{\"at\":{}}" + more + "}");
+    String login = "{\"at\":5,\"user\":1,\"ip\":\"10.0.0.1\"}";
+    Event event = event(framed(1, login.getBytes(StandardCharsets.UTF_8)));
+
+    assertThat(stream.flaw(event)).isNull();
+    Event sealed = stream.seal(event);
+    assertThat(stream.open(sealed)).isEqualTo(event);
+    assertThat(stream.erase("1").open(sealed).valueText()).doesNotContain("10.0.0.1");
   }
 
   @Test

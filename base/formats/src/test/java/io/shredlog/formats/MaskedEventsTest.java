@@ -152,7 +152,8 @@ class MaskedEventsTest {
                 message B { int32 id = 1; }
                 """);
     byte[] payload = HexFormat.of().parseHex("00" + buyer + "08030804" + "10021a0141");
-    List<Event> scrubbed = stream.erase("1").mask(List.of(event(framed(1, payload))), Form.PRODUCED);
+    List<Event> scrubbed =
+        stream.erase("1").mask(List.of(event(framed(1, payload))), Form.PRODUCED);
 
     SealPlan plan = stream.scan(scrubbed, Form.MASKED);
 

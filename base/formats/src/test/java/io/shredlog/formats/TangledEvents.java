@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Random policies and events of one recursive type, in which people are often maps' keys. A Protobuf field or map entry is often given twice.
+ * Random policies and events of one recursive type, in which people are often maps' keys. A
+ * Protobuf field or map entry is often given twice.
  */
 record TangledEvents(Format format, Random random) {
   static final List<String> PEOPLE = List.of("1", "2", "3");
@@ -69,10 +70,7 @@ record TangledEvents(Format format, Random random) {
       text.append("entities:\n  e:\n    clear: [$")
           .append(random.nextBoolean() ? "" : ", '" + path(true) + "'")
           .append("]\n    people:\n");
-      List<String> roles =
-          Stream.generate(this::role)
-              .limit(1L + random.nextInt(2))
-              .toList();
+      List<String> roles = Stream.generate(this::role).limit(1L + random.nextInt(2)).toList();
       // One role's sealed key may be all that links another's id to its values (hunch-131).
       if (roles.size() > 1 && roles.stream().anyMatch(role -> role.contains("~"))) {
         continue;
@@ -124,7 +122,10 @@ record TangledEvents(Format format, Random random) {
     members.add(jsonMap("m", depth, () -> json(depth - 1)));
     members.add(jsonMap("n", depth, () -> json(depth - 1)));
     if (depth > 0) {
-      members.add("\"l\":[" + String.join(",", keys(depth).stream().map(_ -> json(depth - 1)).toList()) + "]");
+      members.add(
+          "\"l\":["
+              + String.join(",", keys(depth).stream().map(_ -> json(depth - 1)).toList())
+              + "]");
       members.add("\"o\":" + json(0));
     }
     members.removeIf(member -> member.endsWith(":{}") || member.endsWith(":[]"));

@@ -6,6 +6,7 @@ import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.SchemaId;
@@ -201,7 +202,7 @@ final class Attribution {
     assignAllToEveryone(events, event, holes);
     if (reason.isDamage()
         && (walk.readBinaryKey || (classifier.result != null && !classifier.value.isJson()))) {
-      // Nothing shows where the next value starts, so only the ids before the damage are known.
+      // Nothing shows where the next value starts, so the damaged part may have further ids.
       mayHideSomeone =
           walk.damage != null
               || !isSound(classifier.result)
@@ -331,11 +332,15 @@ final class Attribution {
 
   /**
    * Whether the value's schema has no place for one of the entity's people. A version may have
-   * renamed them, so a field that is undeclared need not be that of the person who is left.
+   * renamed them, so a field that is undeclared need not be that of the person who is left. A JSON
+   * event may have an id that its schema doesn't list, and that person is not missing.
    */
   private boolean schemaLacksRole() {
     Payload value = classifier.value;
-    return walk.entity.roles().stream()
+    List<PersonRule> roles = walk.entity.roles();
+    return IntStream.range(0, roles.size())
+        .filter(role -> !cast.namesAnyone(role))
+        .mapToObj(roles::get)
         .anyMatch(
             role ->
                 role.ids().stream()

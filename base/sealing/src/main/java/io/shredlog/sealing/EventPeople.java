@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Who plays which part in one event. A part is a role of the policy together with what its
@@ -85,7 +86,7 @@ final class EventPeople {
    * position in its own map.
    */
   void forgetName(int depth) {
-    namesOnTrail[depth] = -++erasedNames;
+    namesOnTrail[depth] = - ++erasedNames;
   }
 
   /** The part in a slot. Parts are numbered in the order that they are first asked for. */
@@ -180,6 +181,12 @@ final class EventPeople {
   /** Whether a role with no wildcard has an id. */
   boolean isNamed(int role) {
     return role < slots.length && slots[role] != 0 && person(slots[role] - 1) >= 0;
+  }
+
+  /** Whether any of a role's parts has an id. */
+  boolean namesAnyone(int role) {
+    return IntStream.range(0, parts.size())
+        .anyMatch(part -> role(part) == role && person(part) >= 0);
   }
 
   /** Whether any part was given two ids of one rank. */

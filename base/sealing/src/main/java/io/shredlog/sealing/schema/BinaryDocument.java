@@ -12,6 +12,10 @@ public final class BinaryDocument implements Document {
   private final ProtobufScanner protobuf = new ProtobufScanner(tape);
   private final JsonDocument inner = new JsonDocument(this);
 
+  BinaryDocument(boolean readsPastDamage) {
+    protobuf.readsPastDamage = readsPastDamage;
+  }
+
   JsonTape.Result scan(
       Schema schema, Field root, byte[] bytes, int start, int length, boolean listsNulls) {
     tape.begin(schema, bytes);

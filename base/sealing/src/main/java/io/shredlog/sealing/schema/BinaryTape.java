@@ -4,6 +4,7 @@ import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.json.Tape;
+import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Field.Site;
@@ -213,9 +214,11 @@ public final class BinaryTape implements Tape {
     return position(run);
   }
 
-  void closeAll(int end) {
-    for (int value = 0; value < count; value++) {
-      if (end(value) < 0) {
+  /** Keeps only so many values, and of those from the first on, closes any that is open. */
+  void cut(int first, int kept, int end) {
+    count = kept;
+    for (int value = first; value < count; value++) {
+      if (end(value) < 0 || after(value) > count) {
         close(value, end);
       }
     }
@@ -250,7 +253,7 @@ public final class BinaryTape implements Tape {
     this.valid = valid;
   }
 
-  /** If not, it has only the values before the damage. */
+  /** If not, it has only the values that could still be read. */
   public boolean isValid() {
     return valid;
   }
@@ -569,7 +572,11 @@ public final class BinaryTape implements Tape {
 
   /** Whether it is a scalar that can name someone. */
   public boolean canBeId(int value) {
-    return !has(value, ABSENT | NULL | CONTAINER) && field(value).kind != Kind.BOOLEAN;
+    return !has(value, ABSENT | NULL | CONTAINER)
+        && field(value).kind != Kind.BOOLEAN
+        && (valid
+            || !field(value).isCheckedText
+            || Utf8.isValid(bytes, contentStart(value), end(value)));
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class Payload {
 
   private final @Nullable Schemas schemas;
   private final boolean isKey;
+  private final boolean readsPastDamage;
   private @Nullable BinaryDocument binary;
   private @Nullable SchemaId id;
   private @Nullable Schema schema;
@@ -44,6 +45,12 @@ public final class Payload {
 
   /** With no schemas, framing is not looked for. */
   public Payload(@Nullable Schemas schemas, boolean isKey) {
+    this(schemas, isKey, false);
+  }
+
+  /** The same, and it may read on after a damaged part of a Protobuf message. */
+  public Payload(@Nullable Schemas schemas, boolean isKey, boolean readsPastDamage) {
+    this.readsPastDamage = readsPastDamage;
     this.schemas = schemas;
     this.isKey = isKey;
   }
@@ -174,12 +181,12 @@ public final class Payload {
     if (encoding != Encoding.BINARY) {
       return Result.MALFORMED;
     }
-    binary = binary != null ? binary : new BinaryDocument();
+    binary = binary != null ? binary : new BinaryDocument(readsPastDamage);
     Schema known = Objects.requireNonNull(schema);
     return binary.scan(known, known.fields[root], bytes, start, length, listsNulls);
   }
 
-  /** Whether a scan that ended so left something to read. Damaged binary leaves its start. */
+  /** Whether a scan that ended so left something to read. Damaged binary leaves a part. */
   public boolean isOnTape(@Nullable Result result) {
     if (result != null && encoding == Encoding.BINARY) {
       return binaryTape().count() > 0;

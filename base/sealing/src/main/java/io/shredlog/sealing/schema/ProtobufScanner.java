@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads Protobuf's binary encoding. A value's span starts at its tag, and each unbroken run of a
@@ -19,12 +21,21 @@ import java.util.List;
  * <p>A field that is left out because it is false or 0 still has that value. So it goes on the tape
  * with no bytes, where a serializer would have put it, and is sealed and erased like any other.
  * Otherwise the list of erased paths would tell which fields had been set.
+ *
+ * <p>Damage ends only the message, map entry or packed list that it is in, since the length before
+ * that says where the next field starts. So a damaged event still names those who come after it.
  */
 final class ProtobufScanner extends Scanner {
   /** The limit of Protobuf's own decoders. */
   private static final int MOST_DEPTH = 100;
 
   private static final int NONE = -1;
+
+  /** Each costs an exception, and an event can have millions. */
+  private static final int MOST_RESUMPTIONS = 1000;
+
+  /** Whether it reads on after damage. Release 0.2.0 doesn't, and so names fewer people. */
+  boolean readsPastDamage;
 
   /** Whether messages that are left out go on the tape too, as nulls. */
   boolean listsNulls;
@@ -47,6 +58,12 @@ final class ProtobufScanner extends Scanner {
   private boolean merged;
   private boolean lacksRequired;
 
+  /** The first thing that was wrong, if the scan has gone on past it. */
+  private @Nullable Result damage;
+
+  /** How many rows the tape had at each place where the scan skipped bytes. */
+  private final List<Integer> resumptions = new ArrayList<>();
+
   ProtobufScanner(BinaryTape tape) {
     super(tape);
   }
@@ -59,9 +76,14 @@ final class ProtobufScanner extends Scanner {
     merging = 0;
     merged = false;
     lacksRequired = false;
+    damage = null;
+    resumptions.clear();
     int row = tape.open(root, -1, 0, NO_LENGTH, at, at);
     message(root.children, row, end, 0);
     tape.close(row, end);
+    if (damage != null) {
+      throw new Stop(damage);
+    }
     if (merged) {
       chooseAcrossParts();
     }
@@ -71,7 +93,46 @@ final class ProtobufScanner extends Scanner {
     }
   }
 
+  /** Notes damage that leaves no doubt about where the next field starts. */
+  private void note(Result flaw) {
+    if (!readsPastDamage) {
+      throw new Stop(flaw);
+    }
+    damage = damage != null ? damage : flaw;
+  }
+
+  /** Gives up the rest of something that ends there, and whose rows follow that one. */
+  private void resume(Stop stop, int row, int end) {
+    note(stop.result);
+    if (resumptions.size() == MOST_RESUMPTIONS) {
+      throw new Stop(Objects.requireNonNull(damage));
+    }
+    // If it was resumed before, that length was likely wrong, and what was read since is noise.
+    int kept = resumptions.stream().filter(rows -> rows > row).findFirst().orElse(tape.count());
+    tape.cut(row + 1, kept, at);
+    resumptions.replaceAll(rows -> Math.min(rows, kept));
+    resumptions.add(kept);
+    at = end;
+  }
+
   private void message(Field[] fields, int row, int end, int depth) {
+    int base = lastRowsUsed;
+    int firstChoice = choices.size();
+    try {
+      fields(fields, row, end, depth);
+    } catch (Stop stop) {
+      resume(stop, row, end);
+    }
+    if (!early.isEmpty()) {
+      early.clear(base, lastRowsUsed);
+    }
+    lastRowsUsed = base;
+    while (choices.size() > firstChoice) {
+      choices.removeLast();
+    }
+  }
+
+  private void fields(Field[] fields, int row, int end, int depth) {
     checkDepth(depth);
     int base = lastRowsUsed;
     lastRowsUsed += fields.length;
@@ -120,13 +181,6 @@ final class ProtobufScanner extends Scanner {
       required += absent(fields[next], row, base + next, end);
     }
     lacksRequired |= required > 0;
-    if (!early.isEmpty()) {
-      early.clear(base, lastRowsUsed);
-    }
-    lastRowsUsed = base;
-    while (choices.size() > firstChoice) {
-      choices.removeLast();
-    }
   }
 
   private void choose(Field field, int firstChoice, int start) {
@@ -270,7 +324,7 @@ final class ProtobufScanner extends Scanner {
   private void run(Field field, int parent, int first, int from, int firstTag, int end, int depth) {
     if (merging > 0 && field.kind == Kind.LIST) {
       // Its elements would go on from those of the earlier message, which may be other people.
-      throw new Stop(Result.REPEATED_MEMBER);
+      note(Result.REPEATED_MEMBER);
     }
     int row = tape.open(field, parent, 0, NO_LENGTH, from, from);
     int position = first;
@@ -294,8 +348,13 @@ final class ProtobufScanner extends Scanner {
   private int packed(Field element, int row, int first, int end, int depth) {
     int length = at;
     int position = first;
-    for (int after = delimited(0, end); at < after; ) {
-      value(element, row, position++, length, at, after, depth);
+    int after = delimited(0, end);
+    try {
+      while (at < after) {
+        value(element, row, position++, length, at, after, depth);
+      }
+    } catch (Stop stop) {
+      resume(stop, tape.count(), after);
     }
     return position;
   }
@@ -304,6 +363,15 @@ final class ProtobufScanner extends Scanner {
     checkDepth(depth);
     int length = at;
     int after = delimited(0, end);
+    try {
+      keyAndValue(key, value, row, position, length, after, depth);
+    } catch (Stop stop) {
+      resume(stop, tape.count(), after);
+    }
+  }
+
+  private void keyAndValue(
+      Field key, Field value, int row, int position, int length, int after, int depth) {
     int valueStart = NONE;
     int keyStart = at;
     int keyContent = at;
@@ -320,7 +388,8 @@ final class ProtobufScanner extends Scanner {
         skipValue(tag, after, depth);
       } else {
         // A decoder would drop these bytes, and no path could name them.
-        throw new Stop(Result.REPEATED_MEMBER);
+        note(Result.REPEATED_MEMBER);
+        skipValue(tag, after, depth);
       }
     }
     tape.nameNext(keyStart, keyContent, keyEnd);
@@ -352,7 +421,7 @@ final class ProtobufScanner extends Scanner {
   private int scalar(Field field, int end) {
     int content = skipScalar(field.wireType, end);
     if (field.isCheckedText && !Utf8.isValid(bytes, content, at)) {
-      throw malformed();
+      note(Result.MALFORMED);
     }
     return content;
   }

@@ -28,7 +28,7 @@ abstract sealed class Scanner permits AvroScanner, ProtobufScanner {
     this.tape = tape;
   }
 
-  /** After a failure, the tape has the values that came before it. */
+  /** After a failure, the tape has the values that could still be read. */
   @SuppressWarnings("ReferenceEquality")
   final Result scan(Field root, byte[] document, int start, int end) {
     if (bytes != document) {
@@ -40,7 +40,7 @@ abstract sealed class Scanner permits AvroScanner, ProtobufScanner {
       tape.finish(at == end);
       return at == end ? Result.VALID : Result.MALFORMED;
     } catch (Stop stop) {
-      tape.closeAll(at);
+      tape.cut(0, tape.count(), at);
       tape.finish(false);
       return stop.result;
     }
