@@ -6,8 +6,8 @@
 
 **Cause.** A recovery dropped whatever a deposed leader had not itself committed.
 
-**Fix.** That fix is undone for every group but the key shards, as the loss is worse than what it prevented. See [clocks-1](bug-clocks-1-recovery-drops-right-keys.md) for those.
+**Fix.** That fix is undone, as the loss is worse than what it prevented. Key shards have [another](bug-clocks-1-recovery-drops-right-keys.md).
 
-**Test.** `DeposedSurvivorTest.anyOtherGroupKeepsWhatItsSuccessorCommittedUnknownToIt`.
+**Test.** `DeposedSurvivorTest.itKeepsWhatItsSuccessorCommittedUnknownToIt`.
 
 **Cost.** A recovered partition may again have unacknowledged events at offsets that its lost successor gave to others. The survivor sees the same in both cases. Moving such events past the skipped offsets would lose nothing and reuse none, but repeats them for whoever had read them, and was not tried.

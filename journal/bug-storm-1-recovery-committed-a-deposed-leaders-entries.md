@@ -11,16 +11,20 @@
 **Cause.** Behind the cut, the leader had logged new keys that it could not commit. Its successor gave those slots to other people, and other keys to the same people.
 A recovery committed the survivor's whole log. So the keys passed for their owners' first, and their slots for accounted. By reading, a partition would in the same way put other events at offsets that had been used.
 
-**Fix.** A leader that steps down notes the first of its own entries that it has not committed (`AbandonedEntries`). A key shard's recovery drops those, unless a later leader has settled them. The note is saved with the commit marks, so it outlives a restart.
+**Fix, for key shards.** Before its first command, each leader notes with the keepers its term and the last command that it inherited (`Successions`). A survivor that never heard from that leader drops what it has past there, before it commits anything, and keeps the rest.
+If no later leader left a note, none had proposed anything, and the whole log is kept.
 
-Dropping everything past the known commit was rejected. A follower, or a leader that has restarted, has acknowledged entries there.
+| tried | why not |
+|---|---|
+| Dropping everything past the known commit | A follower, or a leader that has restarted, has acknowledged entries there. |
+| A leader that steps down marks what it has not committed | It was built. It lost entries that the successor had committed ([clocks-1](bug-clocks-1-recovery-drops-right-keys.md), [clocks-2](bug-clocks-2-recovery-drops-acknowledged-event.md)), and missed a leader that stopped within 4 s. |
+| A hash of the rows beside their number, on paper | It can't judge a survivor that has fewer rows than were recorded. It also needs the rows to be applied first, and they would be handed out until they were cut. |
 
-At first every group did so, which lost acknowledged events ([clocks-2](bug-clocks-2-recovery-drops-acknowledged-event.md)). The others now keep them.
+**Tests.** `DeposedKeyShardTest`, `DeposedSurvivorTest`, and the planted bug "a recovery commits what a deposed leader had abandoned".
 
-**Test.** `DeposedSurvivorTest`, and the planted bug "a recovery commits what a deposed leader had abandoned".
+**Cost.** A leader's first new key or erasure waits for one more commit among the keepers. The ledger keeps a note of about 100 bytes for each such leader, and a shard's snapshot has 8 more bytes. A successor on an earlier release leaves no note, so its survivor's log is kept whole.
 
-**Cost.** One optional field in `committed-entries`. If the followers had received such an entry and a successor committed it, the recovery now loses it, as it does the rest of that successor's log. The survivor can't tell the two cases apart.
-
-**Still open.** A leader that stops within about 4 s of being cut off has not stepped down or has not saved the note. Its log then looks like that of a leader whose last entries were acknowledged, and is kept whole.
-Only a sync before each acknowledgement could tell the survivor which it was. For key shards, the keepers could record a hash of the rows beside their number, which was not tried.
-`DeposedSurvivorTest.norIfItStoppedBeforeItHadNoticedTheCut` shows it.
+**Still open, for partitions: no fix keeps the other promises.** Take two runs. In both, the leader logs an event at offset N and is cut off, the other two elect a leader and acknowledge an event at N, and their disks are lost.
+In the first they had received the leader's event, and in the second they had not. The survivor's disk is the same in both. Appends and elections must go on without the controller and the keepers, so those may have seen nothing either.
+The recovery therefore does the same in both. If it keeps the event at N, it reuses an offset in the second. If it drops or moves it, it takes an acknowledged event from its offset in the first, which is clocks-2, and worse.
+The key shards' note would need the keepers for every election of a partition. A key shard needs them for new keys anyway. `DeposedSurvivorTest.norInAGroupWhoseLeadersLeaveNoNotes` is expected to fail.

@@ -4,6 +4,8 @@ import io.shredlog.env.NodeId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,11 +69,10 @@ public interface StateMachine<R> {
   }
 
   /**
-   * Whether a recovery drops what this replica logged as leader and never committed. A successor
-   * may have committed those very entries, or others in their place. So say yes only if a wrong
-   * entry does more harm than a lost one.
+   * What the group's leaders have left outside it, by which a recovery from this replica drops the
+   * entries that they replaced. With none, it keeps them all. Called on any thread.
    */
-  default boolean prefersLossToDoubt() {
-    return false;
+  default CompletableFuture<List<Succession>> successions() {
+    return CompletableFuture.completedFuture(List.of());
   }
 }

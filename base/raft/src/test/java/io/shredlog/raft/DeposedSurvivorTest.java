@@ -6,6 +6,7 @@ import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,13 +15,15 @@ import org.junit.jupiter.api.Test;
 /** The two followers are lost for good, and the group is recovered from the one that led. */
 class DeposedSurvivorTest {
   private final TestGroup group = TestGroup.founded(1);
+  private final List<Succession> noted = new ArrayList<>();
   private int survivor;
-  private boolean likeAKeyShard = true;
+  private long oldIndex;
 
   @BeforeEach
   void commit() {
     group.commit("old");
     survivor = group.awaitLeader();
+    oldIndex = group.world.await(group.replica(survivor).confirmLeadership());
   }
 
   @Test
@@ -42,7 +45,6 @@ class DeposedSurvivorTest {
   }
 
   @Test
-  @KnownBug("storm-1")
   void norIfItStoppedBeforeItHadNoticedTheCut() {
     logBehindCut();
     group.machine(survivor).cutPower();
@@ -50,6 +52,24 @@ class DeposedSurvivorTest {
     group.start(survivor, Origin.FOUNDER);
 
     assertRecoveryKeepsOnly("old");
+  }
+
+  @Test
+  @KnownBug("storm-1")
+  void norInAGroupWhoseLeadersLeaveNoNotes() {
+    logBehindCut();
+    successorCommits();
+    noted.clear();
+
+    assertRecoveryKeepsOnly("old");
+  }
+
+  @Test
+  void aNoteOfAHistoryThatWasRolledBackDropsNothing() {
+    noted.add(new Succession(group.replica(survivor).status().term() + 1, oldIndex - 1, oldIndex));
+    sendButHearNothing();
+
+    assertRecoveryKeepsOnly("old", "sent");
   }
 
   @Test
@@ -74,17 +94,17 @@ class DeposedSurvivorTest {
   }
 
   @Test
-  void anyOtherGroupKeepsWhatItsSuccessorCommittedUnknownToIt() {
-    likeAKeyShard = false;
+  void itKeepsWhatItsSuccessorCommittedUnknownToIt() {
     sendButHearNothing();
 
     assertRecoveryKeepsOnly("old", "sent");
   }
 
   @Test
-  @KnownBug("clocks-1")
-  void soDoesAKeyShard() {
+  void evenIfThatOneLeftANoteAndWentOn() {
     sendButHearNothing();
+    noteSuccessor(oldIndex + 1);
+    group.commit("lost");
 
     assertRecoveryKeepsOnly("old", "sent");
   }
@@ -106,7 +126,14 @@ class DeposedSurvivorTest {
 
   private void successorCommits() {
     group.runSeconds(6);
+    noteSuccessor(oldIndex);
     group.commit("in its place");
+  }
+
+  private void noteSuccessor(long lastCommand) {
+    Replica<?> leader = group.replica(group.awaitLeader());
+    long committed = group.world.await(leader.confirmLeadership());
+    noted.add(new Succession(leader.status().term(), lastCommand, committed));
   }
 
   private void assertRecoveryKeepsOnly(String... lines) {
@@ -114,7 +141,7 @@ class DeposedSurvivorTest {
     group.world.network().heal();
     group.runSeconds(5);
 
-    group.journal(survivor).prefersLoss = likeAKeyShard;
+    group.journal(survivor).successions.addAll(noted);
     group.world.await(group.replica(survivor).recoverAlone());
     group.commit("new");
 

@@ -6,10 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A state machine that lists its commands. */
 final class Journal implements StateMachine<Integer> {
-  boolean prefersLoss;
+  final List<Succession> successions = new ArrayList<>();
   final List<String> lines = new ArrayList<>();
   long keepFrom = Long.MAX_VALUE;
   int restores;
@@ -42,7 +43,7 @@ final class Journal implements StateMachine<Integer> {
   }
 
   @Override
-  public boolean prefersLossToDoubt() {
-    return prefersLoss;
+  public CompletableFuture<List<Succession>> successions() {
+    return CompletableFuture.completedFuture(successions);
   }
 }

@@ -6,6 +6,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Membership;
 import io.shredlog.raft.Standing;
+import io.shredlog.raft.Succession;
 import io.shredlog.raft.core.Message.Accepted;
 import io.shredlog.raft.core.Message.Append;
 import io.shredlog.raft.core.Message.Committed;
@@ -39,7 +40,6 @@ public final class RaftCore {
   private final RaftLog log;
   private final VoteState voteState;
   private final CommittedEntries committedEntries;
-  private final AbandonedEntries abandonedEntries;
   private final RandomGenerator random;
   private @Nullable ReplicaRole role;
 
@@ -71,7 +71,6 @@ public final class RaftCore {
     voteState = new VoteState(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, voteState, effects);
     committedEntries = new CommittedEntries(log);
-    abandonedEntries = new AbandonedEntries(log);
     log.onSynced(this::synced);
     tickNanos = clock.nanos();
     graceUntilNanos = tickNanos;
@@ -89,10 +88,6 @@ public final class RaftCore {
 
   public CommittedEntries committedEntries() {
     return committedEntries;
-  }
-
-  public AbandonedEntries abandonedEntries() {
-    return abandonedEntries;
   }
 
   public long term() {
@@ -253,7 +248,6 @@ public final class RaftCore {
   public void resign() {
     if (role instanceof Leader leader) {
       leader.stop();
-      abandonedEntries.leftBy(leader);
       context.effects().leadershipEnded();
       postponeCampaign();
     }
@@ -276,12 +270,9 @@ public final class RaftCore {
    * Leads as the only voter, in a term that overrules what others have committed.
    *
    * @param leastRecoveries how many recoveries the term counts, even if this replica knows of fewer
-   * @param dropsAbandoned whether to go on without the {@link AbandonedEntries}
+   * @param successions show which of its entries were replaced, and are to be dropped
    */
-  public void recoverAlone(long leastRecoveries, boolean dropsAbandoned) {
-    if (!dropsAbandoned) {
-      abandonedEntries.recall(CommittedEntries.Mark.NONE);
-    }
+  public void recoverAlone(long leastRecoveries, List<Succession> successions) {
     NodeId self = context.self();
     var alone = new Membership(List.of(self), log.membership().without(self).all());
     enter(Terms.afterRecovery(term(), leastRecoveries));
@@ -289,13 +280,14 @@ public final class RaftCore {
     long term = term();
     postponeCampaign();
     byte[] payload = MembershipChange.PAYLOAD.encode(alone);
-    voteState.whenSaved(() -> log.whenIdle(() -> leadAlone(term, payload)));
+    voteState.whenSaved(() -> log.whenIdle(() -> leadAlone(term, payload, successions)));
   }
 
-  private void leadAlone(long term, byte[] members) {
-    long index = abandonedEntries.nextAfterRecovery(committedEntries.lastIndex());
+  private void leadAlone(long term, byte[] members, List<Succession> successions) {
+    long standing = Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex());
+    long index = Math.min(standing, log.lastIndex()) + 1;
     var first = new Entry(term, index, Entry.Kind.MEMBERSHIP, members);
-    if (term() == term && log.makeRoomFor(List.of(first), () -> leadAlone(term, members))) {
+    if (term() == term && log.makeRoomFor(List.of(first), () -> leadAlone(term, members, successions))) {
       lead(first.kind(), members, Map.of());
     }
   }

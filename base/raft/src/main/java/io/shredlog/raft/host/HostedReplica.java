@@ -16,6 +16,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
 import io.shredlog.raft.Standing;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.Succession;
 import io.shredlog.raft.core.CommittedEntries.Mark;
 import io.shredlog.raft.core.Effects;
 import io.shredlog.raft.core.Leader;
@@ -115,14 +116,13 @@ final class HostedReplica<R> implements Replica<R> {
     publish();
   }
 
-  void start(Mark committed, Mark abandoned) {
+  void start(Mark committed) {
     executor.post(
         () -> {
           // One that is behind may have forgotten its term, and so may meet a deposed leader.
           if (core.standing() != Standing.BEHIND) {
             core.committedEntries().recall(committed);
           }
-          core.abandonedEntries().recall(abandoned);
           machine.attach(this);
           snapshots.restore();
           started = true;
@@ -185,7 +185,7 @@ final class HostedReplica<R> implements Replica<R> {
   /** Called on the loop. */
   void noteCommitted(CommitMarks marks) {
     if (started && !executor.isClosed()) {
-      marks.set(id().name(), core.committedEntries().latest(), core.abandonedEntries().first());
+      marks.set(id().name(), core.committedEntries().latest());
     }
   }
 
@@ -305,15 +305,15 @@ final class HostedReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<Void> recoverAlone() {
-    return recover(false);
+    return machine.successions().thenCompose(successions -> recover(false, successions));
   }
 
   @Override
   public CompletableFuture<Void> recoverEmpty() {
-    return recover(true);
+    return recover(true, List.of());
   }
 
-  private CompletableFuture<Void> recover(boolean empty) {
+  private CompletableFuture<Void> recover(boolean empty, List<Succession> successions) {
     return onLoop(
         () -> {
           if (core.knownLeader() != null) {
@@ -323,7 +323,7 @@ final class HostedReplica<R> implements Replica<R> {
             throw Refusal.conflict(
                 "This replica of " + id() + " has no usable log. Choose another.");
           }
-          core.recoverAlone(oneOfMany ? counter.rollbacks() : 0, machine.prefersLossToDoubt());
+          core.recoverAlone(oneOfMany ? counter.rollbacks() : 0, successions);
           return Futures.done();
         });
   }

@@ -111,7 +111,7 @@ public final class ShardFormat {
     return Optional.of(NO_SLOTS);
   }
 
-  static StateMachine.Snapshot snapshot(ShardTable table) {
+  static StateMachine.Snapshot snapshot(ShardTable table, long lastCommand) {
     long registry = table.registry();
     long erasedThrough = table.erasedThrough();
     int size = table.size();
@@ -124,6 +124,7 @@ public final class ShardFormat {
       for (int row = 0; row < size; row += ROWS_PER_COPY) {
         out.write(table.copy(row, Math.min(ROWS_PER_COPY, size - row)));
       }
+      out.writeLong(lastCommand);
       out.flush();
     };
   }
@@ -143,6 +144,12 @@ public final class ShardFormat {
       table.load(row, ByteBuffer.wrap(rows, 0, length));
     }
     return table;
+  }
+
+  /** Reads on from a snapshot's table. Releases before 0.3.0 end there, and ignore the rest. */
+  static long lastCommand(InputStream stream, long snapshotIndex) throws IOException {
+    byte[] rest = stream.readNBytes(Long.BYTES);
+    return rest.length == 0 ? snapshotIndex : ByteBuffer.wrap(rest).getLong();
   }
 
   private static ByteBuffer command(byte kind, Identity identity, long number, int bodyBytes) {

@@ -19,11 +19,13 @@ import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.Succession;
 import io.shredlog.sealing.KeyIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,10 +44,13 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private final HeldKeyring keyring;
   private final BulkDemand demand;
   private final RecordedSlots recordedSlots;
+  private final Successions successions;
   private volatile HotKeys hotKeys = new HotKeys();
   private volatile ShardTable table = new ShardTable();
   private volatile @Nullable Replica<Optional<long[]>> replica;
   private volatile @Nullable ExtentCheck leading;
+  private volatile Successions.@Nullable Proposer<Optional<long[]>> proposer;
+  private long lastCommand;
   private CompletableFuture<?> recording = Futures.done();
   private long restUntilNanos;
   private @Nullable Timer feed;
@@ -58,6 +63,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     this.helper = node.env().threads().disk();
     this.entropy = node.env().entropy();
     this.recordedSlots = new RecordedSlots(node, view, number);
+    this.successions = new Successions(node, view, number);
     this.demand = new BulkDemand(nowNanos);
     table.prepareOn(helper);
     table.name(number, entropy.nextLong());
@@ -170,7 +176,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
     ExtentCheck witnessing = leading;
     if (witnessing == null) {
-      return CompletableFuture.failedFuture(Refusal.notLeader(replica().status().leader()));
+      return notLeader();
     }
     return foreign()
         ? CompletableFuture.failedFuture(foreignRefusal())
@@ -208,7 +214,14 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   /** Commits a command, and gives the slots that it erased. */
   CompletableFuture<long[]> propose(byte[] command) {
-    return replica().propose(command).thenApply(slots -> slots.orElseThrow(this::foreignRefusal));
+    Successions.Proposer<Optional<long[]>> leader = proposer;
+    return leader == null
+        ? notLeader()
+        : leader.propose(command).thenApply(slots -> slots.orElseThrow(this::foreignRefusal));
+  }
+
+  private <T> CompletableFuture<T> notLeader() {
+    return CompletableFuture.failedFuture(Refusal.notLeader(replica().status().leader()));
   }
 
   Refusal foreignRefusal() {
@@ -257,6 +270,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   @Override
   public Optional<long[]> apply(Entry command) {
+    lastCommand = command.index();
     ShardTable cut = ShardFormat.tableFor(command.payload(), table);
     if (!cut.equals(table)) {
       replace(cut);
@@ -275,13 +289,17 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   @Override
   public Snapshot snapshot() {
-    return ShardFormat.snapshot(table);
+    return ShardFormat.snapshot(table, lastCommand);
   }
 
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
     ShardTable restored = ShardFormat.restore(in);
-    return () -> replace(restored);
+    long last = ShardFormat.lastCommand(in, index);
+    return () -> {
+      lastCommand = last;
+      replace(restored);
+    };
   }
 
   private void replace(ShardTable next) {
@@ -307,6 +325,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   @Override
   public void becameLeader(long term) {
     synchronized (this) {
+      proposer = successions.new Proposer<>(replica(), term, lastCommand);
       leading = new ExtentCheck(number, view, replica(), () -> table, recordedSlots);
     }
     tend();
@@ -315,6 +334,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   @Override
   public synchronized void becameFollower() {
     leading = null;
+    proposer = null;
     stopFeed();
   }
 
@@ -339,9 +359,8 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     }
   }
 
-  /** Another key in a slot would pass for its owner's, and outlive an erasure. */
   @Override
-  public boolean prefersLossToDoubt() {
-    return true;
+  public CompletableFuture<List<Succession>> successions() {
+    return successions.all();
   }
 }

@@ -46,7 +46,7 @@ class ShardFormatTest {
     ShardFormat.apply(command, table);
 
     var hex = HexFormat.of();
-    assertThat(hex.formatHex(command) + hex.formatHex(bytesOf(ShardFormat.snapshot(table))))
+    assertThat(hex.formatHex(command) + hex.formatHex(bytesOf(ShardFormat.snapshot(table, 1))))
         .doesNotContain(hex.formatHex(keyOf(ADA), 0, 8));
   }
 
@@ -66,7 +66,7 @@ class ShardFormatTest {
     create(REGISTRY, LongStream.range(2, 40_002).toArray());
     erase(40_001);
     byte[] bens = keyOf(BEN);
-    StateMachine.Snapshot snapshot = ShardFormat.snapshot(table);
+    StateMachine.Snapshot snapshot = ShardFormat.snapshot(table, 1);
     create(REGISTRY, ADA);
 
     table = ShardFormat.restore(new ByteArrayInputStream(bytesOf(snapshot)));

@@ -1,0 +1,130 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.env.NodeId;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.keeper.Identity;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.raft.Replica;
+import io.shredlog.records.Event;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key shard is recovered from a leader that was cut off with a new key in its log. */
+class DeposedKeyShardTest {
+  private final Site site = Site.withOwnController(1).withStream(POLICY).visit("ada");
+  private final List<String> people =
+      IntStream.range(0, 100)
+          .mapToObj(n -> "p" + n)
+          .filter(person -> Identity.shardOf(idOf(person).hi(), site.settings.keyShards()) == 0)
+          .toList();
+  private final String inFlight = people.get(1);
+  private int survivor;
+  private List<Integer> others;
+
+  @BeforeEach
+  void settle() {
+    site.sleep(Duration.ofSeconds(20));
+    site.visit(people.getFirst());
+    survivor = site.logNodes().stream().filter(n -> shardOn(n).hasLeaderLease()).findAny().get();
+    others = site.logNodes().stream().filter(node -> node != survivor).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatItsSuccessorReplacedIsDroppedAndTheRealOneIsDestroyed(boolean stopsAtOnce) {
+    site.world.network().isolate(new NodeId(survivor));
+    askSurvivorForKey();
+    if (stopsAtOnce) {
+      site.cluster.machine(survivor).cutPower();
+    }
+    site.sleep(Duration.ofSeconds(10));
+    List<Event> kept = site.visit(inFlight).readSealed();
+    List<SimDisk> lost = site.images();
+
+    recoverFromSurvivor();
+
+    assertThat(site.open(kept).stream().map(Site::nameIn))
+        .containsExactly("ADA", nameOf(people.getFirst()), "null");
+    site.erase(inFlight, KEY_DESTROYED);
+    others.forEach(node -> site.cluster.machine(node).replaceDisk(lost.get(node - 1)));
+    assertThat(new Burglar(site).everyDisk().opens())
+        .containsExactly("ADA", nameOf(people.getFirst()));
+  }
+
+  @Test
+  void soItIsIfTheSuccessorStartedFromASnapshotOfLaterElections() {
+    site.world.network().isolate(new NodeId(survivor));
+    askSurvivorForKey();
+    site.cluster.machine(survivor).cutPower();
+    site.sleep(Duration.ofSeconds(10));
+    for (int node : others) {
+      site.world.await(shardOn(node).snapshotNow());
+    }
+    others.forEach(node -> site.cluster.machine(node).kill());
+    others.forEach(site.cluster::start);
+    site.sleep(Duration.ofSeconds(10));
+    List<Event> kept = site.visit(inFlight).readSealed();
+
+    recoverFromSurvivor();
+
+    assertThat(site.open(kept).getLast().headerText("shredlog-lost")).isNotNull();
+  }
+
+  @Test
+  void aKeyThatItsSuccessorCommittedIsKeptThoughLaterOnesAreLost() {
+    site.world.network().intercept((from, to, _, _) -> to.value() == survivor && others.contains(from.value()) ? null : Duration.ZERO);
+    askSurvivorForKey();
+    site.world.network().isolate(new NodeId(survivor));
+    site.sleep(Duration.ofSeconds(10));
+    List<Event> kept = site.visit(inFlight).visit(people.get(2)).readSealed();
+
+    recoverFromSurvivor();
+
+    assertThat(site.open(kept).stream().map(Site::nameIn))
+        .containsExactly("ADA", nameOf(people.getFirst()), nameOf(inFlight), "null");
+  }
+
+  private void askSurvivorForKey() {
+    long logged = shardOn(survivor).status().lastIndex();
+    var batch = new KeyBatch();
+    batch.add(idOf(inFlight));
+    site.services(survivor).keys().resolve(batch, Keys.Need.CREATE, Keys.Urgency.LIVE);
+    site.sleep(Duration.ofMillis(200));
+    assertThat(shardOn(survivor).status().lastIndex()).isGreaterThan(logged);
+  }
+
+  private void recoverFromSurvivor() {
+    others.forEach(node -> site.cluster.machine(node).replaceDisk(new SimDisk()));
+    site.world.network().heal();
+    site.logNodes().stream().filter(n -> !site.cluster.joined(n)).forEach(site.cluster::start);
+    site.sleep(Duration.ofSeconds(10));
+    site.beginKeyRecovery(null).complete();
+    site.recoverPartitions(2);
+  }
+
+  private Replica<?> shardOn(int node) {
+    return site.cluster.context(node).groups().find(GroupKind.KEY_SHARD.group(0)).orElseThrow();
+  }
+
+  private KeyId idOf(String person) {
+    return site.hasher().hash(PersonId.parse(person));
+  }
+
+  private static String nameOf(String person) {
+    return person.toUpperCase(Locale.ROOT);
+  }
+}

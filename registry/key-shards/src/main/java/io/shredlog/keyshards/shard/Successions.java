@@ -1,0 +1,82 @@
+package io.shredlog.keyshards.shard;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Codec;
+import io.shredlog.env.Futures;
+import io.shredlog.env.StoredFormat;
+import io.shredlog.keyshards.ledger.LedgerView;
+import io.shredlog.raft.Replica;
+import io.shredlog.raft.Succession;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keepers' notes of where each of a shard's leaders began. A recovery's survivor may have keys
+ * that it never committed. If a successor put others in their slots, they would pass for their
+ * owners', and the real ones would outlive an erasure. Thread-safe.
+ */
+final class Successions {
+  private static final StoredFormat<Succession> NOTE =
+      new StoredFormat<>("SLSU", 1, Codec.cbor(Succession.class));
+
+  private final NodeContext node;
+  private final LedgerView view;
+  private final int shard;
+
+  Successions(NodeContext node, LedgerView view, int shard) {
+    this.node = node;
+    this.view = view;
+    this.shard = shard;
+  }
+
+  CompletableFuture<List<Succession>> all() {
+    return view.ledger()
+        .notes(prefix())
+        .thenApply(
+            notes ->
+                notes.entrySet().stream()
+                    .map(note -> NOTE.decode(note.getKey(), note.getValue()))
+                    .toList());
+  }
+
+  private String prefix() {
+    return "succession/%s/%d/".formatted(node.settings().clusterId(), shard);
+  }
+
+  /** One leadership's way into the log, which opens once the keepers have its note. */
+  final class Proposer<R> {
+    private final Replica<R> replica;
+    private final long term;
+    private final long lastCommand;
+    private @Nullable CompletableFuture<Void> noted;
+
+    Proposer(Replica<R> replica, long term, long lastCommand) {
+      this.replica = replica;
+      this.term = term;
+      this.lastCommand = lastCommand;
+    }
+
+    CompletableFuture<R> propose(byte[] command) {
+      // A drill only loads rows, which are the same under any leader.
+      CompletableFuture<Void> ready = view.readOnly() ? Futures.done() : noted();
+      return ready.thenCompose(_ -> replica.propose(term, command));
+    }
+
+    private synchronized CompletableFuture<Void> noted() {
+      if (noted == null || noted.isCompletedExceptionally()) {
+        noted = replica.confirmLeadership().thenCompose(this::note);
+      }
+      return noted;
+    }
+
+    private CompletableFuture<Void> note(long committed) {
+      CompletableFuture<Void> written =
+          view.ledger()
+              .note(prefix() + term, NOTE.encode(new Succession(term, lastCommand, committed)));
+      node.alarms()
+          .watch("register key shard " + shard + "'s leader for new keys with the keepers", written);
+      return written;
+    }
+  }
+}
