@@ -86,7 +86,11 @@ class DeposedKeyShardTest {
 
   @Test
   void aKeyThatItsSuccessorCommittedIsKeptThoughLaterOnesAreLost() {
-    site.world.network().intercept((from, to, _, _) -> to.value() == survivor && others.contains(from.value()) ? null : Duration.ZERO);
+    site.world
+        .network()
+        .intercept(
+            (from, to, _, _) ->
+                to.value() == survivor && others.contains(from.value()) ? null : Duration.ZERO);
     askSurvivorForKey();
     site.world.network().isolate(new NodeId(survivor));
     site.sleep(Duration.ofSeconds(10));

@@ -163,6 +163,22 @@ final class Site implements AdminCalls, JobHost {
         new SimWorld(seed), new ClusterSettings("owner", 3, 3, false, founders), SEGMENT_BYTES);
   }
 
+  /** A cluster whose six keepers are in three zones: 101 and 102 share the first. */
+  static Site inThreeZones(long seed) {
+    List<NodeInfo> founders =
+        ClusterSettings.local("", 3, 6, 9092, false).founders().stream()
+            .map(
+                n ->
+                    changed(
+                        n,
+                        n.id().value(),
+                        n.roles(),
+                        n.has(Role.KEEPER) ? "zone-" + (n.id().value() + 1) / 2 : n.zone()))
+            .toList();
+    return new Site(
+        new SimWorld(seed), new ClusterSettings("owner", 3, 3, false, founders), SEGMENT_BYTES);
+  }
+
   Site withStream(String policy) {
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
     world.await(node().streams().create(new Streams.NewStream(STREAM, 2, contents, policy, 0, 0)));
@@ -192,11 +208,15 @@ final class Site implements AdminCalls, JobHost {
   }
 
   private static NodeInfo changed(NodeInfo n, int id, List<Role> roles) {
+    return changed(n, id, roles, n.zone());
+  }
+
+  private static NodeInfo changed(NodeInfo n, int id, List<Role> roles, String zone) {
     return new NodeInfo(
         new NodeId(id),
         n.name(),
         roles,
-        n.zone(),
+        zone,
         n.host(),
         n.peerPort(),
         n.kafkaPort(),

@@ -108,7 +108,11 @@ public interface Ledger {
   /** Completes once the secret's slot is punctured and the roots that reached it are destroyed. */
   CompletableFuture<Void> destroySecret(String name);
 
-  /** Destroys a shard's slots from {@code from} up to but not including {@code to}, likewise. */
+  /**
+   * Destroys a shard's slots from {@code from} up to but not including {@code to}. If the keepers
+   * can't yet, as with a zone lost, it completes once they are bound to: nobody whose slot is
+   * reported afterwards is {@code key-destroyed} before that.
+   */
   CompletableFuture<Void> destroySlots(int shard, long from, long to);
 
   /** Keeps a small, public fact that must outlive the cluster. No bytes delete it. */

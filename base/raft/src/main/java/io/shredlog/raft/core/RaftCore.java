@@ -284,10 +284,12 @@ public final class RaftCore {
   }
 
   private void leadAlone(long term, byte[] members, List<Succession> successions) {
-    long standing = Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex());
+    long standing =
+        Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex());
     long index = Math.min(standing, log.lastIndex()) + 1;
     var first = new Entry(term, index, Entry.Kind.MEMBERSHIP, members);
-    if (term() == term && log.makeRoomFor(List.of(first), () -> leadAlone(term, members, successions))) {
+    if (term() == term
+        && log.makeRoomFor(List.of(first), () -> leadAlone(term, members, successions))) {
       lead(first.kind(), members, Map.of());
     }
   }

@@ -291,7 +291,9 @@ final class LedgerRpcHandler {
             () -> !request.slow() || state.cutsDestroyed() >= outcome.position(), DESTRUCTION_WAIT)
         .thenApply(
             done -> {
-              if (!done) {
+              // A root that has any later puncture lacks these slots too, so no erasure outruns
+              // them.
+              if (!done && !(request instanceof Command.DestroySlots)) {
                 throw Refusal.timedOut(
                     "The keepers will destroy it, but have not yet. See `shredlog keeper status`.");
               }

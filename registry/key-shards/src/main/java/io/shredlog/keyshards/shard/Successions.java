@@ -75,7 +75,8 @@ final class Successions {
           view.ledger()
               .note(prefix() + term, NOTE.encode(new Succession(term, lastCommand, committed)));
       node.alarms()
-          .watch("register key shard " + shard + "'s leader for new keys with the keepers", written);
+          .watch(
+              "register key shard " + shard + "'s leader for new keys with the keepers", written);
       return written;
     }
   }
