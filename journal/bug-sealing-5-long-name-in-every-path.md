@@ -12,4 +12,4 @@
 
 **Tests.** `LongNamesTest`.
 
-**Cost.** One more pass over a document's tape when paths are written. The header can still take about 100 bytes for each sealed value and wildcard.
+**Cost.** One more pass over a document's tape when paths are written.

@@ -16,5 +16,4 @@
 
 **Cost.** Events with that many values take turns. A draft learns nothing from the fields of one that it can't decode.
 
-**Not bounded.** One JSON event's `shredlog-erased` header can take about 75 bytes for each sealed value and each `*` on its path: 19 MB for each `*`, at the limit of 250,000 values.
-In the simulator, an event of 500 KB under four `*` with names of 68 bytes got a header of 72 MB, and was still scrubbed, migrated and read rightly. Memory was not measured. Placeholders for more of the names would save only a part, so a real bound needs paths that stand for many values, which readers don't expect.
+The size of one event's `shredlog-erased` header is [hunch-134](bug-hunch-134-vast-list-of-erased-paths.md).

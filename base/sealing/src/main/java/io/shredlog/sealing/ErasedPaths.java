@@ -9,19 +9,35 @@ import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.BinaryTape;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The paths in a {@code shredlog-erased} or {@code shredlog-lost} header: a sorted JSON array of
  * strings.
+ *
+ * <p>Each path repeats the names above its value, so the list can be thousands of times its event's
+ * size. Past a limit, a path is written as {@code ^N:} and what follows the N characters that it
+ * shares with the one before. That goes by the paths alone, whatever order they were erased in.
  */
 final class ErasedPaths {
   /** In a document, as a Unicode escape. */
   static final int MOST_BYTES_A_CHARACTER = 6;
 
-  private final TreeSet<String> paths = new TreeSet<>();
+  // The paths are written whole up to the first, and up to the others' sum.
+  private static final int MOST_CHARS = 8 << 20;
+  private static final int FREE_CHARS = 64 << 10;
+  private static final int MOST_CHARS_A_PATH = 1 << 10;
+
+  private static final int LEAST_SHARED_CHARS = 8;
+  private static final Pattern SHARED = Pattern.compile("\\^(\\d{1,9}):");
+
+  private final PrefixTree paths = new PrefixTree();
   private int longest;
+  private long count;
+  private long chars;
 
   /** Reads the header at that position, if it isn't -1, with a tape that is free. */
   ErasedPaths(EventBatch events, int event, int header, JsonTape spare) {
@@ -34,7 +50,8 @@ final class ErasedPaths {
     var paths = new ErasedPaths(events, event, -1, spare);
     for (int header = 0; header < producerHeaders; header++) {
       if (OwnHeaders.isCopiedListOfPaths(events, event, header)) {
-        paths.read(events, event, header, spare);
+        // Nothing bounds what a producer's own would expand to.
+        entries(events, event, header, spare).forEach(paths::add);
       }
     }
     return paths;
@@ -42,20 +59,36 @@ final class ErasedPaths {
 
   /** Adds those of another header, in the same way. */
   void read(EventBatch events, int event, int header, JsonTape spare) {
-    if (header >= 0) {
-      int length = Math.max(0, events.headerValueLength(event, header));
-      if (spare.scan(events.bytes(), events.headerValueStart(event, header), length)
-          == JsonTape.Result.VALID) {
-        for (int item = 1; item < spare.count(); item++) {
-          add(spare.text(item));
-        }
-      }
+    var path = new StringBuilder();
+    entries(events, event, header, spare)
+        .forEach(
+            entry -> {
+              Matcher mark = SHARED.matcher(entry);
+              boolean shares = mark.lookingAt();
+              int shared = shares ? Integer.parseInt(mark.group(1)) : 0;
+              int known = Math.min(shared, path.codePointCount(0, path.length()));
+              path.setLength(path.offsetByCodePoints(0, known));
+              add(path.append(entry, shares ? mark.end() : 0, entry.length()).toString());
+            });
+  }
+
+  private static Stream<String> entries(EventBatch events, int event, int header, JsonTape spare) {
+    if (header < 0) {
+      return Stream.empty();
     }
+    int start = events.headerValueStart(event, header);
+    int length = Math.max(0, events.headerValueLength(event, header));
+    return spare.scan(events.bytes(), start, length) == JsonTape.Result.VALID
+        ? IntStream.range(1, spare.count()).mapToObj(spare::text)
+        : Stream.empty();
   }
 
   void add(String path) {
-    paths.add(path);
-    longest = Math.max(longest, path.length());
+    if (paths.add(path)) {
+      longest = Math.max(longest, path.length());
+      count++;
+      chars += path.length();
+    }
   }
 
   boolean contains(String path) {
@@ -118,15 +151,22 @@ final class ErasedPaths {
   }
 
   boolean startsAny(String prefix) {
-    String next = paths.ceiling(prefix);
-    return next != null && next.startsWith(prefix);
+    return paths.hasPrefix(prefix);
   }
 
   String toJson() {
+    boolean whole = chars <= Math.min(MOST_CHARS, FREE_CHARS + MOST_CHARS_A_PATH * count);
     var list = new StringBuilder("[");
-    for (String path : paths) {
-      JsonText.quote(path, list.append(list.length() > 1 ? "," : ""));
-    }
+    paths.forEach(
+        (path, shared) ->
+            JsonText.quote(
+                whole || shared < LEAST_SHARED_CHARS ? path.toString() : shortened(path, shared),
+                list.append(list.length() > 1 ? "," : "")));
     return list.append(']').toString();
+  }
+
+  private static String shortened(StringBuilder path, int shared) {
+    int cut = Character.isHighSurrogate(path.charAt(shared - 1)) ? shared - 1 : shared;
+    return "^" + path.codePointCount(0, cut) + ":" + path.substring(cut);
   }
 }

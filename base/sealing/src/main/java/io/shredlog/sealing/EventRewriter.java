@@ -346,6 +346,12 @@ final class EventRewriter {
 
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
   private String paths(int earlier, BitSet marked) {
+    if (marked.isEmpty()) {
+      // An earlier release may have spelt it otherwise, and the audit compares bytes.
+      int start = events.headerValueStart(event, earlier);
+      int length = Math.max(0, events.headerValueLength(event, earlier));
+      return new String(events.bytes(), start, length, StandardCharsets.UTF_8);
+    }
     var paths = new ErasedPaths(events, event, earlier, spare.tape);
     addPaths(firstHole + edits.size(), hole -> marked.get(hole - firstHole), paths);
     return paths.toJson();

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long clear name above many values costs its length once, and not once for each. */
@@ -55,6 +56,31 @@ class LongNamesTest {
       assertThat(bench.mask(event, Form.PRODUCED)).isEqualTo(opened);
       assertThat(bench.mask(scrubbed, Form.MASKED)).isEqualTo(opened);
     }
+  }
+
+  /** The first would be 11 MB in all, and the second 4 KB a path. */
+  @ParameterizedTest
+  @CsvSource({"4, 20000, k", "56, 500, k", "56, 500, 😀"})
+  void pathsThatWouldDwarfTheirEventShareTheirStarts(int depth, int count, String letter) {
+    String above = "$" + ".*".repeat(depth) + "[*]";
+    var bench =
+        new Workbench(
+            "{version: 2, entities: {e: {people: [{id: '%s.id', owns: ['%s.name']}]}}}"
+                .formatted(above, above));
+    String step = "{\"" + letter.repeat(64 / letter.getBytes(UTF_8).length) + "\":";
+    Event event = Event.of(0, null, step.repeat(depth) + members(count) + "}".repeat(depth));
+    Event sealed = bench.seal(event);
+    Event scrubbed = bench.erase("0").mask(event, Form.PRODUCED);
+    Event sealedLater = bench.seal(scrubbed, Form.MASKED);
+    assertThat(bench.plan.findings()).isEmpty();
+
+    Event opened = bench.erase("1").open(sealed);
+
+    assertThat(erasedPaths(opened).length()).isLessThan(2 * event.value().length);
+    assertThat(erasedPaths(opened)).contains("[0].id\",\"^").contains(":name\"");
+    assertThat(bench.mask(event, Form.PRODUCED)).isEqualTo(opened);
+    assertThat(bench.mask(scrubbed, Form.MASKED)).isEqualTo(opened);
+    assertThat(bench.open(sealedLater)).isEqualTo(opened);
   }
 
   @Test

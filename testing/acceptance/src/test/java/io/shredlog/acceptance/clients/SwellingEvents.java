@@ -21,6 +21,7 @@ final class SwellingEvents {
       entities:
         json-leaves: {clear: [key], people: [{id: key, owns: ["$.*.*[*]"]}]}
         json-names: {clear: [key], people: [{id: key, owns: ["$.*.*[*]"]}]}
+        json-deep: {clear: [key], people: [{id: key, owns: ["$.*.*.*.*.*.*.*.*.*.*.*.*[*]"]}]}
         avro-paths: {clear: [key], people: [{id: key, owns: ["$.rows[*].*"]}]}
         avro-nulls: {clear: [key, $.rows.**], people: [{id: key, owns: [$.name]}]}
         protobuf-unset: {clear: [key], people: [{id: key, owns: ["$.rows[*].*", $.name]}]}
@@ -76,14 +77,15 @@ final class SwellingEvents {
     for (String person : people) {
       for (int copy = 0; copy < 12; copy++) {
         int part = copy == 0 ? 1 : 8 + random.nextInt(8);
-        samples.add(new Sample("json-leaves", person, json(60, 120_000 / part), true));
-        samples.add(new Sample("json-names", person, json(20_000 / part, 20_000 / part), true));
+        samples.add(new Sample("json-leaves", person, json(2, 60, 120_000 / part), true));
+        samples.add(new Sample("json-names", person, json(2, 20_000 / part, 20_000 / part), true));
         samples.add(new Sample("avro-paths", person, avro(1, 30_000 / part), true));
         samples.add(new Sample("avro-nulls", person, avro(2, 100_000 / part), true));
         samples.add(tiny(person));
         samples.add(new Sample("protobuf-values", person, protobuf(4900 / part), true));
       }
-      samples.add(new Sample("json-leaves", person, json(1, 260_000), false));
+      samples.add(new Sample("json-deep", person, json(12, 68, 240_000), true));
+      samples.add(new Sample("json-leaves", person, json(2, 1, 260_000), false));
       samples.add(new Sample("avro-paths", person, avro(1, 200_000), false));
       samples.add(new Sample("protobuf-unset", person, protobuf(4000), false));
       samples.add(new Sample("protobuf-values", person, protobuf(100_000), false));
@@ -97,10 +99,10 @@ final class SwellingEvents {
     return new Sample("protobuf-unset", person, protobuf(3), true);
   }
 
-  private static byte[] json(int nameLength, int leaves) {
-    String name = "k".repeat(nameLength);
-    return "{\"%s\":{\"%s\":[%s\"%s\"]}}"
-        .formatted(name, name, "1,".repeat(leaves), SECRET)
+  private static byte[] json(int depth, int nameLength, int leaves) {
+    String step = "{\"%s\":".formatted("k".repeat(nameLength));
+    return "%s[%s\"%s\"]%s"
+        .formatted(step.repeat(depth), "1,".repeat(leaves), SECRET, "}".repeat(depth))
         .getBytes(UTF_8);
   }
 
