@@ -1,33 +1,48 @@
 package io.shredlog.reader;
 
 import io.shredlog.records.Event;
+import io.shredlog.records.HeaderNames;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between Kafka's records and events. */
 final class KafkaRecords {
   private KafkaRecords() {}
 
-  static Event toEvent(ConsumerRecord<byte[], byte[]> record) {
-    return new Event(
-        record.offset(),
-        record.timestamp(),
-        record.key(),
-        record.value(),
-        toList(record.headers()));
+  static GivenEvent given(ConsumerRecord<byte[], byte[]> record) {
+    return given(
+        record.offset(), record.timestamp(), record.key(), record.value(), record.headers());
   }
 
-  static List<Event.Header> toList(Headers headers) {
-    return Arrays.stream(headers.toArray())
-        .map(header -> new Event.Header(header.key(), header.value()))
-        .toList();
+  /** It never asks a header for its name's text, so a call that fails can be made again. */
+  static GivenEvent given(
+      long offset,
+      long timestamp,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      Headers headers) {
+    var names = new ArrayList<byte[]>();
+    var asText = new ArrayList<Event.Header>();
+    for (Header header : headers) {
+      ByteBuffer sent = HeaderNames.bytesOf(header);
+      byte[] name = new byte[sent.remaining()];
+      sent.get(name);
+      names.add(name);
+      asText.add(new Event.Header(new String(name, StandardCharsets.UTF_8), header.value()));
+    }
+    return new GivenEvent(new Event(offset, timestamp, key, value, asText), names);
   }
 
   static Headers replace(Headers headers, List<Event.Header> with) {
-    toList(headers).forEach(header -> headers.remove(header.name()));
+    Arrays.stream(headers.toArray()).forEach(header -> headers.remove(header.key()));
     with.forEach(header -> headers.add(header.name(), header.value()));
     return headers;
   }

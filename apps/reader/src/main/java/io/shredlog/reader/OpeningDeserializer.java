@@ -94,9 +94,9 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
 
   @Override
   public T deserialize(String topic, Headers headers, byte[] value) {
-    var event = new Event(-1, 0, null, value, KafkaRecords.toList(headers));
+    GivenEvent event = KafkaRecords.given(-1, 0, null, value, headers);
     Event opened =
-        Objects.requireNonNull(reader, "not configured").openEvents(List.of(event)).getFirst();
+        Objects.requireNonNull(reader, "not configured").openGiven(List.of(event)).getFirst();
     return Objects.requireNonNull(delegate)
         .deserialize(topic, KafkaRecords.replace(headers, opened.headers()), opened.value());
   }

@@ -30,7 +30,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * calls run one at a time.
  */
 public final class SealedReader implements AutoCloseable {
-  private static final String SEALED_HEADER = "shredlog-sealed";
   private static final Duration RETRY_AFTER = Duration.ofMillis(10);
 
   private enum Borrowing {
@@ -85,15 +84,21 @@ public final class SealedReader implements AutoCloseable {
       Iterable<ConsumerRecord<byte[], byte[]>> records) {
     var originals = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     records.forEach(originals::add);
-    List<Event> opened = openEvents(originals.stream().map(KafkaRecords::toEvent).toList());
+    List<Event> opened = openGiven(originals.stream().map(KafkaRecords::given).toList());
     return IntStream.range(0, opened.size())
         .mapToObj(i -> KafkaRecords.withContent(originals.get(i), opened.get(i)))
         .toList();
   }
 
   /** As {@link #open(Iterable)}, for records that were kept somewhere else. */
-  public synchronized List<Event> openEvents(List<Event> events) {
-    EventBatch all = EventBatch.of(events.stream().map(SealedReader::asServed).toList());
+  public List<Event> openEvents(List<Event> events) {
+    return openGiven(events.stream().map(GivenEvent::of).toList());
+  }
+
+  synchronized List<Event> openGiven(List<GivenEvent> givenEvents) {
+    List<Event> events = givenEvents.stream().map(GivenEvent::event).toList();
+    var all = new EventBatch();
+    givenEvents.forEach(event -> event.addAsServed(all));
     int[] positions =
         IntStream.range(0, all.count()).filter(event -> Opening.isSealed(all, event)).toArray();
     if (positions.length == 0) {
@@ -119,13 +124,6 @@ public final class SealedReader implements AutoCloseable {
       keys.endCall();
       people.clear();
     }
-  }
-
-  /** Leaves out the headers that something, such as a tracing tool, has added after ours. */
-  private static Event asServed(Event event) {
-    List<Event.Header> headers = event.headers();
-    int last = headers.stream().map(Event.Header::name).toList().lastIndexOf(SEALED_HEADER);
-    return last < 0 ? event : withHeaders(event, headers.subList(0, last + 1));
   }
 
   private static Event withHeaders(Event event, List<Event.Header> headers) {

@@ -1,10 +1,13 @@
 package io.shredlog.reader;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Clock;
+import io.shredlog.env.Release;
+import io.shredlog.records.Bytes;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
@@ -30,10 +33,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SealedReaderTest {
   private static final PersonHasher HASHER = new PersonHasher(new byte[16]);
@@ -190,6 +197,79 @@ class SealedReaderTest {
 
   private Event open(Event event) {
     return reader.openEvents(List.of(event)).getFirst();
+  }
+
+  /** A note by so many people, with a clear header whose name is in Latin-1, as it is stored. */
+  private EventBatch sealWithOddName(Release release, int people) {
+    var policy =
+        Policy.parse(
+            "{entities: {note: {clear: ['header:*'], people: [{id: '$[*].by', owns: '$[*]'}]}}}");
+    var note = new EventBatch();
+    Bytes body = note.beginEvent();
+    body.putVarint(-1);
+    body.putField(notes(people), 0, notes(people).length);
+    body.putVarint(1);
+    body.putField("café".getBytes(ISO_8859_1), 0, 4);
+    body.putVarint(-1);
+    note.endEvent(0, 0);
+    var rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).asUnder(release);
+    var plan = new SealPlan();
+    var keys = new KeyBatch();
+    var sealed = new EventBatch();
+    plan.scan(rules, note, Form.PRODUCED, keys);
+    cluster.resolve(keys);
+    plan.seal(new Random(1), sealed);
+    return sealed;
+  }
+
+  private static byte[] notes(int people) {
+    return IntStream.range(0, people)
+        .mapToObj(n -> "{\"by\":" + n + "}")
+        .toList()
+        .toString()
+        .getBytes(UTF_8);
+  }
+
+  /** As Kafka's client gives it, with the bytes of its first header's name. */
+  private static ConsumerRecord<byte[], byte[]> polled(EventBatch sealed) {
+    Event event = sealed.event(0);
+    var record = new ConsumerRecord<>("s", 0, 0, event.key(), event.value());
+    var name =
+        ByteBuffer.wrap(
+            sealed.bytes(), sealed.headerNameStart(0, 0), sealed.headerNameLength(0, 0));
+    record.headers().add(new RecordHeader(name.slice(), null));
+    event.headers().stream().skip(1).forEach(one -> record.headers().add(one.name(), one.value()));
+    return record;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2", "false, 2", "false, 9"})
+  void aPolledRecordOpensThoughAHeadersNameIsNotUtf8(boolean earlier, int people) {
+    EventBatch sealed = sealWithOddName(earlier ? Release.V0_2 : Release.V0_3, people);
+    ConsumerRecord<byte[], byte[]> record = polled(sealed);
+    cluster.cutOff = true;
+    assertThatThrownBy(() -> reader.open(List.of(record))).isInstanceOf(ReaderException.class);
+    cluster.cutOff = false;
+    var deserializer = new OpeningDeserializer<>(reader, new StringDeserializer());
+
+    assertThat(reader.open(List.of(record)).getFirst().value()).isEqualTo(notes(people));
+    assertThat(deserializer.deserialize("s", polled(sealed).headers(), record.value()))
+        .isEqualTo(new String(notes(people), UTF_8));
+  }
+
+  @Test
+  void andSoDoesOneThatWasKeptWithThatNameAsText() {
+    cluster.rekeyed.add(HASHER.hash(PersonId.parse("someone")));
+    EventBatch sealed = sealWithOddName(Release.V0_3, 2);
+    assertThat(open(sealed.event(0)).value()).isEqualTo(notes(2));
+
+    cluster.missing.add(HASHER.hash(PersonId.parse("0")));
+    reader = new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, false);
+    reader.renewer().renew();
+
+    assertThat(open(sealed.event(0)).headerText("shredlog-lost")).isEqualTo("[\"$[0]\"]");
+    assertThat(new String(reader.open(List.of(polled(sealed))).getFirst().value(), UTF_8))
+        .isEqualTo("[null, {\"by\":1}]");
   }
 
   @Test
@@ -396,7 +476,7 @@ class SealedReaderTest {
       assertThat(deserializer.deserialize("s", headers, ByteBuffer.wrap(sealed.value())))
           .isEqualTo(note("a").valueText());
     }
-    assertThat(KafkaRecords.toList(headers))
+    assertThat(KafkaRecords.given(0, 0, null, null, headers).event().headers())
         .containsExactly(new Event.Header("ip", "10.0.0.1".getBytes(UTF_8)));
     assertThatThrownBy(() -> open(sealed)).hasMessageContaining("closed");
   }

@@ -25,15 +25,43 @@ final class EnvelopeCipher {
 
   private final Gcm gcm = Gcm.create();
   private final MessageDigest sha256 = Sha256.create();
+  private final NamesAsText names = new NamesAsText();
   private byte[] key = new byte[0];
   private int keyStart;
   private boolean joint;
+
+  // The span that was last bound, and how many envelopes it has.
+  private byte[] bound = new byte[0];
+  private int boundStart;
+  private int boundEnd;
+  private int envelopes;
 
   /**
    * Binds the record's envelopes to its value and headers, up to their own ciphertexts. The record
    * key is left out, because Kafka does not show it to a value's deserializer.
    */
+  @SuppressWarnings("ReferenceEquality")
   void bind(byte[] record, int start, int length, int envelopes) {
+    // Storing a reference costs a memory fence under some collectors.
+    if (bound != record) {
+      bound = record;
+    }
+    boundStart = start;
+    boundEnd = start + length;
+    this.envelopes = envelopes;
+    associate(record, start, length);
+  }
+
+  /** Binds them to that record's {@link NamesAsText} instead, and returns whether it differs. */
+  boolean bindAsText() {
+    byte[] text = names.of(bound, boundStart, boundEnd);
+    if (text != null) {
+      associate(text, 0, text.length);
+    }
+    return text != null;
+  }
+
+  private void associate(byte[] record, int start, int length) {
     if (envelopes <= MOST_ENVELOPES_BOUND_DIRECTLY) {
       gcm.associate(record, start, length);
     } else {
@@ -63,6 +91,13 @@ final class EnvelopeCipher {
 
   boolean decrypt(byte[] record, int start, int length, byte[] out, int outStart) {
     boolean authentic = gcm.decrypt(key, keyStart, nonce, record, start, length, out, outStart);
+    // Nothing in a record says which way it was bound.
+    if (!authentic && bindAsText()) {
+      authentic = gcm.decrypt(key, keyStart, nonce, record, start, length, out, outStart);
+      if (!authentic) {
+        associate(bound, boundStart, boundEnd - boundStart);
+      }
+    }
     next();
     return authentic;
   }

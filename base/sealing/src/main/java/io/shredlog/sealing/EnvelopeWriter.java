@@ -32,6 +32,11 @@ final class EnvelopeWriter {
 
   final EnvelopeCipher cipher = new EnvelopeCipher();
 
+  /**
+   * Whether a record also opens from its {@link NamesAsText}. A node before 0.3.0 can't open it.
+   */
+  boolean bindsNamesAsText;
+
   private final PersonalSpans holes;
   private final IntRows envelopes = new IntRows(4);
   private final IntRows envelopeOfOwner = new IntRows(1);
@@ -175,6 +180,7 @@ final class EnvelopeWriter {
     out.setSize(sealedStart + sealedBytes);
 
     cipher.bind(record, keyEnd, sealedStart - keyEnd, envelopes.size());
+    boolean asText = bindsNamesAsText && cipher.bindAsText();
     for (int envelope = 0; envelope < envelopes.size(); envelope++) {
       int length = envelopes.get(envelope, LENGTH);
       cipher.useKeys(
@@ -182,7 +188,7 @@ final class EnvelopeWriter {
       cipher.encrypt(record, envelopes.get(envelope, NEXT_BYTE) - length, length);
     }
     if (checked) {
-      RecordChecksum.write(record, keyEnd, out.size() - RecordChecksum.SIZE);
+      RecordChecksum.write(record, keyEnd, out.size() - RecordChecksum.SIZE, asText);
     }
     return sealedBytes;
   }

@@ -78,7 +78,8 @@ final class PrefixTree {
     while (at < text.length()) {
       node = node.children.get(text.charAt(at));
       if (node == null
-          || !text.regionMatches(at, node.edge, 0, Math.min(node.edge.length(), text.length() - at))) {
+          || !text.regionMatches(
+              at, node.edge, 0, Math.min(node.edge.length(), text.length() - at))) {
         return false;
       }
       at += node.edge.length();

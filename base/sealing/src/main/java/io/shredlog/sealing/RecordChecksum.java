@@ -12,14 +12,21 @@ final class RecordChecksum {
 
   private RecordChecksum() {}
 
-  /** Writes the checksum of a span just after it. */
-  static void write(byte[] record, int start, int end) {
-    ByteBuffer.wrap(record).putInt(end, of(record, start, end));
+  /** Writes the checksum of a span just after it, or that of its {@link NamesAsText}. */
+  static void write(byte[] record, int start, int end, boolean asText) {
+    ByteBuffer.wrap(record)
+        .putInt(end, asText ? ofText(record, start, end) : of(record, start, end));
   }
 
   /** Whether a span ends with the checksum of the rest of it. */
   static boolean holds(byte[] record, int start, int end) {
-    return ByteBuffer.wrap(record).getInt(end - SIZE) == of(record, start, end - SIZE);
+    int stored = ByteBuffer.wrap(record).getInt(end - SIZE);
+    return stored == of(record, start, end - SIZE) || stored == ofText(record, start, end - SIZE);
+  }
+
+  private static int ofText(byte[] record, int start, int end) {
+    byte[] text = new NamesAsText().of(record, start, end);
+    return text == null ? of(record, start, end) : of(text, 0, text.length);
   }
 
   private static int of(byte[] record, int start, int end) {

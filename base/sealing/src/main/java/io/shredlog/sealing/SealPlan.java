@@ -551,6 +551,7 @@ public final class SealPlan {
 
   private int sealAll(RandomGenerator entropy, EventBatch out, boolean masked) {
     entropy.nextBytes(envelopes.cipher.nonce);
+    envelopes.bindsNamesAsText = rules().release().covers(Release.V0_3);
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
       sealEvent(event, masked && (refused.get(event) || underQuarantineKey.get(event)), out);

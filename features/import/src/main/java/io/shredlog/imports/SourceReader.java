@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
+import io.shredlog.records.HeaderNames;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

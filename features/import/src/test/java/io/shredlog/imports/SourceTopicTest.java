@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.records.HeaderNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
