@@ -6,7 +6,7 @@
 
 **Cause.** `Wakefulness` stopped doubting once no witness had answered for one lease. But witnesses are asked each second, and a lease is renewed every 0.4 s, so the last renewal can come most of a second after the last answer.
 
-**Fix.** The doubt lasts for a lease and that second. [clocks-5](bug-clocks-5-pause-just-after-a-cut.md) is the same gap at the other end of a cut, and stays open.
+**Fix.** The doubt lasts for a lease and that second. [clocks-5](bug-clocks-5-pause-just-after-a-cut.md) is the same gap at the other end of a cut.
 
 **Test.** `PausedMachineTest.aNodeThatIsCutOffIsDoubtedForAsLongAsItHasALease`.
 

@@ -96,7 +96,7 @@ public final class ClusterMember {
     this.leaders =
         new LeaderFinder(
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
-    this.metadata = new MetadataClient(env, settings, cache, leaders);
+    this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
     introduce(settings.founders());
     this.health =
         new HealthReporter(

@@ -70,6 +70,9 @@ public interface Metadata {
    */
   boolean isInformed();
 
+  /** Judges that lease, and this node's others. */
+  LeaseGate leases();
+
   /**
    * Starts a duty, on the loop, whenever this node becomes the controller's leader, and cancels it
    * there when that ends. Two may briefly overlap, so they act through {@link #transact}. That

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a round is confirmed only if a witness's clock, read in that round, has run no
  * further than this one's since a reading that was itself confirmed. Once it has run further, none
- * is confirmed until every lease from before has run out.
+ * is confirmed until every lease from before has run out. First readings are believed, since the
+ * {@link LeaseGate} lets no earlier lease hold.
  *
  * <p>A witness may have been paused too. But no lease is outlasted unless most of the keepers are
  * awake, so for what that guards, half of them must be among a round's witnesses, or all that this
@@ -39,6 +40,11 @@ public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
   private static final int WITNESSES = 6;
   private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(1);
+
+  /** A node that is back from a cut has no lease until it has been told the time. */
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(300);
+
+  private static final long QUIET_NANOS = 2 * ASK_ALL_EVERY.toNanos();
   private static final Duration ASK_ALL_AFTER = Duration.ofMillis(20);
   private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -71,6 +77,7 @@ public final class Wakefulness {
   private final Vouchers vouchers;
   private final Loop loop;
   private final long leaseNanos;
+  private final LeaseGate.Series series;
   private final Map<NodeId, Reading> readings = new HashMap<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<NodeId> witnesses = List.of();
@@ -82,7 +89,6 @@ public final class Wakefulness {
   private long confirmed;
   private long freshRound;
   private long begunNanos;
-  private long heardNanos;
   private long doubtedUntilNanos;
 
   // Invariant: one round at a time is due or awaited for the waiters, and only its own end, or a
@@ -107,7 +113,10 @@ public final class Wakefulness {
     leaseNanos = lease.toNanos();
     doubtedUntilNanos = env.clock().nanos();
     begunNanos = doubtedUntilNanos;
-    heardNanos = doubtedUntilNanos - longestLeasedSilence();
+    series = metadata.leases().require(Duration.ofNanos(longestLeasedSilence()));
+    if (!isToldTheTime(metadata.image())) {
+      series.excuse();
+    }
     loop.execute(this::chooseAndAsk);
     loop.every(ASK_ALL_EVERY, this::chooseAndAsk);
   }
@@ -130,7 +139,7 @@ public final class Wakefulness {
     long now = env.clock().nanos();
     // A node that has heard from nobody for that long has no lease, and serves only what needs
     // none.
-    if (confirmed > mark || now - heardNanos >= longestLeasedSilence()) {
+    if (confirmed > mark || series.isBroken(now)) {
       return Futures.done();
     }
     var waiter = new Waiter(mark, now, new CompletableFuture<>());
@@ -180,12 +189,13 @@ public final class Wakefulness {
 
   /**
    * The keepers, the nearest by id in other zones, and one more that changes for as long as it is
-   * silent.
+   * silent. Where any witness will do, the keepers are added only while all of the rest are silent.
    */
   private void chooseAndAsk() {
     Image image = metadata.image();
     NodeInfo self = NodeInfo.find(image, env.self());
-    if (self == null || !Releases.allows(image, Release.V0_3)) {
+    if (self == null || !isToldTheTime(image)) {
+      series.excuse();
       return;
     }
     List<NodeId> others =
@@ -210,13 +220,29 @@ public final class Wakefulness {
       keepers = hosts;
       gapNanos = Math.max(ROUND_GAP_NANOS, hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size());
     }
-    witnesses = Stream.concat(chosen.stream(), hosts.stream()).distinct().toList();
+    List<NodeId> more = chosen.stream().allMatch(this::isSilent) ? directory.hosts() : hosts;
+    witnesses =
+        Stream.concat(chosen.stream(), more.stream())
+            .distinct()
+            .toList();
     ask(witnesses, beginRound());
+    loop.after(ASK_AGAIN_AFTER, this::askIfQuiet);
+    loop.after(ASK_AGAIN_AFTER.multipliedBy(2), this::askIfQuiet);
+  }
+
+  private boolean isToldTheTime(Image image) {
+    return NodeInfo.find(image, env.self()) != null && Releases.allows(image, Release.V0_3);
+  }
+
+  private void askIfQuiet() {
+    if (series.silentNanos(env.clock().nanos()) > QUIET_NANOS) {
+      ask(witnesses, beginRound());
+    }
   }
 
   private synchronized boolean isSilent(NodeId witness) {
     Reading last = readings.get(witness);
-    return last == null || env.clock().nanos() - last.askedNanos > 2 * ASK_ALL_EVERY.toNanos();
+    return last == null || env.clock().nanos() - last.askedNanos > QUIET_NANOS;
   }
 
   private synchronized long beginRound() {
@@ -237,6 +263,8 @@ public final class Wakefulness {
                   heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null));
                 } else if (RpcEndpoint.showsStopped(error)) {
                   forget(witness);
+                } else if (RpcEndpoint.showsUnserved(error)) {
+                  series.excuse();
                 }
               });
     }
@@ -256,12 +284,15 @@ public final class Wakefulness {
       return List.of();
     }
     // No lease outlasts such a silence, so nothing from before it needs vouching for.
-    boolean afresh = now - heardNanos >= longestLeasedSilence();
-    heardNanos = now;
+    boolean afresh = series.isBroken(now);
     if (afresh) {
       freshRound = round;
       readings.clear();
     }
+    if (round == freshRound) {
+      series.begin(now);
+    }
+    series.heard(now);
     if (afresh || last == null || theirs.run() != last.theirs.run()) {
       readings.put(
           witness, new Reading(theirs, asked, round, round == freshRound ? -1 : rounds, now));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -125,22 +126,50 @@ class PausedMachineTest {
     }
   }
 
-  /** The calls that are dropped stand for the second before it next asks the time. */
+  /**
+   * The calls that are dropped stand for the time before it next asks. It is paused as soon as it
+   * has the lease, whether or not they have been let through by then.
+   */
   @Test
-  @KnownBug("clocks-5")
-  void aPauseIsNoticedThoughTheNodeHadOnlyJustGotItsLeasesBack() {
+  void aPauseIsNoticedThoughTheNodeHadOnlyJustGotItsLeaseOnMetadataBack() {
+    expectPauseNoticedJustAfterCut((log, node) -> log.cluster.context(node).metadata().isInformed());
+  }
+
+  @Test
+  void orItsLeaseOnKeys() {
+    expectPauseNoticedJustAfterCut((log, node) -> log.keys(node).leased());
+  }
+
+  @Test
+  void aNodeHasItsLeasesBackWithinASecondOfACut() {
     var log = LogWorld.sealed(1);
-    SimMachine machine = log.cluster.machine(log.follower());
+    int node = log.follower();
+    for (int millis = 0; millis < 1000; millis += 150) {
+      log.world.network().isolate(log.cluster.machine(node).id());
+      log.world.runFor(Duration.ofSeconds(8).plusMillis(millis));
+      log.world.network().heal();
+      log.world.runFor(Duration.ofSeconds(1));
+
+      assertThat(log.cluster.context(node).metadata().isInformed()).isTrue();
+      log.world.await(log.partitions(node).confirmAwake());
+      log.world.runUntil("it has a lease on keys", log.keys(node)::leased);
+    }
+  }
+
+  private static void expectPauseNoticedJustAfterCut(BiPredicate<LogWorld, Integer> leased) {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    SimMachine machine = log.cluster.machine(node);
     log.world.network().isolate(machine.id());
     log.world.runFor(Duration.ofSeconds(7));
     log.world.network().heal();
+    long toldNanos = log.world.nanos() + Duration.ofSeconds(4).toNanos();
     log.world
         .network()
         .intercept(
             (from, _, method, _) ->
-                from.equals(machine.id()) && method.equals("clock.steady") ? null : Duration.ZERO);
-    log.world.runUntil(
-        "it is informed", log.cluster.context(machine.id().value()).metadata()::isInformed);
+                from.equals(machine.id()) && method.equals("clock.steady") && log.world.nanos() < toldNanos ? null : Duration.ZERO);
+    log.world.runUntil("it has the lease", () -> leased.test(log, node));
     log.world.network().isolate(machine.id());
     machine.pause();
     machine.driftClock(1e-6);
@@ -148,7 +177,9 @@ class PausedMachineTest {
     machine.driftClock(1);
     machine.resume();
 
-    assertThatThrownBy(() -> log.world.await(log.partitions(machine.id().value()).confirmAwake()))
+    assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwake()))
+        .hasMessageContaining("paused");
+    assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwakeByAnyWitness()))
         .hasMessageContaining("paused");
   }
 

@@ -93,6 +93,7 @@ public final class GrantLease {
     if (lease.secure) {
       lease.loop.execute(lease::renew);
       lease.loop.every(RENEW_EVERY, lease::renew);
+      lease.metadata.leases().onOpening(lease::renew);
     }
     return lease;
   }
@@ -108,8 +109,11 @@ public final class GrantLease {
    */
   public boolean coversRescueBy(String user) {
     return !secure
-        || (clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos()
-            && !lacksRevocationOf(user));
+        || (isHeld() && !lacksRevocationOf(user));
+  }
+
+  private boolean isHeld() {
+    return metadata.leases().holdsOnMetadata(renewedAtNanos, LedgerCalls.LEASE);
   }
 
   private boolean hasAllRevocations(Image image) {
@@ -141,7 +145,7 @@ public final class GrantLease {
    * else may be left to recover the controller.
    */
   public Optional<String> resetAdministrator(String token) {
-    if (clock.nanos() - renewedAtNanos >= LedgerCalls.LEASE.toNanos()) {
+    if (!isHeld()) {
       return Optional.empty();
     }
     Image image = metadata.image();
@@ -239,7 +243,7 @@ public final class GrantLease {
           _ -> {});
     }
     continuity.askPeers();
-    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS || continuity.isSought()) {
+    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS || !isHeld() || continuity.isSought()) {
       loop.when(
           ledger.notes(prefix),
           notes -> {

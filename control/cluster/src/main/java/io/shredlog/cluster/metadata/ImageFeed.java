@@ -4,6 +4,7 @@ import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.RelayTree;
@@ -55,6 +56,7 @@ final class ImageFeed {
   private final ImageCache cache;
   private final GuestImages guests;
   private final Leaders leaders;
+  private final LeaseGate leases;
   private final Watchers below;
   private final Set<NodeId> acquaintances = new TreeSet<>();
   private final long startedAtNanos;
@@ -71,7 +73,8 @@ final class ImageFeed {
   private @Nullable NodeId lastRelay;
   private boolean lastWasController;
 
-  ImageFeed(Env env, Loop loop, ImageCache cache, Leaders leaders, ClusterSettings settings) {
+  ImageFeed(Env env, Loop loop, ImageCache cache, Leaders leaders, ClusterSettings settings, LeaseGate leases) {
+    this.leases = leases;
     this.cluster = settings.clusterId();
     this.env = env;
     this.loop = loop;
@@ -126,6 +129,7 @@ final class ImageFeed {
     cache.watch(loop, _ -> below.changed());
     loop.execute(this::follow);
     loop.every(Watchers.HOLD, this::askAroundIfCutOff);
+    leases.onOpening(() -> loop.execute(this::askKeepers));
   }
 
   void introduce(List<NodeId> nodes) {
@@ -143,7 +147,7 @@ final class ImageFeed {
   }
 
   boolean isInformed() {
-    return env.clock().nanos() - informedAtNanos < INFORMED_FOR.toNanos();
+    return leases.holdsOnMetadata(informedAtNanos, INFORMED_FOR);
   }
 
   /** Whether the controller or a relay still waits for this node before a change has spread. */

@@ -5,6 +5,7 @@ import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
@@ -23,6 +24,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
+import io.shredlog.raft.GroupHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,17 +52,19 @@ public final class MetadataClient implements Metadata {
   private final Leaders leaders;
   private final List<Shift> shifts = new ArrayList<>();
   private final ImageFeed feed;
+  private final LeaseGate leases;
   private final AtomicLong commitsSent = new AtomicLong();
   private volatile boolean witnessed;
   private boolean leading;
 
-  public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders) {
+  public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders, GroupHost groups) {
+    this.leases = new LeaseGate(env, () -> groups.find(GROUP).filter(replica -> replica.status().membership().voters().equals(List.of(env.self()))).isPresent());
     this.env = env;
     this.cluster = settings.clusterId();
     this.loop = env.threads().sharedLoop();
     this.cache = cache;
     this.leaders = leaders;
-    this.feed = new ImageFeed(env, loop, cache, leaders, settings);
+    this.feed = new ImageFeed(env, loop, cache, leaders, settings, leases);
     feed.start();
     if (!settings.borrowedKeepers().isEmpty()) {
       whileLeading(loop, () -> new Depositor(env, loop, this, cache, leaders).start());
@@ -340,6 +344,11 @@ public final class MetadataClient implements Metadata {
   @Override
   public boolean isInformed() {
     return feed.isInformed();
+  }
+
+  @Override
+  public LeaseGate leases() {
+    return leases;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.client;
 
+import io.shredlog.cluster.LeaseGate;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
@@ -36,6 +37,7 @@ final class Lease implements LeaseHolder {
   private final LedgerClient ledger;
   private final Relay relay;
   private final Sink sink;
+  private final LeaseGate gate;
   private final String holder;
 
   // Invariant: this is when a granted renewal was asked for, not when it was answered, so that a
@@ -50,7 +52,8 @@ final class Lease implements LeaseHolder {
   private int holders;
   private boolean resting;
 
-  private Lease(Env env, LedgerClient ledger, Relay relay, Sink sink) {
+  private Lease(Env env, LedgerClient ledger, Relay relay, Sink sink, LeaseGate gate) {
+    this.gate = gate;
     this.relay = relay;
     this.clock = env.clock();
     this.loop = env.threads().controlLoop();
@@ -61,8 +64,8 @@ final class Lease implements LeaseHolder {
     this.renewedAtNanos = clock.nanos() - WIPE_AFTER_NANOS;
   }
 
-  static Lease start(Env env, LedgerClient ledger, Relay relay, Sink sink) {
-    var lease = new Lease(env, ledger, relay, sink);
+  static Lease start(Env env, LedgerClient ledger, Relay relay, Sink sink, LeaseGate gate) {
+    var lease = new Lease(env, ledger, relay, sink, gate);
     lease.loop.execute(
         () -> {
           lease.follow();
@@ -73,7 +76,7 @@ final class Lease implements LeaseHolder {
 
   @Override
   public boolean valid() {
-    return !closed && clock.nanos() - renewedAtNanos < LedgerCalls.LEASE.toNanos();
+    return !closed && gate.holds(renewedAtNanos, LedgerCalls.LEASE);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.shredlog.keeper.client;
 
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -118,7 +119,8 @@ public final class LedgerClient implements Ledger {
     if (metadata != null) {
       relay.join(metadata);
     }
-    return Lease.start(env, this, relay, sink);
+    LeaseGate gate = metadata == null ? new LeaseGate(env, () -> false) : metadata.leases();
+    return Lease.start(env, this, relay, sink, gate);
   }
 
   @Override
