@@ -32,9 +32,10 @@ import org.slf4j.LoggerFactory;
  * is confirmed until every lease from before has run out. First readings are believed, since the
  * {@link LeaseGate} lets no earlier lease hold.
  *
- * <p>A witness may have been paused too. But no lease is outlasted unless most of the keepers are
- * awake, so for what that guards, half of them must be among a round's witnesses, or all that this
- * node has lately heard.
+ * <p>A witness may have been paused too, above all if it shares this node's machine. So one of a
+ * round's witnesses must be in another zone, if any such has lately been heard. And no erasure or
+ * revocation outlasts a lease unless most of the keepers are awake, so for what those guard, half of
+ * them must be among the witnesses, or all that this node has lately heard.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -82,6 +83,7 @@ public final class Wakefulness {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<NodeId> witnesses = List.of();
   private List<NodeId> keepers = List.of();
+  private List<NodeId> inOtherZones = List.of();
   private List<NodeId> quickest = List.of();
   private long gapNanos = ROUND_GAP_NANOS;
   private int spare;
@@ -216,18 +218,25 @@ public final class Wakefulness {
       chosen.add(rest.get(spare % rest.size()));
     }
     List<NodeId> hosts = vouchers == Vouchers.ANY_WITNESS ? List.of() : directory.hosts();
-    synchronized (this) {
-      keepers = hosts;
-      gapNanos = Math.max(ROUND_GAP_NANOS, hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size());
-    }
     List<NodeId> more = chosen.stream().allMatch(this::isSilent) ? directory.hosts() : hosts;
     witnesses =
         Stream.concat(chosen.stream(), more.stream())
             .distinct()
             .toList();
+    List<NodeId> far = witnesses.stream().filter(node -> !isIn(self.zone(), node, image)).toList();
+    synchronized (this) {
+      keepers = hosts;
+      inOtherZones = far;
+      gapNanos = Math.max(ROUND_GAP_NANOS, hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size());
+    }
     ask(witnesses, beginRound());
     loop.after(ASK_AGAIN_AFTER, this::askIfQuiet);
     loop.after(ASK_AGAIN_AFTER.multipliedBy(2), this::askIfQuiet);
+  }
+
+  private boolean isIn(String zone, NodeId witness, Image image) {
+    return Stream.concat(Stream.ofNullable(NodeInfo.find(image, witness)), directory.all().stream())
+        .anyMatch(node -> node.id().equals(witness) && node.zone().equals(zone));
   }
 
   private boolean isToldTheTime(Image image) {
@@ -310,12 +319,14 @@ public final class Wakefulness {
     if (!isTrusted(last, now) || now - doubtedUntilNanos < 0 || round <= confirmed) {
       return List.of();
     }
-    List<NodeId> inTouch = keepersInTouch(now);
-    List<NodeId> vouching = inTouch.stream().filter(keeper -> wasReadIn(keeper, round)).toList();
-    if (vouching.size() < Math.min(inTouch.size(), Math.ceilDiv(keepers.size(), 2))) {
+    List<NodeId> ofKeepers = vouchersAmong(keepers, Math.ceilDiv(keepers.size(), 2), round, now);
+    List<NodeId> far = vouchersAmong(inOtherZones, 1, round, now);
+    if (ofKeepers == null || far == null) {
       return List.of();
     }
     confirmed = round;
+    List<NodeId> vouching =
+        Stream.concat(ofKeepers.stream(), far.stream().limit(ofKeepers.stream().anyMatch(far::contains) ? 0 : 1)).toList();
     quickest = vouching.isEmpty() ? List.of(witness) : vouching;
     List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
@@ -335,8 +346,11 @@ public final class Wakefulness {
     return leaseNanos + ASK_ALL_EVERY.toNanos();
   }
 
-  private List<NodeId> keepersInTouch(long now) {
-    return keepers.stream().filter(keeper -> isInTouch(readings.get(keeper), now)).toList();
+  /** Those that were read in the round, or null while too few were and others may yet be. */
+  private @Nullable List<NodeId> vouchersAmong(List<NodeId> some, int needed, long round, long now) {
+    List<NodeId> inTouch = some.stream().filter(one -> isInTouch(readings.get(one), now)).toList();
+    List<NodeId> read = inTouch.stream().filter(one -> wasReadIn(one, round)).toList();
+    return read.size() < Math.min(inTouch.size(), needed) ? null : read;
   }
 
   private boolean isInTouch(@Nullable Reading last, long now) {

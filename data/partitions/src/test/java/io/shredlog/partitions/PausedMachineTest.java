@@ -4,6 +4,7 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -100,9 +101,37 @@ class PausedMachineTest {
         .hasMessageContaining("paused");
   }
 
+  /** The keeper is on the node's machine, so it is the first to answer. */
+  @Test
+  void norByOneInItsOwnZone() {
+    var log = LogWorld.sealed(1);
+    var metadata = log.cluster.context(1).metadata();
+    NodeInfo keeper = log.cluster.context(101).self();
+    var beside =
+        new NodeInfo(
+            keeper.id(), keeper.name(), keeper.roles(), log.cluster.context(1).self().zone(), keeper.host(), keeper.peerPort(), keeper.kafkaPort(), keeper.adminPort(), keeper.disk(), false);
+    log.world.await(metadata.update(tx -> tx.put(NodeInfo.TABLE, keeper.id().toString(), beside)));
+    List<SimMachine> paused = Stream.of(1, 101).map(log.cluster::machine).toList();
+    log.world
+        .network()
+        .intercept(
+            (from, _, _, _) ->
+                Duration.ofMillis(paused.contains(log.cluster.machine(from.value())) ? 0 : 5));
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.await(log.partitions(1).confirmAwakeByAnyWitness());
+    paused.forEach(SimMachine::pause);
+    paused.forEach(machine -> machine.driftClock(1e-6));
+    log.world.runFor(Duration.ofSeconds(20));
+    paused.forEach(machine -> machine.driftClock(1));
+    paused.forEach(SimMachine::resume);
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwakeByAnyWitness()))
+        .hasMessageContaining("paused");
+  }
+
   @Test
   @KnownBug("known-12")
-  void notEvenForWhatMustGoOnWithoutTheKeepers() {
+  void norByOneInAnotherZoneForWhatMustGoOnWithoutTheKeepers() {
     var log = afterTwoNodesPausedTogether();
 
     assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwakeByAnyWitness()))
