@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -229,10 +231,15 @@ final class Snapshots {
     }
     busy = true;
     applier.restoring();
+    var refusal = new AtomicReference<@Nullable Throwable>();
     log.holdDuring(
-        this::putInPlace,
+        done -> putInPlace(refusal::set, done),
         () -> {
-          if (keepsLog) {
+          Throwable refused = refusal.get();
+          if (refused != null) {
+            applier.restored(applier.appliedIndex());
+            failed(refused);
+          } else if (keepsLog) {
             log.snapshotTaken(point); // It leaps over entries that are damaged here.
             installed(summary);
           } else {
@@ -241,10 +248,20 @@ final class Snapshots {
         });
   }
 
-  private void putInPlace(Runnable done) {
+  /** A rename can fail for want of room. While the file has its old name, nothing has changed. */
+  private void putInPlace(Consumer<Throwable> refused, Runnable done) {
     executor.perform(
         env.threads().disk(),
-        () -> files.nextSnapshot().replace(files.snapshot()),
+        () -> {
+          try {
+            files.nextSnapshot().replace(files.snapshot());
+          } catch (UncheckedIOException failure) {
+            if (!env.disk().exists(files.nextSnapshot().path())) {
+              throw failure;
+            }
+            refused.accept(failure);
+          }
+        },
         done,
         error -> {
           throw env.halt()
