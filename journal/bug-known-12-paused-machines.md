@@ -34,10 +34,14 @@ A large cluster's nodes space their rounds by 0.05 ms for each node, which bound
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**Still open.** One witness that was paused with a node can mislead it about appends, groups and reads of no personal values. About the rest it is misled if, before its pause, it had lost touch with every keeper that was not paused with it. A process that is resumed from a memory snapshot is believed by its peers until a witness answers, which takes a second if one is in reach. It can meanwhile vote for a replica that lacks what it acknowledged after the snapshot.
-`ResumedSnapshotTest.itElectsNobodyWhileItsWitnessIsOutOfReach` is expected to fail. Two fixes were weighed, and neither was built.
+**A witness on the same machine.** Appends, groups and keyless reads asked whichever witness was quickest. That is the keeper on the node's own machine, which every pause stops too. Now a witness in another zone must answer, if any has in the last 6 s. So the round trip crosses zones, and a node that loses all other zones waits for up to 6 s.
+The test is `PausedMachineTest.norByOneInItsOwnZone`.
 
-- Each vote could wait for half of the witnesses to answer a fresh report. But four of a node's six are keepers, so no group could then elect a leader without them, and commits must go on. Fewer need not include any that heard the later counts.
-- A voter could compare the candidate's clock with an earlier reading, as `Wakefulness` does. That tells nothing if the candidate has restarted, which is the usual way for it to have fallen behind.
+**A resumed follower's vote.** It refuses votes for 0.9 s, but reported only each second, which left it a tenth of a second to vote in. Now a node that has missed a leader for 0.4 s reports again, every 0.4 s until it has one.
+The test is `ResumedSnapshotTest.itStopsBeforeItVotesIfItsWitnessIsInReach`.
 
-A follower that is resumed thinks that it has just heard its leader, and refuses votes for about 0.9 s. So with a witness in reach, the gap is about a tenth of a second.
+**Still open.** Both cases have a test that is expected to fail. In each, the nodes that are in reach have the same state, and get the same messages, as in a case in which they must go on.
+
+- Two nodes in different zones are paused together, and wake cut off from the rest. They vouch for each other about appends, groups and reads of no personal values. To them, the keepers and the third node have just stopped, and commits must survive that. A wait of 6 s after every such loss would close it, at the price of a second witness's answer for each append. About personal values a node is misled only if, before its pause, it had lost touch with every keeper that was not paused with it.
+- A resumed process votes while no witness that heard its later counts is in reach. Those counts are all that tells it from a sound follower whose leader has died. To meet one for certain, a vote would need half of the witnesses. Four of a node's six are keepers, so no group could elect without them. Comparing the candidate's clock tells nothing if that has restarted, which is the usual way to have fallen behind.
+  With a witness in reach, a process that was leading, or had no leader, at its snapshot is believed for up to a second.

@@ -77,7 +77,7 @@ public interface GroupHost {
   /**
    * Takes an operator's word that the disk has forgotten nothing, so that unproven replicas count
    * again. Those that are known to be behind stay so, and nothing is deleted. Gives false, and does
-   * nothing, if an outsider has shown the disk to be old.
+   * nothing, if an outsider has shown the disk to be old, or anyone has since it was trusted.
    */
   CompletableFuture<Boolean> vouchForDisk();
 

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** To a witness, a machine resumed from a snapshot of its memory is one run that counts twice. */
 class ResumedSnapshotTest {
@@ -32,6 +34,27 @@ class ResumedSnapshotTest {
     group.world.await(witness.hearFutureOf(new NodeId(1)));
 
     assertThatThrownBy(() -> group.runSeconds(2)).hasMessageContaining("gone back in time");
+  }
+
+  /** The third replica has long been waiting for a vote, and has all that the snapshot has. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 75, 100, 125, 150, 175, 200, 500, 900, 925, 950, 975})
+  void itStopsBeforeItVotesIfItsWitnessIsInReach(int millis) {
+    int leader = group.awaitLeader();
+    int resumed = leader % 3 + 1;
+    int third = resumed % 3 + 1;
+    long term = group.replica(third).status().term();
+    group.isolate(third);
+    group.world.runFor(Duration.ofSeconds(3).plusMillis(millis));
+    group.world.await(witness.hearFutureOf(new NodeId(resumed)));
+    group.machine(leader).cutPower();
+    group.world.network().heal();
+    group.machine(resumed).expectHalts(true);
+
+    group.runSeconds(4);
+
+    assertThat(group.machine(resumed).running()).isFalse();
+    assertThat(group.replica(third).status().term()).isEqualTo(term);
   }
 
   /** In its future it may have acknowledged entries that only the dead leader has. */

@@ -73,6 +73,58 @@ class WitnessTest {
   }
 
   @Test
+  void witnessWhoseClockStoodStillDoesNotTakeAnImageForADiskThatHasJustStopped() {
+    group.machine(3).pause();
+    group.machine(3).driftClock(1e-6);
+    group.isolate(3);
+    rollBackTwoAfterCommit(group.machine(2).disk().copy());
+    group.machine(3).driftClock(1);
+    group.machine(3).resume();
+    group.world.network().heal();
+    start(2);
+
+    expectNothingLost();
+  }
+
+  @Test
+  void diskThatWasVouchedForStopsVotingOnceItIsShownToBeOld() {
+    group.machine(3).kill();
+    rollBackTwoAfterCommit(group.machine(2).disk().copy());
+    start(2);
+    vouchFor(2);
+    // Node 1 returns only for long enough to say what it has heard.
+    group
+        .world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("raft.disk") ? Duration.ZERO : null);
+    group.machine(1).resume();
+    group.world.await(group.host(2).whenDiskFoundOld());
+    group.runSeconds(1);
+    group.machine(1).pause();
+    group.world.network().heal();
+    start(3);
+    vouchFor(3);
+    group.runSeconds(15);
+
+    assertThat(group.leader()).isEmpty();
+    assertThat(group.world.await(group.host(2).vouchForDisk())).isFalse();
+    group.machine(1).resume();
+    IntStream.of(1, 2, 3).forEach(node -> group.awaitLines(node, "old", "acknowledged"));
+    group.awaitSound(2);
+  }
+
+  @Test
+  void groupThatHasGoneOnSinceWrongVouchingIsNotStoppedByTheNews() {
+    vouchForOldDisk();
+    group.machine(1).resume();
+    group.world.await(group.host(2).whenDiskFoundOld());
+    group.runSeconds(5);
+
+    group.commit("later");
+    group.awaitLines(2, "old", "forked", "later");
+  }
+
+  @Test
   void witnessThatSawTheDiskStopAndThenLeftDoesNotVouch() {
     group.machine(2).kill();
     SimDisk image = group.machine(2).disk().copy();

@@ -79,6 +79,12 @@ final class Follower implements ReplicaRole {
   void commit(long index) {
     leaderCommitIndex = Math.max(leaderCommitIndex, index);
     log.commit(Math.min(leaderCommitIndex, agreedIndex));
+    // A new leader knows all that was committed only once it has committed an entry of its own.
+    if (!voteState.hasCaughtUp()
+        && syncedIndex() >= leaderCommitIndex
+        && log.holds(leaderCommitIndex, voteState.term())) {
+      voteState.caughtUp();
+    }
   }
 
   void synced() {

@@ -138,6 +138,21 @@ public final class RaftCore {
     campaignAfresh();
   }
 
+  /**
+   * The disk was trusted, and has since been shown to be old. A replica that has caught up is left
+   * as it is: either it lacks nothing, or its group has gone on without what it lost.
+   */
+  public void disproved(Standing most) {
+    if (voteState.disproved(most)) {
+      campaignAfresh();
+    }
+  }
+
+  /** Whether no leader has been heard for a good part of the time after which it would vote. */
+  public boolean maySoonVote() {
+    return !(role instanceof Leader) && loyalUntilNanos - context.now() < Timing.NOTICE_NANOS;
+  }
+
   private void campaignAfresh() {
     if (role instanceof Ballot) {
       resign();
@@ -432,6 +447,7 @@ public final class RaftCore {
       return;
     }
     voteState.leaderKnown();
+    voteState.caughtUp();
     if (standing() != Standing.SOUND) {
       voteState.readmit(context.self());
     }

@@ -14,6 +14,9 @@ public final class Timing {
   /** After hearing from a leader, a replica neither campaigns nor votes for this long. */
   static final long LOYALTY_NANOS = millis(1000);
 
+  /** So long before that ends, the node is told that a vote may be coming. */
+  static final long NOTICE_NANOS = millis(600);
+
   /** The most that is added at random to {@link #LOYALTY_NANOS} before a campaign. */
   static final long ELECTION_SPREAD_NANOS = millis(400);
 

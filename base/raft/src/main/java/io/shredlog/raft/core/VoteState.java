@@ -21,6 +21,7 @@ final class VoteState {
   private List<Runnable> waiting = new ArrayList<>();
   private boolean witnessed;
   private boolean readmitted;
+  private boolean caughtUp;
   private Set<NodeId> longDead = Set.of();
   private boolean torn;
 
@@ -116,6 +117,25 @@ final class VoteState {
     }
   }
 
+  /** Whether, since it opened, it has led, or has had all that its leader had committed. */
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  void caughtUp() {
+    caughtUp = true;
+  }
+
+  /** Lowers the standing to unproven or behind, unless it has caught up. Gives whether it did. */
+  boolean disproved(Standing most) {
+    Standing now = record.standing();
+    if (caughtUp || now == most || (now != Standing.SOUND && now != Standing.UNPROVEN)) {
+      return false;
+    }
+    change(most == Standing.UNPROVEN ? record.inDoubt() : record.withStanding(most, record.diskEra()));
+    return true;
+  }
+
   void contradicted() {
     change(record.withStanding(Standing.CONTRADICTED, record.diskEra()));
   }
@@ -123,6 +143,7 @@ final class VoteState {
   /** Counts again. Any vote of this term may be forgotten, so it is spent on the leader. */
   void readmit(NodeId leader) {
     readmitted = true;
+    caughtUp = true;
     change(record.votingFor(leader).withStanding(Standing.SOUND, record.diskEra()));
   }
 

@@ -9,6 +9,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
+import io.shredlog.raft.Standing;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * <p>The disk syncs a rising count and then tells its witnesses. One that heard a higher count than
  * the disk has at boot proves a rollback, which starts a new era. Otherwise the disk is in doubt
  * until the {@link Testimony} is enough, or an operator vouches for it. The doubt is synced with
- * the first count, so that it outlives a restart and is part of any copy.
+ * the first count, so that it outlives a restart and is part of any copy. Proof that comes after the
+ * disk was trusted starts no era, since its groups may have gone on, but see {@link #standingLeft}.
  */
 final class DiskCounter {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCounter.class);
@@ -47,6 +50,9 @@ final class DiskCounter {
 
   /** A count that too few witnesses have answered by then is told to the node's peers. */
   private static final Duration WAIT_FOR_WITNESSES = Duration.ofMillis(300);
+
+  /** The least time between two reports of one count. */
+  private static final Duration REPORT_GAP = Duration.ofMillis(400);
 
   /** For this long a node may have yet to open the groups that name its peers. */
   private static final Duration OPENING = Duration.ofMinutes(1);
@@ -87,7 +93,15 @@ final class DiskCounter {
   private int writesTimed;
   private StoredCount stored;
   private CompletableFuture<Void> writes = Futures.done();
-  private boolean counted;
+  private volatile boolean counted;
+  private volatile long reportedNanos;
+  private volatile boolean disproved;
+  private volatile boolean disprovedByInsider;
+  private boolean vouchedFor;
+
+  /** What was stored when the doubt ended. */
+  private @Nullable StoredCount atVerdict;
+
   private boolean waitingForAll;
   private boolean waitingForOutsiders;
   private volatile boolean judged;
@@ -199,6 +213,27 @@ final class DiskCounter {
   }
 
   /**
+   * The best that a replica which has not caught up can be, given what was heard after the disk was
+   * trusted. As before that, outsiders leave the groups other than partitions a unanimous election.
+   */
+  Standing standingLeft(boolean ofPartitions) {
+    if (!disproved) {
+      return Standing.SOUND;
+    }
+    return ofPartitions || disprovedByInsider ? Standing.BEHIND : Standing.UNPROVEN;
+  }
+
+  /** Gives the witnesses a chance to stop a process that has gone back in time, before it votes. */
+  void reportAgain() {
+    long now = env.clock().nanos();
+    if (counted && now - reportedNanos >= REPORT_GAP.toNanos()) {
+      reportedNanos = now;
+      loop.execute(
+          () -> witnesses().stream().filter(node -> !stopped && !asking.contains(node)).forEach(this::tell));
+    }
+  }
+
+  /**
    * The most old disks that any witness has met. Unlike a disk's own record, it never goes back.
    */
   long rollbacks() {
@@ -229,10 +264,13 @@ final class DiskCounter {
   /** Ends the doubt on an operator's word, unless the disk is known to be old. Gives whether. */
   CompletableFuture<Boolean> vouch() {
     return loop.compose(
-        () ->
-            refuted && !judged
-                ? CompletableFuture.completedFuture(false)
-                : trust().thenApply(_ -> true));
+        () -> {
+          if (disproved || (refuted && !judged)) {
+            return CompletableFuture.completedFuture(false);
+          }
+          vouchedFor |= !judged;
+          return trust().thenApply(_ -> true);
+        });
   }
 
   /** Counts once more, so that no copy made while the node ran passes for the disk. */
@@ -307,6 +345,7 @@ final class DiskCounter {
   private void report() {
     List<NodeId> witnesses = witnesses();
     var replies = witnesses.stream().map(this::tell).toList();
+    reportedNanos = env.clock().nanos();
     loop.after(WAIT_FOR_WITNESSES, () -> tellPeersIfUnheard(witnesses, replies));
     loop.after(PERIOD, this::count);
     if (!counted) {
@@ -314,6 +353,11 @@ final class DiskCounter {
       askUntil(env.clock().nanos() + EAGERNESS.toNanos());
     } else if (!judged) {
       ask();
+    } else if (vouchedFor) {
+      // The operator spoke for peers that were away, and those may yet know better.
+      stored.company().all().stream()
+          .filter(peer -> !told.contains(peer) && !asking.contains(peer))
+          .forEach(this::tell);
     }
   }
 
@@ -343,7 +387,7 @@ final class DiskCounter {
   private CompletableFuture<Witness.Answer> tell(NodeId node) {
     asking.add(node);
     var report =
-        new Witness.Report(id, stored.count(), run, stored.inDoubt(), stored.trustedCount());
+        new Witness.Report(id, stored.count(), run, stored.inDoubt(), stored.trustedCount(), env.clock().epochMillis());
     var reply = former.tell(node, report, PERIOD);
     loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
     return reply;
@@ -362,7 +406,8 @@ final class DiskCounter {
     rollbacks = Math.max(rollbacks, answer.rollbacks());
     // Counting goes on during the doubt, so an old disk may have passed the count that it lacks.
     boolean overtaken = !judged && answer.trustedCount() > stored.trustedCount();
-    if (!judged && stored.lacks(answer.earlierRun(), answer.earlierCount())) {
+    StoredCount doubted = judged ? atVerdict : stored;
+    if (doubted != null && doubted.lacks(answer.earlierRun(), answer.earlierCount())) {
       recordRollback(node, Math.max(answer.trustedCount(), answer.earlierCount()));
     } else if (answer.earlierCount() > run.foundCount() || overtaken) {
       recordRollback(node, answer.trustedCount());
@@ -385,6 +430,10 @@ final class DiskCounter {
   private void recordRollback(NodeId node, long laterCount) {
     if (!shownOld) {
       LOG.warn("This data folder is an old copy.");
+      disproved = judged;
+    }
+    if (disproved && !outsiders.test(node)) {
+      disprovedByInsider = true;
     }
     if (!shownOld || (!judged && laterCount > stored.trustedCount())) {
       long fresh = shownOld || judged ? 0 : newEra();
@@ -449,6 +498,7 @@ final class DiskCounter {
   private void judge(UnaryOperator<StoredCount> verdict) {
     if (!judged) {
       judged = true;
+      atVerdict = stored;
       record(
           verdict,
           () -> {

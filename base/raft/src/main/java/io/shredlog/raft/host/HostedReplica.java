@@ -71,6 +71,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final LogReads reads;
   private final Upkeep upkeep;
   private final boolean endedInDoubt;
+  private final boolean begunAfterDisproof;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   // The host lists a replica before its first step has run, and a message may be ahead of that
@@ -107,6 +108,7 @@ final class HostedReplica<R> implements Replica<R> {
     endedInDoubt = store.endsInDoubt();
     GroupFiles.Found found = files.load(spec, store, counter.presumedEra(oneOfMany));
     log = new RaftLog(store, effects, found.snapshot(), found.changes());
+    begunAfterDisproof = log.lastIndex() == 0 && counter.standingLeft(true) != Standing.SOUND;
     var random = new SplittableRandom(env.entropy().nextLong());
     core = new RaftCore(env.self(), env.clock(), random, log, found.vote(), effects);
     applier = new Applier<>(machine, core, this::loadToApply, executor, this::publish);
@@ -150,6 +152,7 @@ final class HostedReplica<R> implements Replica<R> {
           () -> {
             tickQueued.set(false);
             clearIfItsVotersAgree();
+            heedWitnesses();
             core.tick();
             handOverIfUnfit();
             publish();
@@ -399,6 +402,16 @@ final class HostedReplica<R> implements Replica<R> {
     if (started && !eraKnown && !cleared && counter.isBelievedFor(log.membership().voters())) {
       cleared = true;
       core.knownWhole();
+    }
+  }
+
+  private void heedWitnesses() {
+    Standing most = counter.standingLeft(oneOfMany);
+    if (eraKnown && most != Standing.SOUND && !begunAfterDisproof) {
+      core.disproved(most);
+    }
+    if (core.maySoonVote()) {
+      counter.reportAgain();
     }
   }
 

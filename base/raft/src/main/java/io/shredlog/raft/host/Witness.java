@@ -84,8 +84,9 @@ final class Witness {
    * A disk that is still in doubt has taken part in no ordinary election.
    *
    * @param trustedCount the count that it had when the doubt began
+   * @param epochMillis the sender's wall clock; 0 before release 0.3.0
    */
-  record Report(DiskId disk, long count, Run run, boolean inDoubt, long trustedCount) {}
+  record Report(DiskId disk, long count, Run run, boolean inDoubt, long trustedCount, long epochMillis) {}
 
   /**
    * What a witness can say of a run's disk.
@@ -154,6 +155,7 @@ final class Witness {
   private final Map<Integer, List<Heard>> nodes = new TreeMap<>();
   private final Map<Integer, Arrival> arrivals = new TreeMap<>();
   private final Map<Integer, Long> heardNanos = new TreeMap<>();
+  private final Map<Integer, Long> sentMillis = new TreeMap<>();
 
   // Were running when this node's last run ended, and have yet to show that they stopped then too.
   private final Set<Integer> awaited = new TreeSet<>();
@@ -245,7 +247,7 @@ final class Witness {
       Gap gap = gapBefore(node, report, known);
       arrivals.put(
           node,
-          new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report.run())));
+          new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report)));
       if (known.count() > report.run().foundCount()
           || (report.inDoubt() && known.trustedCount() > report.trustedCount())) {
         rollbacks++;
@@ -256,6 +258,9 @@ final class Witness {
     }
     long trusted = Math.max(known.trustedCount(), report.inDoubt() ? 0 : report.count());
     remember(node, known, new Heard(report.disk(), report.count(), run, trusted));
+    if (report.count() > known.count()) {
+      sentMillis.put(node, report.epochMillis());
+    }
     Arrival arrival = arrivals.get(node);
     if (arrival == null || arrival.run() != run) {
       return withoutVouching(0, known);
@@ -279,13 +284,23 @@ final class Witness {
     return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null, 0, 0);
   }
 
-  private @Nullable Long silenceBefore(int node, Run run) {
+  private @Nullable Long silenceBefore(int node, Report report) {
+    Run run = report.run();
     Arrival before = arrivals.get(node);
     if (run.foundInDoubt() && before != null && before.silentNanos() != null) {
       return before.silentNanos();
     }
-    boolean endWasSeen = ended.contains(node) && !run.mayBeImage();
-    return endWasSeen || hasJustReported(node) ? null : heardNanos.get(node);
+    boolean endWasSeen =
+        run.mayBeImage()
+            ? hasJustReported(node) && followsClosely(node, report)
+            : hasJustReported(node) || ended.contains(node);
+    return endWasSeen ? null : heardNanos.get(node);
+  }
+
+  /** By that node's own clock, since a pause that stops this one's makes an old report seem new. */
+  private boolean followsClosely(int node, Report report) {
+    long millis = report.epochMillis() - sentMillis.getOrDefault(node, 0L);
+    return Math.abs(millis) < Duration.ofNanos(ENDING_NANOS).toMillis();
   }
 
   private boolean hasJustReported(int node) {
