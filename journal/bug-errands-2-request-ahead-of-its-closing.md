@@ -28,3 +28,12 @@ An idle librdkafka or Python admin client fails once if someone else has made or
 - A Kafka tool other than Java's can still delete or trim a stream that nobody has altered, with the events that were appended meanwhile. The node gets the same bytes at the same times as from a tool that was idle and is waiting. That tool doesn't ask again, so a node that refused the one would always fail the other.
   The test is `aKafkaDeletionThatAProxyHeldUpSparesAStreamThatNobodyHasAltered`.
 - An HTTP program that echoes no time is believed if its new connection was held up too. The echo closes that.
+
+**Why it stays open.** A node can tell a held request from a fresh one only by something that its sender has heard lately. A proxy may answer for the sender below TLS and Kafka's protocol, so that must be in the request, or in a second one.
+
+| way | why it fails |
+|---|---|
+| A time in the request | Kafka's deletions have no field for it. An HTTP program that echoes none sends the same bytes whenever it sends them. To require the echo would refuse `curl`, and every script for 0.1.0 and 0.2.0. |
+| A reply that makes the tool ask again | Tried with librdkafka 2.0.2 against a mock broker: closing the connection, and errors 5, 6, 7, 13, 14, 41 and 89. Each time it sent `DeleteTopics` once, and failed. |
+| Closing every idle connection | Every idle librdkafka client would log in again every few seconds, and a deletion that crossed the closing would fail. |
+| Refusing if events were appended in the silence | That is any program which makes a stream, writes to it for ten seconds and deletes it. It would fail each time, with no fault at all. |
