@@ -15,4 +15,4 @@ There are two exceptions, where nobody may be able to tell the time. The control
 
 **Tests.** `PausedMachineTest.aPauseIsNoticedThoughTheNodeHadOnlyJustGotItsLeaseOnMetadataBack` and `orItsLeaseOnKeys`. The first test of this bug dropped every call for the time and waited for a lease, which now never comes. These drop them for 4 s, and pause the node at the first instant at which it has the lease.
 
-**Cost.** After a start, or a cut of over 6 s, a node's leases come up to 0.3 s and two round trips later.
+**Cost.** After a start, or a cut of over 6 s, a node's leases come up to half a second and two round trips later.

@@ -6,7 +6,6 @@ import io.shredlog.env.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -16,15 +15,14 @@ import java.util.function.BooleanSupplier;
  * readings of other nodes' clocks. So {@link Wakefulness} can see any pause since.
  */
 public final class LeaseGate {
-  /** The answers to one round come close together, and need only one renewal. */
-  private static final Duration GATHER_FOR = Duration.ofMillis(10);
+  /** Readings that come this soon after the first of a series count as first ones too. */
+  static final Duration GATHER_FOR = Duration.ofMillis(50);
 
   private final Clock clock;
   private final Loop loop;
   private final BooleanSupplier isSoleController;
   private final List<Series> series = new CopyOnWriteArrayList<>();
   private final List<Runnable> renewals = new CopyOnWriteArrayList<>();
-  private final AtomicBoolean renewalsDue = new AtomicBoolean();
 
   public LeaseGate(Env env, BooleanSupplier isSoleController) {
     clock = env.clock();
@@ -69,17 +67,6 @@ public final class LeaseGate {
     return true;
   }
 
-  private void renewSoon() {
-    if (!renewalsDue.getAndSet(true)) {
-      loop.after(
-          GATHER_FOR,
-          () -> {
-            renewalsDue.set(false);
-            renewals.forEach(Runnable::run);
-          });
-    }
-  }
-
   /** When other nodes' clocks have been read. Its owner makes one change at a time. */
   final class Series {
     private final long silenceNanos;
@@ -101,10 +88,10 @@ public final class LeaseGate {
       return now - heardNanos;
     }
 
-    /** A first reading is believed, so no lease from before it may hold. */
+    /** First readings are believed, so no lease from before them may hold. */
     void begin(long now) {
-      beganNanos = isExcused(now) ? now - silenceNanos : now;
-      renewSoon();
+      beganNanos = isExcused(now) ? now - silenceNanos : now + GATHER_FOR.toNanos();
+      loop.after(GATHER_FOR.plusMillis(1), () -> renewals.forEach(Runnable::run));
     }
 
     void heard(long now) {

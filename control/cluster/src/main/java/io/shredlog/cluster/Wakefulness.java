@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A witness may have been paused too, above all if it shares this node's machine. So one of a
  * round's witnesses must be in another zone, if any such has lately been heard. And no erasure or
- * revocation outlasts a lease unless most of the keepers are awake, so for what those guard, half of
- * them must be among the witnesses, or all that this node has lately heard.
+ * revocation outlasts a lease unless most of the keepers are awake, so for what those guard, half
+ * of them must be among the witnesses, or all that this node has lately heard.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -89,7 +89,7 @@ public final class Wakefulness {
   private int spare;
   private volatile long rounds;
   private long confirmed;
-  private long freshRound;
+  private long freshNanos;
   private long begunNanos;
   private long doubtedUntilNanos;
 
@@ -219,10 +219,7 @@ public final class Wakefulness {
     }
     List<NodeId> hosts = vouchers == Vouchers.ANY_WITNESS ? List.of() : directory.hosts();
     List<NodeId> more = chosen.stream().allMatch(this::isSilent) ? directory.hosts() : hosts;
-    witnesses =
-        Stream.concat(chosen.stream(), more.stream())
-            .distinct()
-            .toList();
+    witnesses = Stream.concat(chosen.stream(), more.stream()).distinct().toList();
     List<NodeId> far = witnesses.stream().filter(node -> !isIn(self.zone(), node, image)).toList();
     synchronized (this) {
       keepers = hosts;
@@ -295,16 +292,14 @@ public final class Wakefulness {
     // No lease outlasts such a silence, so nothing from before it needs vouching for.
     boolean afresh = series.isBroken(now);
     if (afresh) {
-      freshRound = round;
+      freshNanos = now;
       readings.clear();
-    }
-    if (round == freshRound) {
       series.begin(now);
     }
     series.heard(now);
     if (afresh || last == null || theirs.run() != last.theirs.run()) {
-      readings.put(
-          witness, new Reading(theirs, asked, round, round == freshRound ? -1 : rounds, now));
+      boolean believed = now - freshNanos < LeaseGate.GATHER_FOR.toNanos();
+      readings.put(witness, new Reading(theirs, asked, round, believed ? -1 : rounds, now));
       return List.of();
     }
     readings.put(witness, new Reading(theirs, asked, round, last.firstRound, last.firstNanos));
@@ -326,7 +321,10 @@ public final class Wakefulness {
     }
     confirmed = round;
     List<NodeId> vouching =
-        Stream.concat(ofKeepers.stream(), far.stream().limit(ofKeepers.stream().anyMatch(far::contains) ? 0 : 1)).toList();
+        Stream.concat(
+                ofKeepers.stream(),
+                far.stream().limit(ofKeepers.stream().anyMatch(far::contains) ? 0 : 1))
+            .toList();
     quickest = vouching.isEmpty() ? List.of(witness) : vouching;
     List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
@@ -347,7 +345,8 @@ public final class Wakefulness {
   }
 
   /** Those that were read in the round, or null while too few were and others may yet be. */
-  private @Nullable List<NodeId> vouchersAmong(List<NodeId> some, int needed, long round, long now) {
+  private @Nullable List<NodeId> vouchersAmong(
+      List<NodeId> some, int needed, long round, long now) {
     List<NodeId> inTouch = some.stream().filter(one -> isInTouch(readings.get(one), now)).toList();
     List<NodeId> read = inTouch.stream().filter(one -> wasReadIn(one, round)).toList();
     return read.size() < Math.min(inTouch.size(), needed) ? null : read;

@@ -109,7 +109,16 @@ class PausedMachineTest {
     NodeInfo keeper = log.cluster.context(101).self();
     var beside =
         new NodeInfo(
-            keeper.id(), keeper.name(), keeper.roles(), log.cluster.context(1).self().zone(), keeper.host(), keeper.peerPort(), keeper.kafkaPort(), keeper.adminPort(), keeper.disk(), false);
+            keeper.id(),
+            keeper.name(),
+            keeper.roles(),
+            log.cluster.context(1).self().zone(),
+            keeper.host(),
+            keeper.peerPort(),
+            keeper.kafkaPort(),
+            keeper.adminPort(),
+            keeper.disk(),
+            false);
     log.world.await(metadata.update(tx -> tx.put(NodeInfo.TABLE, keeper.id().toString(), beside)));
     List<SimMachine> paused = Stream.of(1, 101).map(log.cluster::machine).toList();
     log.world
@@ -161,7 +170,8 @@ class PausedMachineTest {
    */
   @Test
   void aPauseIsNoticedThoughTheNodeHadOnlyJustGotItsLeaseOnMetadataBack() {
-    expectPauseNoticedJustAfterCut((log, node) -> log.cluster.context(node).metadata().isInformed());
+    expectPauseNoticedJustAfterCut(
+        (log, node) -> log.cluster.context(node).metadata().isInformed());
   }
 
   @Test
@@ -197,7 +207,11 @@ class PausedMachineTest {
         .network()
         .intercept(
             (from, _, method, _) ->
-                from.equals(machine.id()) && method.equals("clock.steady") && log.world.nanos() < toldNanos ? null : Duration.ZERO);
+                from.equals(machine.id())
+                        && method.equals("clock.steady")
+                        && log.world.nanos() < toldNanos
+                    ? null
+                    : Duration.ZERO);
     log.world.runUntil("it has the lease", () -> leased.test(log, node));
     log.world.network().isolate(machine.id());
     machine.pause();

@@ -108,8 +108,7 @@ public final class GrantLease {
    * is one. It is for what may be needed to bring them back, and for nothing else.
    */
   public boolean coversRescueBy(String user) {
-    return !secure
-        || (isHeld() && !lacksRevocationOf(user));
+    return !secure || (isHeld() && !lacksRevocationOf(user));
   }
 
   private boolean isHeld() {
@@ -243,7 +242,9 @@ public final class GrantLease {
           _ -> {});
     }
     continuity.askPeers();
-    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS || !isHeld() || continuity.isSought()) {
+    if (askedAtNanos - renewedAtNanos > ASK_KEEPERS_AFTER_NANOS
+        || !isHeld()
+        || continuity.isSought()) {
       loop.when(
           ledger.notes(prefix),
           notes -> {

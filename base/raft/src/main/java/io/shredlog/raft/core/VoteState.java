@@ -132,7 +132,8 @@ final class VoteState {
     if (caughtUp || now == most || (now != Standing.SOUND && now != Standing.UNPROVEN)) {
       return false;
     }
-    change(most == Standing.UNPROVEN ? record.inDoubt() : record.withStanding(most, record.diskEra()));
+    change(
+        most == Standing.UNPROVEN ? record.inDoubt() : record.withStanding(most, record.diskEra()));
     return true;
   }
 

@@ -34,8 +34,9 @@ import org.slf4j.LoggerFactory;
  * <p>The disk syncs a rising count and then tells its witnesses. One that heard a higher count than
  * the disk has at boot proves a rollback, which starts a new era. Otherwise the disk is in doubt
  * until the {@link Testimony} is enough, or an operator vouches for it. The doubt is synced with
- * the first count, so that it outlives a restart and is part of any copy. Proof that comes after the
- * disk was trusted starts no era, since its groups may have gone on, but see {@link #standingLeft}.
+ * the first count, so that it outlives a restart and is part of any copy. Proof that comes after
+ * the disk was trusted starts no era, since its groups may have gone on, but see {@link
+ * #standingLeft}.
  */
 final class DiskCounter {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCounter.class);
@@ -229,7 +230,10 @@ final class DiskCounter {
     if (counted && now - reportedNanos >= REPORT_GAP.toNanos()) {
       reportedNanos = now;
       loop.execute(
-          () -> witnesses().stream().filter(node -> !stopped && !asking.contains(node)).forEach(this::tell));
+          () ->
+              witnesses().stream()
+                  .filter(node -> !stopped && !asking.contains(node))
+                  .forEach(this::tell));
     }
   }
 
@@ -387,7 +391,13 @@ final class DiskCounter {
   private CompletableFuture<Witness.Answer> tell(NodeId node) {
     asking.add(node);
     var report =
-        new Witness.Report(id, stored.count(), run, stored.inDoubt(), stored.trustedCount(), env.clock().epochMillis());
+        new Witness.Report(
+            id,
+            stored.count(),
+            run,
+            stored.inDoubt(),
+            stored.trustedCount(),
+            env.clock().epochMillis());
     var reply = former.tell(node, report, PERIOD);
     loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
     return reply;

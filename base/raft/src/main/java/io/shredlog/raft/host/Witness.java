@@ -86,7 +86,8 @@ final class Witness {
    * @param trustedCount the count that it had when the doubt began
    * @param epochMillis the sender's wall clock; 0 before release 0.3.0
    */
-  record Report(DiskId disk, long count, Run run, boolean inDoubt, long trustedCount, long epochMillis) {}
+  record Report(
+      DiskId disk, long count, Run run, boolean inDoubt, long trustedCount, long epochMillis) {}
 
   /**
    * What a witness can say of a run's disk.
@@ -246,8 +247,7 @@ final class Witness {
       }
       Gap gap = gapBefore(node, report, known);
       arrivals.put(
-          node,
-          new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report)));
+          node, new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report)));
       if (known.count() > report.run().foundCount()
           || (report.inDoubt() && known.trustedCount() > report.trustedCount())) {
         rollbacks++;

@@ -28,6 +28,8 @@ public final class Foresight {
   public CompletableFuture<?> hearFutureOf(NodeId node) {
     Witness.Report now = last.get(node);
     return witness.hear(
-        node, new Witness.Report(now.disk(), now.count() + 60, now.run(), false, 0, now.epochMillis() + 60_000));
+        node,
+        new Witness.Report(
+            now.disk(), now.count() + 60, now.run(), false, 0, now.epochMillis() + 60_000));
   }
 }

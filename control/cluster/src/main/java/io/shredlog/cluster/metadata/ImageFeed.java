@@ -73,7 +73,13 @@ final class ImageFeed {
   private @Nullable NodeId lastRelay;
   private boolean lastWasController;
 
-  ImageFeed(Env env, Loop loop, ImageCache cache, Leaders leaders, ClusterSettings settings, LeaseGate leases) {
+  ImageFeed(
+      Env env,
+      Loop loop,
+      ImageCache cache,
+      Leaders leaders,
+      ClusterSettings settings,
+      LeaseGate leases) {
     this.leases = leases;
     this.cluster = settings.clusterId();
     this.env = env;

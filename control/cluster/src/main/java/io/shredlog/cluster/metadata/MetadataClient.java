@@ -57,8 +57,18 @@ public final class MetadataClient implements Metadata {
   private volatile boolean witnessed;
   private boolean leading;
 
-  public MetadataClient(Env env, ClusterSettings settings, ImageCache cache, Leaders leaders, GroupHost groups) {
-    this.leases = new LeaseGate(env, () -> groups.find(GROUP).filter(replica -> replica.status().membership().voters().equals(List.of(env.self()))).isPresent());
+  public MetadataClient(
+      Env env, ClusterSettings settings, ImageCache cache, Leaders leaders, GroupHost groups) {
+    this.leases =
+        new LeaseGate(
+            env,
+            () ->
+                groups
+                    .find(GROUP)
+                    .filter(
+                        replica ->
+                            replica.status().membership().voters().equals(List.of(env.self())))
+                    .isPresent());
     this.env = env;
     this.cluster = settings.clusterId();
     this.loop = env.threads().sharedLoop();
