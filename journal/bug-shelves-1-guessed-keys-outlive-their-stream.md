@@ -12,4 +12,4 @@
 
 **Cost.** A `consumer purged` for each `sealed` consumer of such a stream.
 
-**Not covered, by reading.** A node that is down at the deletion keeps the stream's files until it returns, and erasures don't wait for it. That is so for every sealed stream.
+[hunch-120](bug-hunch-120-node-down-at-a-deletion.md) closed a gap in this fix.

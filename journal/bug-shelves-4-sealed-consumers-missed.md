@@ -12,4 +12,4 @@
 
 **Cost.** Two small tables in the metadata.
 
-**Not covered, by reading.** Earlier releases kept no record of a `sealed` consumer that they removed or declared `open`. Backups don't hold the new record either, only the `kept` copies that were made from it.
+**Not covered, by reading.** Backups don't hold the new record, only the `kept` copies that were made from it. Consumers that earlier releases removed are [hunch-122](bug-hunch-122-sealed-consumer-removed-before-the-upgrade.md).

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.stream.Stream;
 import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
@@ -43,6 +44,21 @@ public record PlaintextCopy(
 
   /** The topic that a stream was imported from. */
   public static final String IMPORT_SOURCE = "import-source";
+
+  /** A stream's events whose record keys may have been misread. */
+  public static final String GUESSED_KEYS = "guessed-keys";
+
+  /** A stream's events with values under the wrong key or in the clear. */
+  public static final String AMENDED = "amended";
+
+  /** What an earlier release left, until the cluster has looked through it. */
+  public static final String UNSEARCHED = "unsearched";
+
+  /** Whether a copy stands for some of a sealed stream's events, on whatever disks they are. */
+  public static boolean hasEventsOf(Rows rows, String streamId) {
+    return Stream.of(GUESSED_KEYS, AMENDED, UNSEARCHED)
+        .anyMatch(kind -> isOutstanding(rows, kind + "-" + streamId));
+  }
 
   /** A copy that is on none of the cluster's disks, and is clean of nobody. */
   public static PlaintextCopy of(

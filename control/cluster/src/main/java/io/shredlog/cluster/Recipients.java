@@ -80,6 +80,18 @@ public final class Recipients {
     }
   }
 
+  /** Counts a consumer that read the stream sealed under an earlier release, which forgot it. */
+  public static void wasSealed(Transaction tx, StreamInfo stream, String name) {
+    String key = ConsumerInfo.keyOf(stream.id(), name);
+    ConsumerInfo now = tx.get(ConsumerInfo.TABLE, key);
+    if (now == null || now.reads() != Reads.SEALED) {
+      tx.put(ONCE_SEALED, key, new Former(name));
+      if (tx.get(SUSPECT, stream.id()) != null) {
+        awaitPurge(tx, stream.id(), stream.name(), name);
+      }
+    }
+  }
+
   /** Deletes a consumer's row. What it was given stays with it. */
   public static void remove(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
     if (isOne(tx, stream, consumer)) {

@@ -1,5 +1,9 @@
 package io.shredlog.partitions;
 
+import io.shredlog.env.Futures;
+import io.shredlog.keeper.NotedCopies;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
@@ -17,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class GuessedKeys {
   /** The kind of their copy. */
-  public static final String KIND = "guessed-keys";
+  public static final String KIND = PlaintextCopy.GUESSED_KEYS;
 
   private GuessedKeys() {}
 
@@ -30,6 +34,13 @@ public final class GuessedKeys {
   /** Lists the stream's copy. No such event may be stored until this completes. */
   public static CompletableFuture<Void> declare(CopyListings listings, String streamId) {
     return listings.declare(idOf(streamId), rows -> copyOf(rows, streamId));
+  }
+
+  /** Has the metadata list the copy if any such event is stored, though the controller was away. */
+  public static CompletableFuture<?> listNoted(NodeContext node, StreamInfo stream) {
+    return areGuessedIn(stream)
+        ? new NotedCopies(node, Ledger.connect(node)).listAll()
+        : Futures.done();
   }
 
   /** Whether the stream's copy is listed, written off or not. */

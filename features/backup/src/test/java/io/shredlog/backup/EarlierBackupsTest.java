@@ -359,11 +359,79 @@ class EarlierBackupsTest {
     heir.awaitErasure("ben", ErasureState.ERASED);
   }
 
+  @Test
+  void aBackupThatBeganAsSoundTakesNoGuessedKey() {
+    Site owner = guessing(20);
+    var overtaken =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            R reply = owner.call(route, request);
+            if (route.equals(BackupRoutes.BEGIN)) {
+              appendGuessedKey(owner);
+            }
+            return reply;
+          }
+        };
+
+    assertThatThrownBy(
+            () -> new BackupJob(overtaken, new Repository(store), owner).run(List.of(), false))
+        .hasMessageContaining("Run it again");
+
+    String again = owner.backUp(store).backup().id();
+    assertThat(search(owner).due()).containsExactly(again);
+  }
+
+  @Test
+  void oneThatIsUnderWayAtTheSearchIsNotSoundByItIfKeysAreGuessed() {
+    Site owner = guessing(21);
+    var overtaken =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            if (route.equals(BackupRoutes.BEGIN)) {
+              switchWithoutSearching(owner);
+            }
+            R reply = owner.call(route, request);
+            if (route.equals(BackupRoutes.BEGIN)) {
+              awaitSearch(owner);
+              owner.sleep(Duration.ofSeconds(3));
+              appendGuessedKey(owner);
+            }
+            return reply;
+          }
+        };
+    new BackupJob(overtaken, new Repository(store), owner).run(List.of(), false);
+
+    owner.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(Site.STREAM, null));
+
+    owner.eraseAndSeeHeld("ada");
+  }
+
+  @Test
+  void aBackupOfGuessedKeysSharesNoKeyWithASoundOne() {
+    Site owner = guessing(22);
+    owner.backUp(store);
+
+    appendGuessedKey(owner).backUp(store);
+
+    assertThat(new Repository(store).newest().manifest().outline().streams())
+        .noneMatch(SavedStream::continued);
+  }
+
   private static Site withGuessedKey(long seed) {
+    return appendGuessedKey(guessing(seed));
+  }
+
+  private static Site guessing(long seed) {
     Site owner = Site.owner(seed, GUESSING);
     owner.call(
         SchemaRoutes.ADD,
         new Definition(1, null, Schema.Format.AVRO, "\"long\"", null, null, null));
+    return owner;
+  }
+
+  private static Site appendGuessedKey(Site owner) {
     assertThat(owner.tryAppend(Event.of(0, "\0\0\0\0\1\16", "{\"name\":\"ADA\"}")))
         .isEqualTo(Outcome.OK);
     return owner;
@@ -379,8 +447,17 @@ class EarlierBackupsTest {
 
   /** Backs up just after the switch to this release, and may then delete the first event. */
   private String backUpBeforeTheSearch(Site owner, boolean trims) {
-    var network = owner.world.network();
-    network.intercept(
+    switchWithoutSearching(owner);
+    String id = owner.backUp(store).backup().id();
+    if (trims) {
+      owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    }
+    awaitSearch(owner);
+    return id;
+  }
+
+  private static void switchWithoutSearching(Site owner) {
+    owner.world.network().intercept(
         (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
     owner.sleep(Duration.ofSeconds(3));
     owner.world.await(
@@ -389,13 +466,11 @@ class EarlierBackupsTest {
             .metadata()
             .update(tx -> tx.delete(MisplacedValues.TABLE, "inheritance-noted")));
     owner.sleep(Duration.ofSeconds(3));
-    String id = owner.backUp(store).backup().id();
-    if (trims) {
-      owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
-    }
-    network.intercept((_, _, _, _) -> Duration.ZERO);
+  }
+
+  private static void awaitSearch(Site owner) {
+    owner.world.network().intercept((_, _, _, _) -> Duration.ZERO);
     owner.eventually("the stream is searched", () -> !owner.kindsOfCopy().contains("unsearched"));
-    return id;
   }
 
   private Site takeOver(Site owner) {

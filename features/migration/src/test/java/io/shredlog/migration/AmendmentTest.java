@@ -1,5 +1,8 @@
 package io.shredlog.migration;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.shredlog.cluster.ConsumerInfo;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -342,6 +345,31 @@ entities:
     quayside.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("lake", STREAM));
 
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
+
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly("kept", "kept");
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    assertErasuresWaitFor("lake", quayside);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfAnEarlierReleaseRemovedIt(boolean inMidMigration) {
+    var quayside = archivedThoughSealedWrongly(137);
+    for (String name : List.of("lake", "crm")) {
+      var reads = name.equals("lake") ? Reads.SEALED : Reads.OPEN;
+      var declared = new ConsumerRoutes.Declaration(name, STREAM, reads, null, null);
+      quayside.audited(ConsumerRoutes.APPLY, new ConsumerRoutes.Declarations(List.of(declared)));
+      quayside.audited(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named(name, STREAM));
+    }
+    // Releases before 0.3.0 kept nothing of it but the audit trail.
+    String id = StreamInfo.require(quayside.anyNode().metadata().image(), STREAM).id();
+    quayside.forget("once-sealed", ConsumerInfo.keyOf(id, "lake"));
+    if (inMidMigration) {
+      quayside.readers(COURIERS + "# again\n");
+    }
+    inherit(quayside);
+
+    quayside.readers(COURIERS + "# again\n").writers().backfill().cutover().retire();
 
     assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly("kept", "kept");
     quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));

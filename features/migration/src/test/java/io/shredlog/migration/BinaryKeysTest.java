@@ -179,4 +179,19 @@ class BinaryKeysTest {
 
     assertThat(quayside.copies()).isEmpty();
   }
+
+  @Test
+  void aNodeThatIsDownAtTheDeletionHoldsErasuresUntilItHasDeletedThem() {
+    Quayside quayside = upgradedWith(9, user(LOOKS_FRAMED));
+    quayside.machine(3).kill();
+    quayside.world.runFor(ofSeconds(10));
+
+    quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null));
+    quayside.erase(ErasureState.KEY_DESTROYED, ITS_NAME);
+    quayside.world.runFor(ofSeconds(15));
+
+    assertThat(quayside.erasure(ITS_NAME).state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    quayside.cluster.startAll();
+    quayside.awaitErasure(ITS_NAME, ErasureState.ERASED);
+  }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.migration;
 
+import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.Table;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -208,6 +210,17 @@ final class Quayside {
         world.runFor(POLL);
       }
     }
+  }
+
+  /** An admin call that is in the audit trail, as those from outside are. */
+  <Q> void audited(Route<Q, ?> route, Q request) {
+    world.await(AuditedCall.call(anyNode(), "tester", route, request));
+  }
+
+  /** Deletes a row that an earlier release would not have had. */
+  void forget(String table, String key) {
+    world.await(
+        anyNode().metadata().update(tx -> tx.delete(new Table<>(table, String.class), key)));
   }
 
   /** The message of a call that must be refused. */

@@ -64,15 +64,7 @@ public final class Placements {
         hosts.stream().map(host -> copyOn(tx, stream, host)).noneMatch(Placements::isDisk)
             && tx.withPrefix(PlaintextCopy.TABLE, prefix).stream().noneMatch(Placements::isDisk);
     for (StreamOnDisk holding : first ? tx.withPrefix(StreamOnDisk.TABLE, prefix) : given) {
-      NodeInfo node = NodeInfo.find(tx, holding.node());
-      PlaintextCopy copy = holding.asCopyOf(stream);
-      if (node == null || !holding.disk().equals(node.disk())) {
-        copy = copy.lost();
-      }
-      PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
-      if (listed == null || !listed.kind().equals(copy.kind())) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), copy);
-      }
+      holding.listAsCopyOf(tx, stream);
     }
   }
 

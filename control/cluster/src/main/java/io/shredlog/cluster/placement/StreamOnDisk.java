@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
@@ -15,10 +16,30 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
   /** By the id that its {@link PlaintextCopy} has, or would have. */
   static final Table<StreamOnDisk> TABLE = new Table<>("holdings", StreamOnDisk.class);
 
-  /** Forgets where a deleted stream was. Its plaintext copies stay listed. */
+  /**
+   * Forgets where a deleted stream was. Its plaintext copies stay listed, and if it had events that
+   * no erasure reaches, each disk is listed until it has deleted them.
+   */
   public static void forget(Transaction tx, StreamInfo stream) {
-    tx.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id()))
-        .forEach(h -> tx.delete(TABLE, h.id()));
+    boolean outOfReach = PlaintextCopy.hasEventsOf(tx, stream.id());
+    for (StreamOnDisk holding : tx.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id()))) {
+      if (outOfReach) {
+        holding.listAsCopyOf(tx, stream);
+      }
+      tx.delete(TABLE, holding.id());
+    }
+  }
+
+  void listAsCopyOf(Transaction tx, StreamInfo stream) {
+    NodeInfo host = NodeInfo.find(tx, node);
+    PlaintextCopy copy = asCopyOf(stream);
+    if (host == null || !disk.equals(host.disk())) {
+      copy = copy.lost();
+    }
+    PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
+    if (listed == null || !listed.kind().equals(copy.kind())) {
+      tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+    }
   }
 
   String id() {

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.holds;
 
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -32,7 +33,8 @@ public final class DeletionCheck implements Streams.DeletionGuard {
 
   @Override
   public CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds) {
-    return check(stream, whole(stream, null), overrideHolds);
+    return GuessedKeys.listNoted(node, stream)
+        .thenCompose(_ -> check(stream, whole(stream, null), overrideHolds));
   }
 
   CompletableFuture<Boolean> check(StreamInfo stream, List<Stretch> doomed, boolean overrideHolds) {

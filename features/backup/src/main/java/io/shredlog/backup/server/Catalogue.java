@@ -122,7 +122,7 @@ final class Catalogue {
   }
 
   /**
-   * Whether a backup has a stream in the same generation and revision, and awaits no search of it.
+   * Whether a backup has a stream in the same generation and revision, and neither it nor the one that is wanted awaits a search.
    */
   boolean holdsAlike(String backup, Held wanted, Rows rows) {
     return facts.get(new Begun(backup, 0, "", 0, List.of()).name()) instanceof Begun begun
@@ -132,7 +132,8 @@ final class Catalogue {
                     held.streamId().equals(wanted.streamId())
                         && held.generation() == wanted.generation()
                         && held.revision() == wanted.revision()
-                        && !awaitsSearch(backup, held, rows));
+                        && !awaitsSearch(backup, held, rows))
+        && !awaitsSearch("", wanted, rows);
   }
 
   BackupInfo info(Begun backup, Rows rows) {

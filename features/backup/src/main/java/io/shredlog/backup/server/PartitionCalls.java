@@ -1,5 +1,8 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.cluster.Rows;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -96,7 +99,35 @@ final class PartitionCalls {
     if (now != null && now.newestGeneration() > then.newestGeneration()) {
       throw ChunkReader.changed(then);
     }
-    return requireStream(place).thenCompose(_ -> call(place, READ, read));
+    return requireStream(place)
+        .thenCompose(_ -> call(place, READ, read))
+        .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events));
+  }
+
+  /** A key that is guessed is listed before it is stored, so this sees any that a chunk has. */
+  private CompletableFuture<Void> requireStillSound(SavedStream saved) {
+    StreamInfo then = saved.info();
+    if (!Boolean.TRUE.equals(saved.sound()) || !GuessedKeys.areGuessedIn(then)) {
+      return Futures.done();
+    }
+    return GuessedKeys.listNoted(node, then)
+        .thenCompose(_ -> node.metadata().latest())
+        .thenAccept(
+            rows -> {
+              if (GuessedKeys.areInDoubt(rows, requireIn(rows, then))) {
+                throw Refusal.conflict(
+                    "Stream '%s' got its first record key that looks framed during the backup. Run it again."
+                        .formatted(then.name()));
+              }
+            });
+  }
+
+  private static StreamInfo requireIn(Rows rows, StreamInfo saved) {
+    StreamInfo stream = StreamInfo.withId(rows, saved.id());
+    if (stream == null) {
+      throw Refusal.notFound("Stream '" + saved.name() + "' has been deleted.");
+    }
+    return stream;
   }
 
   /** Refuses a stream that has been deleted as not found, so that a backup can go on without it. */
@@ -105,14 +136,7 @@ final class PartitionCalls {
     if (StreamInfo.withId(node.metadata().image(), stream.id()) != null) {
       return Futures.done();
     }
-    return node.metadata()
-        .latest()
-        .thenAccept(
-            rows -> {
-              if (StreamInfo.withId(rows, stream.id()) == null) {
-                throw Refusal.notFound("Stream '" + stream.name() + "' has been deleted.");
-              }
-            });
+    return node.metadata().latest().thenAccept(rows -> requireIn(rows, stream));
   }
 
   CompletableFuture<Nothing> load(LoadEvents load) {

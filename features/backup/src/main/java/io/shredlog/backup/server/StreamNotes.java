@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
@@ -67,10 +68,14 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     var sound = new ArrayList<Sound>();
     for (Held held : backup.held()) {
       StreamInfo stream = StreamInfo.withId(rows, held.streamId());
-      if (stream != null
-          && catalogue.awaitsSearch(backup.backup(), held, rows)
-          && (MisplacedValues.areBackupsSound(rows, stream)
-              || (held.soundIfFramed() && !GuessedKeys.areGuessedIn(stream)))) {
+      if (stream == null || !catalogue.awaitsSearch(backup.backup(), held, rows)) {
+        continue;
+      }
+      boolean searched = MisplacedValues.areBackupsSound(rows, stream);
+      // One that is under way may yet take a guessed key.
+      if (GuessedKeys.areGuessedIn(stream)
+          ? searched && catalogue.state(backup) == BackupInfo.State.COMPLETE
+          : searched || held.soundIfFramed()) {
         sound.add(new Sound(backup.backup(), held.streamId()));
       }
     }

@@ -87,6 +87,11 @@ public final class MisplacedCheck {
     if (!MisplacedValues.knowsInheritance(image) || Restoring.isLoading(image)) {
       return;
     }
+    // A search's result concerns the consumers that the trail names.
+    if (image.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) != null) {
+      occupy("", () -> EarlierActions.note(node).thenRunAsync(this::tick, loop));
+      return;
+    }
     restUntilNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
 
     for (String id : MisplacedValues.unsearched(image)) {

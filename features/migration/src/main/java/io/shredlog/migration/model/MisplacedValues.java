@@ -28,12 +28,20 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
       new Table<>("misplaced-values", MisplacedValues.class);
 
   /** The kind of their copy. */
-  public static final String KIND = "amended";
+  public static final String KIND = PlaintextCopy.AMENDED;
 
   private static final String ID_PREFIX = KIND + "-";
 
   /** The kind of the copy that stands for an inherited stream until its first search has ended. */
-  public static final String UNSEARCHED = "unsearched";
+  public static final String UNSEARCHED = PlaintextCopy.UNSEARCHED;
+
+  /** Listed from the switch to 0.3.0 until the controller has read the audit trail. */
+  public static final PlaintextCopy UNREAD_TRAIL =
+      PlaintextCopy.of(
+          UNSEARCHED + "-audit-trail",
+          UNSEARCHED,
+          "consumers that an earlier release removed, until the cluster has read its audit trail",
+          null);
 
   /** No stream has this id. */
   private static final String INHERITANCE_NOTED = "inheritance-noted";
@@ -55,6 +63,7 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         // A backup in mid-migration has history that was sealed on the way out.
         inherit(tx, stream, !stream.migrating());
+        tx.put(PlaintextCopy.TABLE, UNREAD_TRAIL.id(), UNREAD_TRAIL);
         if (stream.migrating() && stream.oldestGeneration() > 0) {
           // No search looks at the generation that is being replaced.
           Recipients.awaitPurgesOfOldGeneration(tx, stream);

@@ -1,0 +1,131 @@
+package io.shredlog.migration.control;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.admin.ApiMappers;
+import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.cluster.audit.AuditTrail.Event;
+import io.shredlog.env.Repeat;
+import io.shredlog.migration.model.MisplacedValues;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What releases before 0.3.0 recorded only in the audit trail. It is read once, at the switch. The
+ * trail names streams, so each one's record begins afresh at the deletion of a namesake.
+ */
+final class EarlierActions {
+  private static final Set<String> OPERATIONS =
+      Set.of(
+          "consumer set", "consumer apply", "consumer remove", "migrate readers", "stream delete");
+
+  /** The outcomes of requests that changed nothing. */
+  private static final Set<String> REFUSED = Set.of("invalid", "not-found", "conflict", "denied");
+
+  private static final class Past {
+    final Set<String> onceSealed = new TreeSet<>();
+
+    /** Whether consumers that the trail doesn't name may have been declared sealed. */
+    boolean unnamedSealed;
+  }
+
+  /** By id, in the order asked, with the last that is known of each. */
+  private final Map<String, Event> requests = new LinkedHashMap<>();
+
+  private final Map<String, Past> streams = new HashMap<>();
+
+  /** Whether a list of declarations was cut short, as those releases did at 1,000 characters. */
+  private boolean cutShort;
+
+  private long position;
+
+  private EarlierActions() {}
+
+  /** Puts it in the metadata, and ends the erasures' wait for that. */
+  static CompletableFuture<Void> note(NodeContext node) {
+    var actions = new EarlierActions();
+    return Repeat.on(
+            node.env().threads().bulk(),
+            () ->
+                node.admin()
+                    .call("shredlog", AuditTrail.LIST, new AuditTrail.Position(actions.position))
+                    .thenApply(actions::take))
+        .thenRun(() -> actions.requests.values().forEach(actions::replay))
+        .thenCompose(_ -> node.metadata().update(actions::record));
+  }
+
+  private boolean take(AuditTrail.Page page) {
+    for (Event event : page.events()) {
+      if (OPERATIONS.contains(event.operation()) && !event.outcome().equals("continued")) {
+        requests.merge(
+            event.request(), event, (old, _) -> event.outcome().equals("asked") ? old : event);
+      }
+    }
+    Long next = page.next();
+    position = next == null ? position : next;
+    return next != null;
+  }
+
+  private void replay(Event event) {
+    if (REFUSED.contains(event.outcome())) {
+      return;
+    }
+    String stream = event.details().getOrDefault("stream", "");
+    String name = event.details().getOrDefault("name", "");
+    switch (event.operation()) {
+      case "consumer set" -> declare(stream, name, event.details().getOrDefault("reads", ""));
+      case "consumer apply" -> declareAll(event.details().getOrDefault("consumers", ""));
+      case "consumer remove" -> declare(stream, name, "");
+      case "migrate readers" ->
+          pastOf(stream).unnamedSealed |= "sealed".equals(event.details().get("all"));
+      default -> {
+        if (event.outcome().equals("done")) {
+          streams.remove(name);
+        }
+      }
+    }
+  }
+
+  private void declareAll(String json) {
+    try {
+      for (JsonNode one : ApiMappers.JSON.readTree(json)) {
+        declare(
+            one.path("stream").asString(), one.path("name").asString(), one.path("reads").asString());
+      }
+    } catch (JacksonException _) {
+      cutShort = true;
+    }
+  }
+
+  private void declare(String stream, String name, String reads) {
+    Past past = pastOf(stream);
+    if (reads.equals("sealed") || past.unnamedSealed || cutShort) {
+      past.onceSealed.add(name);
+    }
+  }
+
+  private Past pastOf(String stream) {
+    return streams.computeIfAbsent(stream, _ -> new Past());
+  }
+
+  private void record(Transaction tx) {
+    if (tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) == null) {
+      return;
+    }
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      if (stream.policy() != null) {
+        pastOf(stream.name()).onceSealed.forEach(name -> Recipients.wasSealed(tx, stream, name));
+      }
+    }
+    tx.delete(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id());
+  }
+}
