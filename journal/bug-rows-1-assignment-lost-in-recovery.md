@@ -15,4 +15,4 @@ The row has the owners, and the event as their keys seal it. That is encrypted o
 
 **Cost.** A table, with up to 4 MiB of events in a cluster. An assignment needs the keepers' secret.
 
-**What it can't save.** An event past those 4 MiB, or one whose generation has been retired, is sealed afresh from the quarantine key. If that key is destroyed as well, the images have no readable copy, and the event reads as erased.
+[rows-2](bug-rows-2-assigned-event-destroyed.md) covers events past those 4 MiB, and those whose generation has been retired.

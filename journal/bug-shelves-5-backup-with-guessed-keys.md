@@ -14,4 +14,4 @@
 
 **Cost.** Until the policy says `as: schema`, each backup of the stream is a full one. If the stream is gone, nobody can say so, and the backup must be revoked or written off.
 
-**Not covered, by reading.** A backup that is under way when the stream gets its very first such key counts as sound. The stream's copy stands for it, unless the stream is then deleted with its policy still silent.
+[hunch-121](bug-hunch-121-backup-under-way-at-a-guessed-key.md) closed a gap in this fix.

@@ -1,5 +1,14 @@
 package io.shredlog.migration;
 
+import io.shredlog.keyshards.KeyTables;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.shredlog.cluster.Rows;
+import java.util.Random;
+import io.shredlog.records.Event;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.partitions.quarantine.OldDisks;
+import io.shredlog.partitions.quarantine.SavedEvent;
+import io.shredlog.migration.api.Step;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
@@ -11,7 +20,6 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -50,6 +58,16 @@ class RecoveredAssignmentsTest {
     quayside.call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
   }
 
+  /** As `key-shard recover` would. The shard has lost only the destroyed key's tombstone. */
+  private void recoverKeyShard() {
+    KeyTables tables = quayside.keys.get(quayside.anyNode().self().id()).tables();
+    int epoch = quayside.world.await(tables.ledger().recoverShards(0, List.of(0))).epoch();
+    quayside.world.runFor(ofSeconds(3));
+    int rows = quayside.world.await(tables.extent(0)).rows();
+    var entered = quayside.world.await(tables.enter(0, epoch, rows));
+    quayside.world.await(tables.ledger().witness(0, entered.extent()));
+  }
+
   private void destroyQuarantineKey() {
     var listed = Quarantines.listed(quayside.anyNode().metadata().image());
     var keys = KeyIds.of(listed.stream().map(Quarantines::keyOf).toList());
@@ -61,7 +79,19 @@ class RecoveredAssignmentsTest {
   }
 
   private List<SavedAssignment> saved() {
-    return quayside.world.await(quayside.anyNode().metadata().latest()).all(SavedAssignment.TABLE);
+    return latest().all(SavedAssignment.TABLE);
+  }
+
+  private List<SavedEvent> events() {
+    return latest().all(SavedEvent.TABLE);
+  }
+
+  private Rows latest() {
+    return quayside.world.await(quayside.anyNode().metadata().latest());
+  }
+
+  private void checkDestruction() {
+    OldDisks.requireHarmless(latest(), StreamInfo.require(latest(), STREAM));
   }
 
   @Test
@@ -85,7 +115,6 @@ class RecoveredAssignmentsTest {
   @Test
   void itIsAssignedAgainBeforeThePartitionRepeatsALaterMigration() {
     quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
-    quayside.eventually("its event goes", ofSeconds(20), () -> !saved().getFirst().hasEvent());
 
     putImagesBack();
 
@@ -95,26 +124,76 @@ class RecoveredAssignmentsTest {
   }
 
   @Test
-  @KnownBug("rows-2")
   void itIsStillTheirsAfterBothALaterMigrationAndTheDestructionOfTheKey() {
     quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
-    quayside.eventually("its event goes", ofSeconds(20), () -> !saved().getFirst().hasEvent());
     destroyQuarantineKey();
     assertThat(served()).as("before the recovery").isEqualTo(JUNK);
 
     putImagesBack();
 
     assertThat(served()).as("after the recovery").isEqualTo(JUNK);
+    recoverKeyShard();
+    quayside.erase(KEY_DESTROYED, "7");
+    assertThat(served()).isNull();
+  }
+
+  @Test
+  void soItIsAfterTwoMigrationsWhichLeaveNothingOfTheirOldGenerations() {
+    destroyQuarantineKey();
+    for (String policy : List.of(Orders.STRICTER, Orders.POLICY)) {
+      quayside.readers(policy + QUARANTINING).writers().backfill().cutover().retire();
+    }
+    assertThat(events()).map(SavedEvent::generation).containsExactly(3);
+    assertThat(quayside.world.await(Ledger.connect(quayside.anyNode()).livingSecrets("assign")))
+        .containsExactly(events().getFirst().secret());
+
+    putImagesBack();
+    recoverKeyShard();
+
+    assertThat(served()).isEqualTo(JUNK);
+    assertThat(quayside.await(Step.RETIRE).mismatches()).isZero();
+  }
+
+  @Test
+  void theKeyIsKeptWhileOldDisksHaveUnderItWhatAMigrationMayHaveAttributed() {
+    checkDestruction();
+
+    quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
+
+    assertThatThrownBy(this::checkDestruction).hasMessageContaining("its last migration");
+  }
+
+  @Test
+  void orAssignedEventsThatHaveNoRoomUntilOthersExpire() {
+    var random = new Random(1);
+    for (int offset = 21; offset < 27; offset++) {
+      byte[] noise = new byte[800_000];
+      random.nextBytes(noise);
+      quayside.append(0, List.of(new Event(0, 1, null, noise, List.of())));
+      checkDestruction();
+      quayside.call(
+          QuarantineRoutes.ASSIGN,
+          new QuarantineRoutes.Assignment(STREAM, 0, offset, List.of("7")));
+    }
+    assertThatThrownBy(this::checkDestruction).hasMessageContaining("its last assignment");
+
+    quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 22, null));
+    quayside.world.runFor(ofSeconds(5));
+
+    checkDestruction();
+    assertThat(events().stream().filter(SavedEvent::isKept).map(SavedEvent::offset))
+        .containsExactly(22L, 23L, 24L, 25L, 26L);
   }
 
   @Test
   void oneThatWasNeverSavedIsSavedFromItsPartition() {
     String key = saved().getFirst().key();
-    var metadata = quayside.anyNode().metadata();
-    quayside.world.await(metadata.update(tx -> tx.delete(SavedAssignment.TABLE, key)));
+    quayside.forget("assigned-events", events().getFirst().key());
+    quayside.forget("assignments", key);
 
     quayside.world.runFor(ofSeconds(3));
 
-    assertThat(saved()).singleElement().matches(SavedAssignment::hasEvent);
+    assertThat(saved()).hasSize(1);
+    assertThat(events()).singleElement().matches(SavedEvent::isKept);
   }
 }

@@ -57,8 +57,14 @@ public final class PolicyRoutes {
   public record SurveyPage(
       Survey survey, long nextOffset, long startOffset, long endOffset, int partitions) {}
 
-  /** Names a stream, and says whether to go ahead though someone is under a legal hold. */
-  public record Destroy(String stream, @Nullable Boolean overrideHolds) {}
+  /**
+   * Names a stream.
+   *
+   * @param overrideHolds whether to go ahead though someone is under a legal hold
+   * @param noOldDisks the operator's word that no disk which needs the key will be recovered from
+   */
+  public record Destroy(
+      String stream, @Nullable Boolean overrideHolds, @Nullable Boolean noOldDisks) {}
 
   /** How many keys were destroyed: none if nothing was under quarantine. */
   public record Destruction(String stream, int keysDestroyed) {}

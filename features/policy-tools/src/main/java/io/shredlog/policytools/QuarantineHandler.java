@@ -1,5 +1,6 @@
 package io.shredlog.policytools;
 
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
@@ -72,6 +73,9 @@ final class QuarantineHandler {
           new Destruction(StreamInfo.require(rows, name).name(), 0));
     }
     copies.forEach(copy -> requireNoPlaintext(rows, copy));
+    if (stream != null && !Boolean.TRUE.equals(request.noOldDisks())) {
+      OldDisks.requireHarmless(rows, stream);
+    }
     KeyIds ids = KeyIds.of(copies.stream().map(Quarantines::keyOf).toList());
     long deadline = node.env().clock().nanos() + PATIENCE_NANOS;
     CompletableFuture<Void> backedUp =

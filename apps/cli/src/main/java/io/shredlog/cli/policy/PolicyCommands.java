@@ -133,6 +133,12 @@ public final class PolicyCommands {
         description = "Go ahead though the events may be a held person's. This is audited.")
     boolean overrideHolds;
 
+    @Option(
+        names = "--no-old-disks",
+        description =
+            "No disk image is left from before the stream's last migration or assignment.")
+    boolean noOldDisks;
+
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
@@ -144,7 +150,7 @@ public final class PolicyCommands {
       Destruction done =
           client()
               .call(
-                  PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds));
+                  PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds, noOldDisks ? true : null));
       print(
           done,
           () ->

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
@@ -141,6 +142,9 @@ final class Steps {
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
+    }
+    if (Releases.allows(tx, Release.V0_3)) {
+      OldDisks.noteMigration(tx, stream.id());
     }
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());

@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
@@ -64,6 +65,9 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
         // A backup in mid-migration has history that was sealed on the way out.
         inherit(tx, stream, !stream.migrating());
         tx.put(PlaintextCopy.TABLE, UNREAD_TRAIL.id(), UNREAD_TRAIL);
+        if (stream.newestGeneration() > 1) {
+          OldDisks.noteMigration(tx, stream.id());
+        }
         if (stream.migrating() && stream.oldestGeneration() > 0) {
           // No search looks at the generation that is being replaced.
           Recipients.awaitPurgesOfOldGeneration(tx, stream);

@@ -1,5 +1,7 @@
 package io.shredlog.migration.quarantine;
 
+import io.shredlog.partitions.quarantine.SavedEvent;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -120,7 +122,8 @@ public final class QuarantineReview {
   private void reconcile(History history, Loop loop) {
     Partition partition = history.partition();
     if (partition.replica().hasLeaderLease()
-        && (history.lacksAssignments() || !partition.assignedOffsets().isEmpty())
+        && (!partition.assignedOffsets().isEmpty()
+            || !SavedAssignment.of(partition, node.metadata().image()).isEmpty())
         && reconciling.add(history.group())) {
       node.alarms()
           .watch(
@@ -131,7 +134,9 @@ public final class QuarantineReview {
   }
 
   private void prune() {
-    if (pruning.isDone() && node.metadata().image().sizeOf(SavedAssignment.TABLE) > 0) {
+    Image image = node.metadata().image();
+    if (pruning.isDone()
+        && image.sizeOf(SavedAssignment.TABLE) + image.sizeOf(SavedEvent.TABLE) > 0) {
       pruning = node.alarms().watch("drop assigned events that are retired", keeper.prune());
     }
   }

@@ -183,6 +183,21 @@ final class QuarantinedEvents {
                     : CompletableFuture.failedFuture(error));
   }
 
+  /** A batch with one event as a generation stores it, or no bytes if it is gone. */
+  CompletableFuture<byte[]> stored(int generation, long offset) {
+    if (offset < state.startOffset() || offset >= state.endOffset()) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    var view = new View(generation, false, false).masking(View.Masking.NONE);
+    return partition
+        .readInto(page, view, offset, offset + 1, PAGE_BYTES)
+        .thenApply(
+            _ ->
+                page.events().count() == 0
+                    ? new byte[0]
+                    : BatchWriter.uncompressed(page.events(), offset));
+  }
+
   /** Seals the event that is open in the page under its owners' keys, and has the log take it. */
   private CompletableFuture<Void> commit(long offset, List<KeyId> owners) {
     StreamRules rules = partition.rules(Objects.requireNonNull(state.policy()));

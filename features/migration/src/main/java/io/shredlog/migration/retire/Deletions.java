@@ -1,5 +1,6 @@
 package io.shredlog.migration.retire;
 
+import io.shredlog.partitions.quarantine.SavedEvent;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -73,7 +74,8 @@ public final class Deletions {
     for (Migration migration : image.all(Migration.TABLE)) {
       String id = migration.streamId();
       if (migration.stage().isBefore(Stage.DELETING)
-          || image.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(id, node.diskId())) == null) {
+          || image.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(id, node.diskId())) == null
+          || hasSavedEventsBefore(image, migration)) {
         continue;
       }
       StreamInfo stream = StreamInfo.withId(image, id);
@@ -86,6 +88,12 @@ public final class Deletions {
             .whenCompleteAsync((_, _) -> busy.remove(id), loop);
       }
     }
+  }
+
+  /** Nothing else has erasures wait for the old stream's events in the metadata. */
+  private static boolean hasSavedEventsBefore(Image image, Migration migration) {
+    return SavedEvent.of(image, migration.streamId()).stream()
+        .anyMatch(saved -> saved.generation() < migration.generation());
   }
 
   private CompletableFuture<Void> confirm(LocalCopy copy, int generation) {

@@ -65,7 +65,7 @@ final class Reviewer {
               truth.revisions().quarantineDestruction.begin();
               return site.admin(
                       PolicyRoutes.DESTROY_QUARANTINE,
-                      new PolicyRoutes.Destroy(Orders.STREAM, true))
+                      new PolicyRoutes.Destroy(Orders.STREAM, true, true))
                   .thenRun(() -> site.coverage().reached(DESTROYED));
             });
   }
