@@ -93,6 +93,9 @@ public interface Partition {
   /** The people to whom the event at an offset was assigned, in any generation; usually none. */
   List<KeyId> assignedTo(long offset);
 
+  /** Whether it has events that a trim deleted before a recovery. It then serves nobody. */
+  boolean lacksTrim();
+
   /** What is known of the offsets below the start. */
   Deletions deletions();
 

@@ -275,6 +275,29 @@ class SinceTheBackupTest {
   }
 
   @Test
+  void norIfTheQuarantineKeyHasBeenDestroyed() {
+    Site owner = Site.owner(16, null).visit("ada");
+    owner.tryAppend(List.of("about ben"));
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    StreamInfo stream = StreamInfo.require(owner.node().metadata().image(), STREAM);
+    KeyId key = owner.hasher().quarantine(stream.id(), 0);
+    owner.world.await(
+        Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+
+    Site heir = owner.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(2));
+    assertThat(heir.read().getLast().valueText()).as("in the drill").isNull();
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store);
+    assertThat(heir.read().getLast().valueText()).as("after the takeover").isNull();
+    heir.migrate(QUARANTINING, Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.read().getLast().valueText()).as("after the migration").isNull();
+    assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+    assertThat(heir.kindsOfCopy()).contains(Quarantines.KIND);
+  }
+
+  @Test
   void historyWhoseQuarantineKeyWasDestroyedIsNotBackedUpUnderANewOne() {
     Site owner = Site.owner(15, null).visit("ada");
     owner.tryAppend(List.of("about ben"));

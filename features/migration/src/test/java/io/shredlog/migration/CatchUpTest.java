@@ -1,12 +1,14 @@
 package io.shredlog.migration;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.shredlog.cluster.audit.AuditTrail;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -185,17 +187,38 @@ class CatchUpTest {
     assertThat(quayside.read("app", 0, 601).getFirst().valueText()).isEqualTo("later junk");
   }
 
-  @Test
-  @KnownBug("rows-8")
-  void norDoesWhatALaterMigrationPutUnderAKeyThatAnEarlierReleaseDestroyed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesWhatALaterMigrationPutUnderAKeyThatAnEarlierReleaseDestroyed(boolean afterIt) {
     String clear = "entities: {order: {clear: [key, value]}}\n";
     quayside.append(0, List.of(Orders.event(600, "a note about secret-7-")));
     destroyQuarantineKey(false);
+    for (String operation :
+        afterIt
+            ? List.of("migrate readers", "migrate readers", "quarantine destroy")
+            : List.of("migrate readers", "quarantine destroy", "migrate readers")) {
+      recordAsDone(operation);
+    }
 
+    // The cluster switches to this release before the partition goes back.
+    withhold("migration.read-file");
     skipTo(Stage.RETIRED, clear, Orders.POLICY + "version: 1\nunattributed: quarantine\n");
+    quayside.forget("misplaced-values", "inheritance-noted");
+    quayside.world.runFor(Duration.ofSeconds(5));
+    quayside.world.network().heal();
 
     quayside.await(Step.RETIRE);
-    assertThat(quayside.read("app", 0, 600).getFirst().valueText()).isNull();
+    assertThat(quayside.read("app", 0, 600).getFirst().valueText())
+        .isEqualTo(afterIt ? null : "a note about secret-7-");
+  }
+
+  private void recordAsDone(String operation) {
+    String id = quayside.anyNode().env().entropy().hex(8);
+    var details = new TreeMap<>(Map.of("stream", STREAM));
+    for (String outcome : List.of("asked", "done")) {
+      var event = new AuditTrail.Event(id, "then", "tester", operation, details, outcome);
+      quayside.world.await(AuditTrail.record(quayside.anyNode(), event));
+    }
   }
 
   /** Releases before 0.3.0 made no note of it. */

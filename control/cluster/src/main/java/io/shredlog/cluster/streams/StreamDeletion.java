@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -112,6 +113,7 @@ record StreamDeletion(
   static void remove(Transaction tx, StreamInfo stream) {
     tx.delete(StreamInfo.TABLE, stream.name());
     StreamOnDisk.forget(tx, stream);
+    SavedTrim.forget(tx, stream.id());
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));

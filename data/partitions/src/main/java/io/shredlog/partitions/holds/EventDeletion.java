@@ -1,5 +1,7 @@
 package io.shredlog.partitions.holds;
 
+import io.shredlog.env.Futures;
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -83,8 +85,24 @@ public final class EventDeletion {
             doomed ->
                 holds
                     .check(stream, List.of(doomed), Boolean.TRUE.equals(asked.overrideHolds()))
-                    .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT)))
-        .thenApply(Trimmed::new);
+                    .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT))
+                    .thenCompose(
+                        start ->
+                            save(rows, new SavedTrim(stream.id(), asked.partition(), doomed.before()))
+                                .thenApply(_ -> new Trimmed(start))));
+  }
+
+  private CompletableFuture<Void> save(Rows rows, SavedTrim trim) {
+    if (!Releases.allows(rows, Release.V0_3) || Restoring.isLoading(rows)) {
+      return Futures.done();
+    }
+    return node.metadata()
+        .update(trim::saveIn)
+        .exceptionally(
+            _ -> {
+              throw Refusal.timedOut(
+                  "The events are deleted, but a recovery may undo that. Run the command again.");
+            });
   }
 
   private static long resolve(long offset, long end) {

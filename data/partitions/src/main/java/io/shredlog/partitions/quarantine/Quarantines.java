@@ -44,6 +44,10 @@ public final class Quarantines {
   /** By stream id and key. */
   private static final Table<Doomed> DOOMED = new Table<>("doomed-quarantines", Doomed.class);
 
+  /** By stream id, the last generation whose history's key an earlier release destroyed. */
+  private static final Table<Integer> DESTROYED_EARLIER =
+      new Table<>("earlier-destructions", Integer.class);
+
   private final Metadata metadata;
   private final Keys keys;
   private final CopyListings listings;
@@ -69,20 +73,35 @@ public final class Quarantines {
     tx.put(DOOMED, stream.id() + "/" + key.hex(), new Doomed(key, stream.newestGeneration()));
   }
 
+  /** Notes that a release before 0.3.0 destroyed the keys of a generation, and those before it. */
+  public static void noteEarlierDestruction(Transaction tx, String streamId, int generation) {
+    tx.put(DESTROYED_EARLIER, streamId, generation);
+  }
+
+  /** Whether any key of the stream has been destroyed, by this cluster or one that it took over. */
+  public static boolean hasDestroyedKey(Keys keys, String streamId) {
+    KeyId first = keys.hasher().quarantine(streamId, 0);
+    return keys.erasedAt(first.hi(), first.lo()) != 0;
+  }
+
   /**
    * The key that a generation's history was sealed under, if it has been destroyed. A partition
    * that has gone back seals that history again, and must not bring those events back under a new
-   * one. Earlier releases noted no destruction, but a stream's plaintext went under its first key.
+   * one. Earlier releases didn't note which key they destroyed, but the stream's first is among them,
+   * and its plaintext went under that.
    */
   public static @Nullable KeyId destroyedKeyOf(
       Rows rows, Keys keys, String streamId, int generation) {
     StreamInfo stream = StreamInfo.withId(rows, streamId);
     boolean plaintextIsRetired = generation == 1 && stream != null && stream.oldestGeneration() > 0;
+    boolean byFirst =
+        plaintextIsRetired
+            || generation <= Objects.requireNonNullElse(rows.get(DESTROYED_EARLIER, streamId), 0);
     return Stream.concat(
             rows.withPrefix(DOOMED, streamId + "/").stream()
                 .filter(doomed -> doomed.generation >= generation)
                 .map(Doomed::key),
-            plaintextIsRetired ? Stream.of(keys.hasher().quarantine(streamId, 0)) : Stream.empty())
+            byFirst ? Stream.of(keys.hasher().quarantine(streamId, 0)) : Stream.empty())
         .filter(key -> keys.erasedAt(key.hi(), key.lo()) != 0)
         .findFirst()
         .orElse(null);

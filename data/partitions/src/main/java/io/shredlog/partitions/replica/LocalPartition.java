@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
@@ -238,7 +239,7 @@ public final class LocalPartition implements Partition {
 
   /**
    * Whether this replica surely leads, and so knows of every committed event and policy, and has
-   * every policy and assignment that the metadata has.
+   * every policy, assignment and trim that the metadata has.
    */
   public boolean serves() {
     // The lease is asked first: the state is then as new as what it vouches for.
@@ -246,7 +247,25 @@ public final class LocalPartition implements Partition {
         && replica().hasLeaderLease()
         && hasBegun()
         && !lacksPolicy()
-        && !history().lacksAssignments();
+        && !history().lacksAssignments()
+        && !lacksTrim();
+  }
+
+  @Override
+  public boolean lacksTrim() {
+    PartitionState state = state();
+    if (state.expiredOffset() >= savedTrim(state)) {
+      return false;
+    }
+    // Nothing is trimmed during a migration, and only one that is being repeated ends by itself.
+    StreamInfo stream = StreamInfo.withId(host.node.metadata().image(), streamId());
+    return !state.migrating()
+        || (stream != null && stream.oldestGeneration() > state.oldestGeneration());
+  }
+
+  private long savedTrim(PartitionState state) {
+    long saved = SavedTrim.offsetOf(host.node.metadata().image(), streamId(), id().index());
+    return Math.min(saved, state.endOffset());
   }
 
   @Override
@@ -452,6 +471,9 @@ public final class LocalPartition implements Partition {
     Sequencer leader = sequencer;
     if (stream != null && leader != null) {
       leader.begin();
+    }
+    if (stream != null && trimmer != null && hasBegun() && !state().migrating() && lacksTrim()) {
+      trimmer.repeat(savedTrim(state()));
     }
     if (stream != null && leader != null && trimmer != null && serves()) {
       boolean upgraded = Releases.allows(host.node.metadata().image(), Release.V0_2);

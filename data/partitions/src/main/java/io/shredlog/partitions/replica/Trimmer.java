@@ -183,6 +183,13 @@ final class Trimmer {
     }
   }
 
+  /** Starts to repeat an operator's trim that a recovery took back, unless a pass is under way. */
+  void repeat(long offset) {
+    if (lastPass.isDone()) {
+      node.alarms().watch("trim " + partition.id() + " again", dropBefore(offset));
+    }
+  }
+
   /** See {@link Proposals#dropBefore}. */
   CompletableFuture<Long> dropBefore(long offset) {
     CompletableFuture<Long> pass =

@@ -29,7 +29,7 @@ public final class BackupService {
     var revoker = new Revoker(node, keys, copies);
     var backups = new Backups(node, keys, cipher, copies, revoker, imports);
     var drills = new Drills(node, tables, imports);
-    var takeover = new Takeover(node, tables, copies, drills, new Quarantines(node, keys));
+    var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys));
     copies.start();
     revoker.start();
     new DrillWatch(node, keys).start();

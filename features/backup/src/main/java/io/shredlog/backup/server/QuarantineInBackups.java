@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import java.util.HashSet;
+import io.shredlog.keyshards.Keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupInfo.State;
@@ -30,7 +32,7 @@ import java.util.stream.Collectors;
  */
 final class QuarantineInBackups {
   /**
-   * Quarantine keys, by the ids of their copies, under which an event was assigned in history that
+   * Quarantine keys, by the ids of their copies, under which an event was assigned or destroyed in history that
    * a takeover lost. Its owner may have been erased, so nothing under such a key is served.
    */
   private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
@@ -38,11 +40,28 @@ final class QuarantineInBackups {
   private QuarantineInBackups() {}
 
   /**
-   * The streams that are yet to be sealed by a later policy, under which events may have been
-   * assigned. Their quarantine keys must be listed for {@link #withholdAssigned}.
+   * Whether a restored stream's later policy may quarantine events that the original has destroyed.
+   * They are withheld, not destroyed again: some may have been under a key that still lives.
    */
-  static List<StreamInfo> assignedUnderLaterPolicy(Rows rows, Catalogue catalogue, String backup) {
-    Set<String> whole = unassignedSince(catalogue, backup);
+  static boolean mayRevive(Keys keys, StreamInfo stream) {
+    return stream.migrating() && Quarantines.hasDestroyedKey(keys, stream.id());
+  }
+
+  /** The ids of the streams whose quarantined events a takeover may serve. */
+  static Set<String> servable(Rows rows, Keys keys, Catalogue catalogue, String backup) {
+    var ids = new HashSet<>(unassignedSince(catalogue, backup));
+    rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> mayRevive(keys, stream))
+        .forEach(stream -> ids.remove(stream.id()));
+    return ids;
+  }
+
+  /**
+   * The streams that are yet to be sealed by a later policy, under which events may have been
+   * assigned or destroyed. Their quarantine keys must be listed for {@link #withhold}.
+   */
+  static List<StreamInfo> changedUnderLaterPolicy(
+      Rows rows, Set<String> whole, Catalogue catalogue, String backup) {
     return rows.all(StreamInfo.TABLE).stream()
         .filter(stream -> stream.migrating() && !whole.contains(stream.id()))
         .filter(
@@ -53,8 +72,7 @@ final class QuarantineInBackups {
   }
 
   /** A takeover's step, once it has listed the old cluster's copies. */
-  static void withholdAssigned(Transaction tx, Catalogue catalogue, String backup) {
-    Set<String> whole = unassignedSince(catalogue, backup);
+  static void withhold(Transaction tx, Set<String> whole) {
     Quarantines.listed(tx).stream()
         .filter(copy -> !whole.contains(copy.streamId()))
         .forEach(copy -> tx.put(WITHHELD, copy.id(), copy.id()));

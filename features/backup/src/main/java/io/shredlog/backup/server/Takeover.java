@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.keyshards.Keys;
+import java.util.Set;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.LostOffsets;
@@ -33,6 +35,7 @@ final class Takeover {
   private static final Duration SEALING_WAIT = Duration.ofSeconds(15);
 
   private final NodeContext node;
+  private final Keys keys;
   private final KeyTables tables;
   private final Ledger ledger;
   private final BackupCopies copies;
@@ -41,13 +44,14 @@ final class Takeover {
 
   Takeover(
       NodeContext node,
-      KeyTables tables,
+      Keys keys,
       BackupCopies copies,
       Drills drills,
       Quarantines quarantines) {
     this.quarantines = quarantines;
     this.node = node;
-    this.tables = tables;
+    this.keys = keys;
+    this.tables = keys.tables();
     this.ledger = tables.ledger();
     this.copies = copies;
     this.drills = drills;
@@ -207,21 +211,29 @@ final class Takeover {
     BackupFact.OffsetEra era = OffsetEras.forTakeover(catalogue, identity);
     return Catalogue.write(ledger, era)
         .thenCompose(_ -> node.metadata().latest())
-        .thenCompose(rows -> listQuarantineKeys(rows, catalogue))
-        .thenCompose(_ -> node.metadata().transact(tx -> beginLastStep(tx, catalogue, era.era())))
+        .thenCompose(
+            rows -> {
+              String backup = Drills.mark(rows).backup();
+              Set<String> whole = QuarantineInBackups.servable(rows, keys, catalogue, backup);
+              return listQuarantineKeys(
+                      QuarantineInBackups.changedUnderLaterPolicy(rows, whole, catalogue, backup))
+                  .thenCompose(
+                      _ ->
+                          node.metadata()
+                              .transact(tx -> beginLastStep(tx, catalogue, era.era(), whole)));
+            })
         .thenCompose(this::sealNewEvents);
   }
 
-  private CompletableFuture<?> listQuarantineKeys(Rows rows, Catalogue catalogue) {
+  private CompletableFuture<?> listQuarantineKeys(List<StreamInfo> streams) {
     return Futures.all(
-        QuarantineInBackups.assignedUnderLaterPolicy(rows, catalogue, Drills.mark(rows).backup())
-            .stream()
+        streams.stream()
             .map(stream -> quarantines.declare(stream.id(), quarantines.currentKey(stream.id())))
             .toList());
   }
 
   /** Gives the streams that are masked by a later policy. */
-  private static List<StreamInfo> beginLastStep(Transaction tx, Catalogue catalogue, long era) {
+  private static List<StreamInfo> beginLastStep(Transaction tx, Catalogue catalogue, long era, Set<String> servable) {
     Drills.requireLoaded(tx);
     Restoring drill = Drills.mark(tx);
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
@@ -240,7 +252,7 @@ final class Takeover {
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
-    QuarantineInBackups.withholdAssigned(tx, catalogue, drill.backup());
+    QuarantineInBackups.withhold(tx, servable);
     UsedOffsets.addForEveryName(tx, era * LostOffsets.SKIP);
     return streams.stream().filter(StreamInfo::migrating).toList();
   }

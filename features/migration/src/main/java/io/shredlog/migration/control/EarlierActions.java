@@ -1,5 +1,7 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.partitions.quarantine.Quarantines;
+import java.util.List;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
@@ -26,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 final class EarlierActions {
   private static final Set<String> OPERATIONS =
       Set.of(
-          "consumer set", "consumer apply", "consumer remove", "migrate readers", "stream delete");
+          "consumer set", "consumer apply", "consumer remove", "migrate readers", "quarantine destroy", "stream delete");
 
   /** The outcomes of requests that changed nothing. */
   private static final Set<String> REFUSED = Set.of("invalid", "not-found", "conflict", "denied");
@@ -36,6 +38,11 @@ final class EarlierActions {
 
     /** Whether consumers that the trail doesn't name may have been declared sealed. */
     boolean unnamedSealed;
+
+    boolean destroyed;
+
+    /** No fewer than the migrations that have begun since its quarantine key was last destroyed. */
+    int migrationsSince;
   }
 
   /** By id, in the order asked, with the last that is known of each. */
@@ -53,6 +60,8 @@ final class EarlierActions {
   /** Puts it in the metadata, and ends the erasures' wait for that. */
   static CompletableFuture<Void> note(NodeContext node) {
     var actions = new EarlierActions();
+    // Taken first, so that the trail has every migration that it knows of.
+    List<StreamInfo> known = node.metadata().image().all(StreamInfo.TABLE);
     return Repeat.on(
             node.env().threads().bulk(),
             () ->
@@ -60,7 +69,7 @@ final class EarlierActions {
                     .call("shredlog", AuditTrail.LIST, new AuditTrail.Position(actions.position))
                     .thenApply(actions::take))
         .thenRun(() -> actions.requests.values().forEach(actions::replay))
-        .thenCompose(_ -> node.metadata().update(actions::record));
+        .thenCompose(_ -> node.metadata().update(tx -> actions.record(tx, known)));
   }
 
   private boolean take(AuditTrail.Page page) {
@@ -85,8 +94,16 @@ final class EarlierActions {
       case "consumer set" -> declare(stream, name, event.details().getOrDefault("reads", ""));
       case "consumer apply" -> declareAll(event.details().getOrDefault("consumers", ""));
       case "consumer remove" -> declare(stream, name, "");
-      case "migrate readers" ->
-          pastOf(stream).unnamedSealed |= "sealed".equals(event.details().get("all"));
+      case "migrate readers" -> {
+        pastOf(stream).unnamedSealed |= "sealed".equals(event.details().get("all"));
+        pastOf(stream).migrationsSince++;
+      }
+      case "quarantine destroy" -> {
+        if (event.outcome().equals("done")) {
+          pastOf(stream).destroyed = true;
+          pastOf(stream).migrationsSince = 0;
+        }
+      }
       default -> {
         if (event.outcome().equals("done")) {
           streams.remove(name);
@@ -117,13 +134,20 @@ final class EarlierActions {
     return streams.computeIfAbsent(stream, _ -> new Past());
   }
 
-  private void record(Transaction tx) {
+  private void record(Transaction tx, List<StreamInfo> known) {
     if (tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) == null) {
       return;
     }
-    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-      if (stream.policy() != null) {
-        pastOf(stream.name()).onceSealed.forEach(name -> Recipients.wasSealed(tx, stream, name));
+    for (StreamInfo stream : known) {
+      if (stream.policy() == null || StreamInfo.withId(tx, stream.id()) == null) {
+        continue;
+      }
+      Past past = pastOf(stream.name());
+      past.onceSealed.forEach(name -> Recipients.wasSealed(tx, stream, name));
+      if (past.destroyed) {
+        // No key is destroyed during a migration.
+        Quarantines.noteEarlierDestruction(
+            tx, stream.id(), stream.newestGeneration() - past.migrationsSince);
       }
     }
     tx.delete(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id());

@@ -107,9 +107,9 @@ public final class Reconciler {
     Partition partition = history.partition();
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = CatchUp.policyOf(history, rows);
-    // An assignment can't be taken once the next migration has begun.
+    // An assignment or a trim can't be taken once the next migration has begun.
     boolean next = policy != null && policy.generation() > state.generation();
-    if (next && !state.migrating() && history.lacksAssignments()) {
+    if (next && !state.migrating() && (history.lacksAssignments() || partition.lacksTrim())) {
       return null;
     }
     if (policy != null && TaskDispatcher.policyVersion(state) < policy.version()) {
