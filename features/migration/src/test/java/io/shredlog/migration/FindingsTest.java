@@ -89,6 +89,21 @@ class FindingsTest {
   }
 
   @Test
+  void norInASecondMigrationUnlessThatQuarantinesNothing() {
+    var quayside = new Quayside(32, 1).declare("app", Reads.OPEN);
+    historyWith(quayside, Orders.event(300, "{\"type\":\"review\",\"text\":\"fine\"}"));
+    quayside.readers(QUARANTINING).writers().backfill().cutover().retire();
+    quayside.lacking.add(Grant.QUARANTINE);
+    String reviewsAreClear = Orders.POLICY + "  review: {clear: [key, $]}\n";
+    quayside.readers(reviewsAreClear).writers().backfill().cutover().retire();
+
+    quayside.readers(QUARANTINING).writers().backfill();
+
+    String refusal = quayside.refusal(MigrationRoutes.CUTOVER, Quayside.moving());
+    assertTrue(refusal.contains("'app' reads open but lacks the quarantine grant"), refusal);
+  }
+
+  @Test
   void aCutoverNeedsNoQuarantineGrantIfNothingIsQuarantined() {
     var quayside = new Quayside(32, 1).declare("app", Reads.OPEN);
     quayside.lacking.add(Grant.QUARANTINE);

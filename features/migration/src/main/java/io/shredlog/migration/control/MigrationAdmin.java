@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import java.util.function.Function;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -27,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -115,10 +115,10 @@ public final class MigrationAdmin {
             by,
             stream,
             recent.of(stream),
-            round ->
+            survey ->
                 steps ->
                     steps.cutover(
-                        names, round, (name, grant) -> node.access().allows(name, grant, stream)),
+                        names, roundOf(survey), survey.status().quarantined() > 0, (name, grant) -> node.access().allows(name, grant, stream)),
             rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
             record);
     return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
@@ -148,7 +148,7 @@ public final class MigrationAdmin {
         by,
         request.stream(),
         verified(request.stream()),
-        round -> steps -> steps.retire(round),
+        survey -> steps -> steps.retire(roundOf(survey)),
         _ -> true,
         _ -> {});
   }
@@ -157,7 +157,7 @@ public final class MigrationAdmin {
       String by,
       String name,
       CompletableFuture<MigrationState> verified,
-      IntFunction<Consumer<Steps>> stepInRound,
+      Function<MigrationState, Consumer<Steps>> step,
       Predicate<Rows> noticeable,
       Consumer<Transaction> record) {
     return verified.thenCompose(
@@ -165,10 +165,14 @@ public final class MigrationAdmin {
             change(
                     by,
                     name,
-                    stepInRound.apply(survey.migration().orders().round()),
+                    step.apply(survey),
                     noticeable,
                     record)
                 .thenApply(rows -> survey.under(rows).status()));
+  }
+
+  private static int roundOf(MigrationState survey) {
+    return survey.migration().orders().round();
   }
 
   /** A survey in which every partition's leader says, now, that no mismatch stands. */

@@ -185,13 +185,15 @@ final class Steps {
   /**
    * Moves the named consumers, or all, to a stream that was seen verified in that round.
    *
+   * @param quarantines whether the policy could not wholly attribute some of the history
    * @param holds whether a consumer has a grant on the stream
    */
-  void cutover(@Nullable List<String> names, int round, BiPredicate<String, Grant> holds) {
+  void cutover(@Nullable List<String> names, int round, boolean quarantines, BiPredicate<String, Grant> holds) {
     Migration migration = verifiedIn(round);
     requireRunning(migration);
+    // A sealed stream's new events are hidden from the old stream's readers too.
     boolean hidesParts =
-        stream.contents() != StreamInfo.Contents.SEALED
+        (quarantines || stream.contents() != StreamInfo.Contents.SEALED)
             && Quarantines.listed(tx).stream().anyMatch(key -> stream.id().equals(key.streamId()));
     for (ConsumerInfo consumer : consumers(names)) {
       if (consumer.moved(stream)) {
@@ -205,7 +207,7 @@ final class Steps {
       }
       if (open && hidesParts && !holds.test(consumer.name(), Grant.QUARANTINE)) {
         throw Refusal.conflict(
-            "Consumer '%s' reads open but lacks the quarantine grant, so quarantined values that it gets now would become null. See `shredlog grant`. If that is what you want, revoke the grant after the cutover."
+            "Consumer '%s' reads open but lacks the quarantine grant, so quarantined values that it gets now may become null. See `shredlog grant`. If that is what you want, revoke the grant after the cutover."
                 .formatted(consumer.name()));
       }
       tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(migration.generation()));
