@@ -1,5 +1,9 @@
 package io.shredlog.migration.work;
 
+import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +14,72 @@ import java.util.List;
 final class RangeBounds {
   private record Stretch(long from, long to) {}
 
+  /** A file of events, which begin at the end of the file before. */
+  record File(long endOffset, long bytes) {}
+
   private RangeBounds() {}
+
+  /**
+   * Cuts further each range that would have over twice the bytes wanted, because its events are
+   * larger than the others. A file's bytes are taken to be spread evenly over its offsets.
+   */
+  static List<Long> cutHeavy(List<Long> bounds, List<File> files, long wantedBytes) {
+    var weights = new Weights(bounds.getFirst(), files);
+    var cut = new TreeSet<>(bounds);
+    for (int index = 1; index < bounds.size(); index++) {
+      long from = bounds.get(index - 1);
+      long to = bounds.get(index);
+      if (weights.between(from, to) > 2.0 * wantedBytes) {
+        for (; from < to; from = weights.reach(from, to, wantedBytes)) {
+          cut.add(from);
+        }
+      }
+    }
+    return List.copyOf(cut);
+  }
+
+  /** About how many bytes lie before each offset. */
+  private static final class Weights {
+    private final TreeMap<Long, Long> before = new TreeMap<>();
+
+    Weights(long start, List<File> files) {
+      before.put(start, 0L);
+      for (File file : files) {
+        if (file.endOffset > before.lastKey()) {
+          before.put(file.endOffset, before.lastEntry().getValue() + file.bytes);
+        }
+      }
+    }
+
+    double between(long from, long to) {
+      return at(to) - at(from);
+    }
+
+    /** The furthest offset, past the first and up to the limit, within that many bytes. */
+    long reach(long from, long limit, long bytes) {
+      long low = from + 1;
+      for (long high = limit; low < high; ) {
+        long middle = high - (high - low) / 2;
+        if (between(from, middle) <= bytes) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      return low;
+    }
+
+    private double at(long offset) {
+      Map.Entry<Long, Long> low = Objects.requireNonNull(before.floorEntry(offset));
+      Map.Entry<Long, Long> high = before.higherEntry(offset);
+      return high == null
+          ? low.getValue()
+          : low.getValue()
+              + (double) (high.getValue() - low.getValue())
+                  * (offset - low.getKey())
+                  / (high.getKey() - low.getKey());
+    }
+  }
 
   /**
    * The first offset of each range, and then the marker.

@@ -170,23 +170,23 @@ public final class Reconciler {
     PartitionState state = history.partition().state();
     long marker = state.marker(generation);
     long start = Math.min(state.startOffset(), marker);
-    List<Partition.Segment> segments = history.partition().files().segmentsBelow(marker);
-    long bytes =
-        segments.stream().mapToLong(Partition.Segment::bytes).sum()
-            + history.namedFiles().mapToLong(RangeRef::bytes).sum();
+    List<RangeBounds.File> files =
+        Stream.concat(
+                history.namedFiles().map(file -> new RangeBounds.File(file.to(), file.bytes())),
+                history.partition().files().segmentsBelow(marker).stream()
+                    .map(file -> new RangeBounds.File(file.endOffset(), file.bytes())))
+            .toList();
+    long bytes = files.stream().mapToLong(RangeBounds.File::bytes).sum();
     StreamInfo stream = StreamInfo.withId(node.metadata().image(), history.streamId());
     int share = Math.ceilDiv(ENOUGH_RANGES_OF_A_STREAM, stream == null ? 1 : stream.partitions());
     long fewest = Math.clamp((marker - start) / SHORTEST_RANGE, 1, Math.min(FEWEST_RANGES, share));
-    long count =
-        Math.max(
-            fewest,
-            Math.ceilDiv(bytes, Math.clamp(bytes / MANY_RANGES, RANGE_BYTES, LARGEST_RANGE_BYTES)));
-    List<Long> fileEnds =
-        Stream.concat(
-                history.namedFiles().map(RangeRef::to),
-                segments.stream().map(Partition.Segment::endOffset))
-            .toList();
-    var bounds = new TreeSet<>(RangeBounds.of(start, marker, fileEnds, count));
+    long rangeBytes = Math.clamp(bytes / MANY_RANGES, RANGE_BYTES, LARGEST_RANGE_BYTES);
+    long count = Math.max(fewest, Math.ceilDiv(bytes, rangeBytes));
+    List<Long> fileEnds = files.stream().map(RangeBounds.File::endOffset).toList();
+    var bounds =
+        new TreeSet<>(
+            RangeBounds.cutHeavy(
+                RangeBounds.of(start, marker, fileEnds, count), files, rangeBytes));
     // Retention drops whole ranges, so the events that only a hold has kept share none with others.
     bounds.add(Math.clamp(state.expiredOffset(), start, marker));
     return new MigrationRecord.Planned(generation, round, List.copyOf(bounds));

@@ -1,5 +1,7 @@
 package io.shredlog.migration.work;
 
+import java.util.stream.LongStream;
+import io.shredlog.migration.work.RangeBounds.File;
 import static io.shredlog.cluster.LostOffsets.SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +19,24 @@ class RangeBoundsTest {
   void aHugeGapLeavesTheEventsAroundItCutUp() {
     assertThat(RangeBounds.of(0, SKIP + 200, List.of(200L, SKIP, SKIP + 200), 4))
         .containsExactly(0L, 100L, 200L, SKIP, SKIP + 100, SKIP + 200);
+  }
+
+  @Test
+  void aFileOfLargeEventsIsCutByItsBytes() {
+    var files = List.of(new File(900, 100), new File(910, 1000), new File(1000, 10));
+
+    assertThat(RangeBounds.cutHeavy(List.of(0L, 500L, 1000L), files, 200))
+        .containsExactly(0L, 500L, 901L, 903L, 905L, 907L, 909L, 1000L);
+  }
+
+  @Test
+  void smallFilesOfLargeEventsShareRanges() {
+    var files = LongStream.rangeClosed(1, 10).mapToObj(end -> new File(end, 100)).toList();
+
+    assertThat(RangeBounds.cutHeavy(List.of(0L, 10L), files, 200))
+        .containsExactly(0L, 2L, 4L, 6L, 8L, 10L);
+    assertThat(RangeBounds.cutHeavy(List.of(0L, 4L, 8L, 10L), files, 200))
+        .containsExactly(0L, 4L, 8L, 10L);
   }
 
   @Test
