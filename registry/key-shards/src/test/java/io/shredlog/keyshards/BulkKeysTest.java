@@ -135,6 +135,22 @@ class BulkKeysTest {
     assertThat(trace.get()).isEmpty();
   }
 
+  @Test
+  void aSlowCheckAnswersForLongEnoughToMeetThoseOfOtherShards() {
+    var registry = opened(8);
+    var network = registry.world.network();
+    network.intercept((_, _, method, _) -> method.equals("ledger.keyring") ? null : Duration.ZERO);
+    var first = registry.keys(1).prove("a", List.of());
+    registry.advance(6);
+    network.heal();
+    assertThat(registry.world.await(first).holds()).isTrue();
+
+    network.intercept((_, _, method, _) -> method.equals("ledger.keyring") ? null : Duration.ZERO);
+    registry.advance(45);
+
+    assertThat(registry.world.await(registry.keys(1).prove("a", List.of())).holds()).isTrue();
+  }
+
   /** Twelve nodes, of which the last has no replica of any shard. */
   private static Registry wide(long seed, long memoryBytes) {
     var registry = new Registry(seed, memoryBytes, 12);

@@ -28,6 +28,12 @@ public final class Prover {
   /** How long a finished check answers those who ask on the same occasion. */
   private static final Duration KEPT = Duration.ofSeconds(20);
 
+  /**
+   * A slow one answers this many times as long as it took. A proof needs an answer from every shard
+   * at about the same time, so each must have one for most of the time.
+   */
+  private static final int KEPT_PER_WORK = 10;
+
   /** One that found a fault is soon made again, since an erasure in flight can look like one. */
   private static final Duration FAULT_KEPT = Duration.ofSeconds(1);
 
@@ -111,9 +117,14 @@ public final class Prover {
             node.env()
                 .threads()
                 .controlLoop()
-                .sleep(check != null && check.proof(List.of()).holds() ? KEPT : FAULT_KEPT)
+                .sleep(check != null && check.proof(List.of()).holds() ? keptSince(began) : FAULT_KEPT)
                 .thenRun(() -> forget(occasion, begun)));
     return begun;
+  }
+
+  private Duration keptSince(long beganNanos) {
+    long took = node.env().clock().nanos() - beganNanos;
+    return Duration.ofNanos(Math.max(KEPT.toNanos(), KEPT_PER_WORK * took));
   }
 
   private synchronized void forget(Occasion occasion, CompletableFuture<TableCheck> check) {
