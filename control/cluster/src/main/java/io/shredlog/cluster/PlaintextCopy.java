@@ -1,9 +1,9 @@
 package io.shredlog.cluster;
 
-import java.util.stream.Stream;
 import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,8 @@ public record SavedTrim(String streamId, int partition, long offset) {
 
   /** The first offset that no trim has deleted. It is quick enough for every fetch. */
   public static long offsetOf(Image image, String streamId, int partition) {
-    SavedTrim saved = image.sizeOf(TABLE) == 0 ? null : image.get(TABLE, keyOf(streamId, partition));
+    SavedTrim saved =
+        image.sizeOf(TABLE) == 0 ? null : image.get(TABLE, keyOf(streamId, partition));
     return saved == null ? 0 : saved.offset;
   }
 

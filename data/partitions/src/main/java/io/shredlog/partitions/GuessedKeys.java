@@ -1,14 +1,14 @@
 package io.shredlog.partitions;
 
-import io.shredlog.env.Futures;
-import io.shredlog.keeper.NotedCopies;
-import io.shredlog.keeper.Ledger;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.env.Futures;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.NotedCopies;
 import io.shredlog.sealing.Policy;
 import java.util.List;
 import java.util.Objects;

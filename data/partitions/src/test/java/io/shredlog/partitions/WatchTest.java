@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.TypeLag;
 import java.time.Duration;
@@ -77,6 +78,18 @@ class WatchTest {
       log.cluster.startAll();
     }
     log.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("refunds");
+  }
+
+  @Test
+  @KnownBug("hunch-123")
+  void aPartitionThatADeclaredConsumerNeverFetchesIsReported() {
+    var log = migrating(7);
+    log.append(event("refund", "ada"));
+    log.read("all", 0);
+
+    log.world.runFor(Duration.ofSeconds(60));
 
     assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("refunds");
   }

@@ -457,8 +457,11 @@ class EarlierBackupsTest {
   }
 
   private static void switchWithoutSearching(Site owner) {
-    owner.world.network().intercept(
-        (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    owner
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
     owner.sleep(Duration.ofSeconds(3));
     owner.world.await(
         owner

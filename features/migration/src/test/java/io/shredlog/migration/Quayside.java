@@ -1,7 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.cluster.audit.AuditedCall;
-import io.shredlog.cluster.Table;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,7 +18,9 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Table;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.streams.ConsumerRouter;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Loop;

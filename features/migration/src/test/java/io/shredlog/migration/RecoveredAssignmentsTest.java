@@ -1,32 +1,32 @@
 package io.shredlog.migration;
 
-import io.shredlog.keyshards.KeyTables;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.shredlog.cluster.Rows;
-import java.util.Random;
-import io.shredlog.records.Event;
-import io.shredlog.partitions.holds.EventDeletion;
-import io.shredlog.partitions.quarantine.OldDisks;
-import io.shredlog.partitions.quarantine.SavedEvent;
-import io.shredlog.migration.api.Step;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keyshards.KeyTables;
 import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.SavedAssignment;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.partitions.quarantine.SavedEvent;
+import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyIds;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Every log node is put back on an image from before an event was assigned to person 7. */

@@ -1,6 +1,5 @@
 package io.shredlog.policytools;
 
-import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
@@ -14,6 +13,7 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.holds.DeletionCheck;
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.policytools.PolicyRoutes.Destruction;
 import io.shredlog.sealing.KeyId;

@@ -150,7 +150,8 @@ public final class PolicyCommands {
       Destruction done =
           client()
               .call(
-                  PolicyRoutes.DESTROY_QUARANTINE, new PolicyRoutes.Destroy(stream, overrideHolds, noOldDisks ? true : null));
+                  PolicyRoutes.DESTROY_QUARANTINE,
+                  new PolicyRoutes.Destroy(stream, overrideHolds, noOldDisks ? true : null));
       print(
           done,
           () ->

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Streams.FinalOffset;

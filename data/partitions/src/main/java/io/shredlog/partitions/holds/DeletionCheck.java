@@ -1,12 +1,12 @@
 package io.shredlog.partitions.holds;
 
-import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.LegalHolds;
+import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.holds.HoldSearch.Found;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
 import io.shredlog.sealing.KeyIds;

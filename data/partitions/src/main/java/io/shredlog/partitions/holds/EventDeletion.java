@@ -1,13 +1,13 @@
 package io.shredlog.partitions.holds;
 
-import io.shredlog.env.Futures;
-import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -88,7 +88,9 @@ public final class EventDeletion {
                     .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT))
                     .thenCompose(
                         start ->
-                            save(rows, new SavedTrim(stream.id(), asked.partition(), doomed.before()))
+                            save(
+                                    rows,
+                                    new SavedTrim(stream.id(), asked.partition(), doomed.before()))
                                 .thenApply(_ -> new Trimmed(start))));
   }
 

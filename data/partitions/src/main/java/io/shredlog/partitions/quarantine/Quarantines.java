@@ -87,8 +87,8 @@ public final class Quarantines {
   /**
    * The key that a generation's history was sealed under, if it has been destroyed. A partition
    * that has gone back seals that history again, and must not bring those events back under a new
-   * one. Earlier releases didn't note which key they destroyed, but the stream's first is among them,
-   * and its plaintext went under that.
+   * one. Earlier releases didn't note which key they destroyed, but the stream's first is among
+   * them, and its plaintext went under that.
    */
   public static @Nullable KeyId destroyedKeyOf(
       Rows rows, Keys keys, String streamId, int generation) {

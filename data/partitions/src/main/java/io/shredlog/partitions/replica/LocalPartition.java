@@ -1,12 +1,12 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.SavedTrim;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Env;

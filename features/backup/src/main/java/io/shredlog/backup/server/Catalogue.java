@@ -122,7 +122,8 @@ final class Catalogue {
   }
 
   /**
-   * Whether a backup has a stream in the same generation and revision, and neither it nor the one that is wanted awaits a search.
+   * Whether a backup has a stream in the same generation and revision, and neither it nor the one
+   * that is wanted awaits a search.
    */
   boolean holdsAlike(String backup, Held wanted, Rows rows) {
     return facts.get(new Begun(backup, 0, "", 0, List.of()).name()) instanceof Begun begun

@@ -103,7 +103,10 @@ final class DrillWatch implements RestoreGuard {
     }
     Look look = last;
     StreamInfo stream = StreamInfo.withId(rows, streamId);
-    if (look == null || stream == null || !look.unassigned.contains(streamId) || QuarantineInBackups.mayRevive(keys, stream)) {
+    if (look == null
+        || stream == null
+        || !look.unassigned.contains(streamId)
+        || QuarantineInBackups.mayRevive(keys, stream)) {
       return true;
     }
     String amended = look.amendments.get(streamId);

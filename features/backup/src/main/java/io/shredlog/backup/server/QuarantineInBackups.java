@@ -1,7 +1,5 @@
 package io.shredlog.backup.server;
 
-import java.util.HashSet;
-import io.shredlog.keyshards.Keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.backup.api.BackupInfo.State;
@@ -16,9 +14,11 @@ import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.Policy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,8 +32,9 @@ import java.util.stream.Collectors;
  */
 final class QuarantineInBackups {
   /**
-   * Quarantine keys, by the ids of their copies, under which an event was assigned or destroyed in history that
-   * a takeover lost. Its owner may have been erased, so nothing under such a key is served.
+   * Quarantine keys, by the ids of their copies, under which an event was assigned or destroyed in
+   * history that a takeover lost. Its owner may have been erased, so nothing under such a key is
+   * served.
    */
   private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
 

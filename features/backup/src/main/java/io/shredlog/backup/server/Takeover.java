@@ -1,7 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.keyshards.Keys;
-import java.util.Set;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.LostOffsets;
@@ -18,6 +16,7 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.model.Migration;
@@ -27,6 +26,7 @@ import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -43,11 +43,7 @@ final class Takeover {
   private final Quarantines quarantines;
 
   Takeover(
-      NodeContext node,
-      Keys keys,
-      BackupCopies copies,
-      Drills drills,
-      Quarantines quarantines) {
+      NodeContext node, Keys keys, BackupCopies copies, Drills drills, Quarantines quarantines) {
     this.quarantines = quarantines;
     this.node = node;
     this.keys = keys;
@@ -233,7 +229,8 @@ final class Takeover {
   }
 
   /** Gives the streams that are masked by a later policy. */
-  private static List<StreamInfo> beginLastStep(Transaction tx, Catalogue catalogue, long era, Set<String> servable) {
+  private static List<StreamInfo> beginLastStep(
+      Transaction tx, Catalogue catalogue, long era, Set<String> servable) {
     Drills.requireLoaded(tx);
     Restoring drill = Drills.mark(tx);
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {

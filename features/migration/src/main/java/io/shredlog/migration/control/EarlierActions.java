@@ -1,7 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.partitions.quarantine.Quarantines;
-import java.util.List;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
@@ -12,8 +10,10 @@ import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditTrail.Event;
 import io.shredlog.env.Repeat;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.quarantine.Quarantines;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,7 +28,12 @@ import tools.jackson.databind.JsonNode;
 final class EarlierActions {
   private static final Set<String> OPERATIONS =
       Set.of(
-          "consumer set", "consumer apply", "consumer remove", "migrate readers", "quarantine destroy", "stream delete");
+          "consumer set",
+          "consumer apply",
+          "consumer remove",
+          "migrate readers",
+          "quarantine destroy",
+          "stream delete");
 
   /** The outcomes of requests that changed nothing. */
   private static final Set<String> REFUSED = Set.of("invalid", "not-found", "conflict", "denied");
@@ -116,7 +121,9 @@ final class EarlierActions {
     try {
       for (JsonNode one : ApiMappers.JSON.readTree(json)) {
         declare(
-            one.path("stream").asString(), one.path("name").asString(), one.path("reads").asString());
+            one.path("stream").asString(),
+            one.path("name").asString(),
+            one.path("reads").asString());
       }
     } catch (JacksonException _) {
       cutShort = true;

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import java.util.function.Function;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +118,10 @@ public final class MigrationAdmin {
             survey ->
                 steps ->
                     steps.cutover(
-                        names, roundOf(survey), survey.status().quarantined() > 0, (name, grant) -> node.access().allows(name, grant, stream)),
+                        names,
+                        roundOf(survey),
+                        survey.status().quarantined() > 0,
+                        (name, grant) -> node.access().allows(name, grant, stream)),
             rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
             record);
     return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
@@ -162,12 +165,7 @@ public final class MigrationAdmin {
       Consumer<Transaction> record) {
     return verified.thenCompose(
         survey ->
-            change(
-                    by,
-                    name,
-                    step.apply(survey),
-                    noticeable,
-                    record)
+            change(by, name, step.apply(survey), noticeable, record)
                 .thenApply(rows -> survey.under(rows).status()));
   }
 

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
@@ -25,6 +24,7 @@ import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.Amendment;
@@ -188,7 +188,11 @@ final class Steps {
    * @param quarantines whether the policy could not wholly attribute some of the history
    * @param holds whether a consumer has a grant on the stream
    */
-  void cutover(@Nullable List<String> names, int round, boolean quarantines, BiPredicate<String, Grant> holds) {
+  void cutover(
+      @Nullable List<String> names,
+      int round,
+      boolean quarantines,
+      BiPredicate<String, Grant> holds) {
     Migration migration = verifiedIn(round);
     requireRunning(migration);
     // A sealed stream's new events are hidden from the old stream's readers too.

@@ -1,6 +1,5 @@
 package io.shredlog.migration.model;
 
-import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
@@ -8,6 +7,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.partitions.GuessedKeys;
+import io.shredlog.partitions.quarantine.OldDisks;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,7 @@
 package io.shredlog.migration.quarantine;
 
-import io.shredlog.partitions.quarantine.SavedEvent;
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
@@ -28,6 +27,7 @@ import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.partitions.quarantine.SavedEvent;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.KeyId;

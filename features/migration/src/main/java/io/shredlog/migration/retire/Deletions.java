@@ -1,6 +1,5 @@
 package io.shredlog.migration.retire;
 
-import io.shredlog.partitions.quarantine.SavedEvent;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -14,6 +13,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.quarantine.SavedEvent;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

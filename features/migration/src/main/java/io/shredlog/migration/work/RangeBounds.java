@@ -1,11 +1,11 @@
 package io.shredlog.migration.work;
 
-import java.util.Objects;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Cuts offsets into ranges of equal span. A file with a huge gap, such as a recovery leaves, is a

@@ -13,7 +13,6 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.MigrationRecord;
 import io.shredlog.migration.history.Range;
-import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.Partition;

@@ -1,11 +1,11 @@
 package io.shredlog.migration.work;
 
-import java.util.stream.LongStream;
-import io.shredlog.migration.work.RangeBounds.File;
 import static io.shredlog.cluster.LostOffsets.SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.migration.work.RangeBounds.File;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RangeBoundsTest {

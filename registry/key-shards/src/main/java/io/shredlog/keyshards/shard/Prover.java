@@ -117,7 +117,8 @@ public final class Prover {
             node.env()
                 .threads()
                 .controlLoop()
-                .sleep(check != null && check.proof(List.of()).holds() ? keptSince(began) : FAULT_KEPT)
+                .sleep(
+                    check != null && check.proof(List.of()).holds() ? keptSince(began) : FAULT_KEPT)
                 .thenRun(() -> forget(occasion, begun)));
     return begun;
   }

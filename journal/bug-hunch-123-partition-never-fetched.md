@@ -1,0 +1,12 @@
+# hunch-123: a partition that a consumer never fetches is not watched for it
+
+**Found by** a tester (a model), by reading. A test then showed it.
+
+**How it showed.** During a migration, events waited for a declared consumer on a partition that it had never fetched. No alarm was raised.
+
+**Cause.** A leader judges a consumer by its position, which comes from its first fetch.
+
+**Still open.** No code was tried. Counting from the partition's start would raise a lasting alarm for each consumer that reads only some partitions on purpose, and for each member of a group that has a `client.id` of its own. Nothing declares which partitions a consumer wants, or ties it to a group.
+No event is lost by it: the partition's offsets stay the same through the migration.
+
+**Test.** `WatchTest.aPartitionThatADeclaredConsumerNeverFetchesIsReported` is expected to fail.
