@@ -12,7 +12,7 @@ import java.util.List;
  * @param order higher for a later deletion
  */
 public record UsedOffsets(String name, long end, long order) {
-  /** Only so many names are remembered, those that were deleted last. */
+  /** Only so many names are remembered, those deleted last, and as many that had no event. */
   public static final int MOST_NAMES = 1_000;
 
   private static final Table<UsedOffsets> TABLE = new Table<>("used-offsets", UsedOffsets.class);
@@ -43,6 +43,13 @@ public record UsedOffsets(String name, long end, long order) {
     return Math.max(of(rows, name), floor == null || exempt ? 0 : floor);
   }
 
+  /**
+   * Whether a stream had a namesake, even one with no event, that producers may have written to.
+   */
+  public static boolean hadNamesake(Rows rows, String name, String streamId) {
+    return rows.get(TABLE, name) != null || firstIn(rows, name, streamId) > 0;
+  }
+
   /** Records that streams whose names are lost may have used the offsets below one. */
   public static void addForEveryName(Transaction tx, long end) {
     tx.put(FLOOR, ALL, end);
@@ -57,15 +64,15 @@ public record UsedOffsets(String name, long end, long order) {
   /** Records how far a stream had got, in the transaction that deletes it. */
   public static void add(Transaction tx, String name, long end) {
     long furthest = Math.max(end, of(tx, name));
-    if (furthest == 0) {
-      return;
-    }
     List<UsedOffsets> others =
         tx.all(TABLE).stream()
             .filter(used -> !used.name.equals(name))
             .sorted(Comparator.comparingLong(UsedOffsets::order).reversed())
             .toList();
-    others.stream().skip(MOST_NAMES - 1).forEach(used -> tx.delete(TABLE, used.name));
+    others.stream()
+        .filter(used -> (used.end == 0) == (furthest == 0))
+        .skip(MOST_NAMES - 1)
+        .forEach(used -> tx.delete(TABLE, used.name));
     long order = others.isEmpty() ? 0 : others.getFirst().order + 1;
     tx.put(TABLE, name, new UsedOffsets(name, furthest, order));
   }

@@ -115,6 +115,17 @@ class ProducersTest {
   }
 
   @Test
+  void soDoesOneThatGaveUpItsBatchesOfAStreamThatNeverHadAnEvent() {
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    log.world.await(
+        streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(tryTwice(7, 3)).containsExactly(Outcome.TRY_AGAIN, Outcome.OK);
+  }
+
+  @Test
   void aProducerThatGaveUpBatchesOfTheDeletedStreamGoesOnOverTheSameConnection() {
     log.offer(batch(7, 0, 0, "old"));
     List<Appender> connections =

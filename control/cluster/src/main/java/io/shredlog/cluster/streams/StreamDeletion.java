@@ -103,7 +103,9 @@ record StreamDeletion(
         throw Refusal.unavailable("The stream changed while it was being deleted. Try again.");
       }
       remove(tx, now);
-      UsedOffsets.add(tx, now.name(), end);
+      if (recordsOffsets()) {
+        UsedOffsets.add(tx, now.name(), end);
+      }
     }
     if (closing != null) {
       closing.lift(tx);

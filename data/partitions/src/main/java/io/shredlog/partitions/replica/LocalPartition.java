@@ -543,6 +543,7 @@ public final class LocalPartition implements Partition {
               host::count,
               LocalPartition.this::firstSkipsFrom,
               () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId),
+              () -> UsedOffsets.hadNamesake(host.node.metadata().image(), id.stream(), streamId),
               () -> UsedOffsets.isImported(host.node.metadata().image(), streamId, id.index()),
               LocalPartition.this::awaitsLoad);
       trimmer =

@@ -62,6 +62,7 @@ final class Sequencer {
   private final OffsetAge usualIdle = new OffsetAge();
   private final LongUnaryOperator firstSkipsFrom;
   private final LongSupplier usedByName;
+  private final BooleanSupplier madeAgain;
   private final BooleanSupplier imported;
   private final BooleanSupplier awaitsLoad;
 
@@ -84,10 +85,12 @@ final class Sequencer {
       IntSupplier replicasHere,
       LongUnaryOperator firstSkipsFrom,
       LongSupplier usedByName,
+      BooleanSupplier madeAgain,
       BooleanSupplier imported,
       BooleanSupplier awaitsLoad) {
     this.awaitsLoad = awaitsLoad;
     this.imported = imported;
+    this.madeAgain = madeAgain;
     this.usedByName = usedByName;
     this.room = room;
     this.replicasHere = replicasHere;
@@ -252,7 +255,7 @@ final class Sequencer {
       Sequence sequence, @Nullable ProducerWindow window, Offer.Sender sender) {
     if (window == null) {
       boolean forgotten = machine.producers().mayHaveForgotten() && sender.mayBeginAnywhere();
-      boolean lost = sender.retriesEarliest() && (lostEventsSince(0) || wasMadeAgain());
+      boolean lost = sender.retriesEarliest() && (lostEventsSince(0) || madeAgain.getAsBoolean());
       return sequence.first() == 0 || forgotten || lost ? null : gap(sender);
     }
     if (window.supersedes(sequence.epoch())) {
@@ -274,10 +277,6 @@ final class Sequencer {
   /** Whether a recovery or a takeover came after that offset, and may have lost batches. */
   private boolean lostEventsSince(long offset) {
     return skipsOwed() > 0 || draft.endOffset() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
-  }
-
-  private boolean wasMadeAgain() {
-    return usedByName.getAsLong() > 0;
   }
 
   private long skipsOwed() {
