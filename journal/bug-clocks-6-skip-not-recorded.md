@@ -1,11 +1,16 @@
-# clocks-6: a tool's second skip is not recorded if its user has read that far
+# clocks-6: a tool's second skip was not recorded if its user had read that far
 
 **Found by** the tester of the fixes to clocks and late requests (a model).
 
 **How it showed.** One group read to the tail. A tool under the same name moved another group to 11 and then to 97 over one connection, and only the first move was recorded.
 
-**Cause.** The fix of [access-9](bug-access-9-groups-not-audited.md) asks how far the sender has read. A fetch names its user or client id, but no group, and comes over another connection.
+**Cause.** The fix of [access-9](bug-access-9-groups-not-audited.md) left out a commit if its sender had read that far. A fetch names its user or client id, but no group, and comes over another connection.
 
-**Still open.** Nothing ties a fetch to a commit. Requiring an unbroken read from the old offset doesn't help, since the other group has made one. Recording every commit would close it, and would let a consumer that picks its own partitions fill a trail that is kept for ever. No fix was built. Give tools a user of their own.
+**Fix.** Such commits are no longer left out, but share a record that is made when they pause (`CommitRun`). It has the last offsets, and how many commits it stands for. Each record doubles the pause that the next needs, so a consumer makes a few, and one more when it stops.
 
-**Test.** `GroupAuditTest.aSecondSkipIsRecordedThoughAnotherGroupOfTheSameNameHasReadThatFar` is expected to fail.
+**Not taken.** Nothing ties a fetch to a commit. Requiring an unbroken read from the old offset doesn't help, since the other group has made one. Recording every commit would let a consumer that picks its own partitions fill a trail that is kept for ever.
+
+**Test.** `GroupAuditTest.aSecondSkipIsRecordedThoughAnotherGroupOfTheSameNameHasReadThatFar`.
+
+**Cost.** Such a consumer adds up to one record an hour, once its pause has grown. The shared record comes after the change, and waits in memory, since a consumer's every commit would otherwise need another sync. So a node that stops during the pause doesn't make it.
+A move that is replaced within the pause is not shown.

@@ -9,9 +9,9 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.ReadSoFar;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -31,8 +31,14 @@ final class GroupAudit {
   private static final String JAVA_ADMIN_CLIENT = "adminclient-";
   private static final int MOST_REMEMBERED = 1000;
 
+  private record Sender(String user, String group) {
+    static Sender of(Request<?> request, OffsetCommitRequestData commit) {
+      return new Sender(request.consumer(), commit.groupId());
+    }
+  }
+
   private final NodeContext node;
-  private final Set<String> committedFor = ConcurrentHashMap.newKeySet();
+  private final Map<Sender, CommitRun> runs = new ConcurrentHashMap<>();
 
   GroupAudit(NodeContext node) {
     this.node = node;
@@ -40,8 +46,8 @@ final class GroupAudit {
 
   /**
    * A tool's commit looks just like that of a consumer which picks its own partitions, and that may
-   * commit many times a second. So after a connection's first for a group, one that only follows
-   * its sender's reading is left out.
+   * commit many times a second. So after a connection's first for a group, those that may only be
+   * progress are left to its {@link CommitRun}.
    *
    * @param stored gives the group's present offsets
    */
@@ -53,68 +59,106 @@ final class GroupAudit {
     if (data.generationIdOrMemberEpoch() >= 0) {
       return commit.get();
     }
-    if (!committedFor.contains(data.groupId())
-        || request.clientId().startsWith(JAVA_ADMIN_CLIENT)) {
+    CommitRun run = runs.get(Sender.of(request, data));
+    if (run == null || request.clientId().startsWith(JAVA_ADMIN_CLIENT)) {
       return recorded(request, data, commit);
     }
     return stored
         .get()
-        .thenCompose(before -> followsReading(request.consumer(), data, before))
-        .thenCompose(follows -> follows ? commit.get() : recorded(request, data, commit));
+        .thenCompose(
+            present -> {
+              Map<PartitionId, Long> before = offsetsIn(present);
+              Map<PartitionId, Long> moved = offsetsIn(data);
+              moved.entrySet().removeIf(to -> to.getValue().equals(before.get(to.getKey())));
+              if (moved.isEmpty()) {
+                return commit.get();
+              }
+              return isProgress(request.consumer(), run, before, moved)
+                  .thenCompose(
+                      progress ->
+                          progress
+                              ? commit.get().thenApply(reply -> addTo(run, moved, reply))
+                              : recorded(request, data, commit));
+            });
   }
 
-  /** Whether each offset stays, or moves forward no further than the consumer has read. */
-  private CompletableFuture<Boolean> followsReading(
-      String consumer, OffsetCommitRequestData data, OffsetFetchResponseGroup stored) {
-    Map<PartitionId, Long> before = new HashMap<>();
-    for (var topic : stored.topics()) {
-      for (var one : topic.partitions()) {
-        before.put(new PartitionId(topic.name(), one.partitionIndex()), one.committedOffset());
-      }
+  /** Whether each offset moves forward, and no further than a consumer may have read. */
+  private CompletableFuture<Boolean> isProgress(
+      String consumer, CommitRun run, Map<PartitionId, Long> before, Map<PartitionId, Long> moved) {
+    if (moved.keySet().stream().anyMatch(id -> moved.get(id) < before.getOrDefault(id, -1L))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (!run.recordsEachSkip()) {
+      return CompletableFuture.completedFuture(true);
     }
     var answers = new ArrayList<CompletableFuture<Boolean>>();
-    for (var topic : data.topics()) {
-      StreamInfo stream = StreamInfo.require(node.metadata().image(), topic.name());
+    moved.forEach(
+        (id, to) -> {
+          StreamInfo stream = StreamInfo.require(node.metadata().image(), id.stream());
+          answers.add(ReadSoFar.reaches(node, stream.group(id.index()), consumer, to));
+        });
+    return Futures.all(answers)
+        .thenApply(
+            read -> {
+              if (read.contains(false)) {
+                run.countSkip();
+              }
+              return !read.contains(false);
+            });
+  }
+
+  private static OffsetCommitResponseData addTo(
+      CommitRun run, Map<PartitionId, Long> moved, OffsetCommitResponseData reply) {
+    var taken = new LinkedHashMap<>(moved);
+    for (var topic : reply.topics()) {
+      topic.partitions().stream()
+          .filter(one -> one.errorCode() != Errors.NONE.code())
+          .forEach(one -> taken.remove(new PartitionId(topic.name(), one.partitionIndex())));
+    }
+    if (!taken.isEmpty()) {
+      run.add(taken);
+    }
+    return reply;
+  }
+
+  private static Map<PartitionId, Long> offsetsIn(OffsetFetchResponseGroup stored) {
+    Map<PartitionId, Long> offsets = new HashMap<>();
+    for (var topic : stored.topics()) {
       for (var one : topic.partitions()) {
-        long from = before.getOrDefault(new PartitionId(topic.name(), one.partitionIndex()), -1L);
-        long to = one.committedOffset();
-        answers.add(
-            to > from
-                ? ReadSoFar.reaches(node, stream.group(one.partitionIndex()), consumer, to)
-                : CompletableFuture.completedFuture(to == from));
+        offsets.put(new PartitionId(topic.name(), one.partitionIndex()), one.committedOffset());
       }
     }
-    return Futures.all(answers).thenApply(all -> !all.contains(false));
+    return offsets;
+  }
+
+  private static Map<PartitionId, Long> offsetsIn(OffsetCommitRequestData commit) {
+    Map<PartitionId, Long> offsets = new LinkedHashMap<>();
+    for (var topic : commit.topics()) {
+      for (var one : topic.partitions()) {
+        offsets.put(new PartitionId(topic.name(), one.partitionIndex()), one.committedOffset());
+      }
+    }
+    return offsets;
   }
 
   private CompletableFuture<OffsetCommitResponseData> recorded(
       Request<?> request,
       OffsetCommitRequestData data,
       Supplier<CompletableFuture<OffsetCommitResponseData>> commit) {
-    String offsets =
-        data.topics().stream()
-            .flatMap(
-                topic ->
-                    topic.partitions().stream()
-                        .map(
-                            p ->
-                                topic.name()
-                                    + "/"
-                                    + p.partitionIndex()
-                                    + "@"
-                                    + p.committedOffset()))
-            .collect(Collectors.joining(" "));
+    Map<PartitionId, Long> offsets = offsetsIn(data);
     return AuditedCall.owing(
             node,
             request.consumer(),
             "offsets set",
-            Map.of("group", data.groupId(), "offsets", offsets),
+            Map.of("group", data.groupId(), "offsets", CommitRun.describe(offsets)),
             commit,
             GroupAudit::succeeded)
         .thenApply(
             reply -> {
-              if (succeeded(reply) && committedFor.size() < MOST_REMEMBERED) {
-                committedFor.add(data.groupId());
+              Sender sender = Sender.of(request, data);
+              if (succeeded(reply) && (runs.size() < MOST_REMEMBERED || runs.containsKey(sender))) {
+                runs.computeIfAbsent(sender, _ -> new CommitRun(node, sender.user, sender.group))
+                    .recorded(offsets);
               }
               return reply;
             });

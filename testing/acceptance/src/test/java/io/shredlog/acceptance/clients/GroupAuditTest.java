@@ -3,7 +3,6 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +88,6 @@ class GroupAuditTest extends SharedCluster {
   }
 
   @Test
-  @KnownBug("clocks-6")
   void aSecondSkipIsRecordedThoughAnotherGroupOfTheSameNameHasReadThatFar() throws Exception {
     cluster.shredlog().run("stream", "create", "u", "--partitions", 1, "--no-personal-data");
     var partition = new TopicPartition("u", 0);
@@ -119,6 +117,20 @@ class GroupAuditTest extends SharedCluster {
     Program.await(() -> trail().contains("u/0@1"), GroupAuditTest::trail);
     Time.sleep(Duration.ofSeconds(2));
     assertThat(trail()).contains("u/0@4");
+  }
+
+  @Test
+  void aProgramThatCommitsForOthersDoesNotFillTheTrail() {
+    cluster.shredlog().run("stream", "create", "v", "--partitions", 1, "--no-personal-data");
+    try (var committer = Account.on(cluster, "relay").consumer()) {
+      for (int offset = 1; offset <= 200; offset++) {
+        committer.commitSync(Map.of(new TopicPartition("v", 0), new OffsetAndMetadata(offset)));
+      }
+    }
+
+    Program.await(() -> trail().contains("v/0@200"), GroupAuditTest::trail);
+    assertThat(trail().lines().filter(line -> line.matches(".*done.*group=relay.*")))
+        .hasSizeLessThan(30);
   }
 
   private static String trail() {
