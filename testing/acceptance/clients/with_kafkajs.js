@@ -1,9 +1,10 @@
-// Usage: (produce CODEC | consume | follow | assign) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | resume | seek) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
+const net = require('node:net')
 const { Kafka, CompressionTypes, PartitionAssigners, Partitioners, logLevel } = require('kafkajs')
 
 const { BOOTSTRAP, NAME, PASSWORD, AUTHORITY } = process.env
-const kafka = new Kafka({
+const settings = {
   brokers: BOOTSTRAP.split(','),
   clientId: NAME,
   logLevel: logLevel.WARN,
@@ -12,7 +13,8 @@ const kafka = new Kafka({
     ssl: { ca: [fs.readFileSync(AUTHORITY, 'utf8')] },
     sasl: { mechanism: 'scram-sha-256', username: NAME, password: PASSWORD },
   }),
-})
+}
+const kafka = new Kafka(settings)
 
 async function produce(codec, topic) {
   const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
@@ -24,9 +26,10 @@ async function produce(codec, topic) {
   await producer.disconnect()
 }
 
-async function consume(topic, fromBeginning = true, partitionAssigners) {
-  const consumer = kafka.consumer({ groupId: NAME, maxWaitTimeInMs: 200, partitionAssigners })
+async function consume(topic, fromBeginning = true, { partitionAssigners, client = kafka, onJoin } = {}) {
+  const consumer = client.consumer({ groupId: NAME, maxWaitTimeInMs: 200, partitionAssigners })
   process.on('SIGTERM', () => consumer.disconnect())
+  consumer.on(consumer.events.GROUP_JOIN, () => onJoin?.(consumer))
   await consumer.connect()
   await consumer.subscribe({ topic, fromBeginning })
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
@@ -37,11 +40,59 @@ function ownAssigner(context) {
   return { ...stock, name: 'own' }
 }
 
+function reconnectAsItJoins(topic) {
+  const sockets = []
+  const socketFactory = ({ host, port, onConnect }) => {
+    sockets.push(net.connect({ host, port }, onConnect))
+    return sockets.at(-1)
+  }
+  const onJoin = () => sockets.splice(0).forEach(socket => socket.destroy(new Error('cut')))
+  return consume(topic, false, { client: new Kafka({ ...settings, socketFactory }), onJoin })
+}
+
+// Prints a line as it first commits, and loses the reply 3 s later.
+function loseFirstCommitsReply(topic) {
+  const OFFSET_COMMIT = 8
+  let lost = false
+  const socketFactory = ({ host, port, onConnect }) => {
+    const socket = net.connect({ host, port }, onConnect)
+    const write = socket.write.bind(socket)
+    socket.write = (request, ...more) => {
+      if (!lost && request.readInt16BE(4) === OFFSET_COMMIT) {
+        lost = true
+        socket.pause()
+        console.log('committing')
+        setTimeout(() => socket.destroy(new Error('cut')), 3000)
+      }
+      return write(request, ...more)
+    }
+    return socket
+  }
+  return consume(topic, false, { client: new Kafka({ ...settings, socketFactory }) })
+}
+
+// Prints a line once it has asked for its position, and goes on 3 s later.
+function pauseAsItJoins(topic, beforeResuming) {
+  const onJoin = consumer => {
+    consumer.pause([{ topic }])
+    setTimeout(() => console.log('paused'), 1000)
+    setTimeout(() => {
+      beforeResuming(consumer)
+      consumer.resume([{ topic }])
+    }, 4000)
+  }
+  return consume(topic, false, { onJoin })
+}
+
 const [action, ...rest] = process.argv.slice(2)
 const actions = {
   produce,
   consume,
   follow: topic => consume(topic, false),
-  assign: topic => consume(topic, false, [ownAssigner]),
+  assign: topic => consume(topic, false, { partitionAssigners: [ownAssigner] }),
+  reconnect: reconnectAsItJoins,
+  retry: loseFirstCommitsReply,
+  resume: topic => pauseAsItJoins(topic, () => {}),
+  seek: topic => pauseAsItJoins(topic, consumer => consumer.seek({ topic, partition: 0, offset: '-1' })),
 }
 actions[action](...rest)

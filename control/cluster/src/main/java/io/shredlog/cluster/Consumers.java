@@ -26,4 +26,7 @@ public interface Consumers {
 
   /** Makes a consumer known, as when it commits an offset. */
   void seen(String consumer, StreamInfo stream);
+
+  /** The name that a consumer's row has. Client ids that can't be shown all share one. */
+  String recordedName(String consumer);
 }

@@ -20,6 +20,11 @@ public final class AlteredNodes {
           public void seen(String consumer, StreamInfo stream) {
             node.consumers().seen(consumer, stream);
           }
+
+          @Override
+          public String recordedName(String consumer) {
+            return node.consumers().recordedName(consumer);
+          }
         };
     return with(node, node.memoryBytes(), node.access(), router);
   }

@@ -13,6 +13,7 @@ import io.shredlog.kafka.groups.FirstPositions;
 import io.shredlog.kafka.groups.GroupAdminApi;
 import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.MembershipApi;
+import io.shredlog.kafka.groups.NowhereFetches;
 import io.shredlog.kafka.groups.OffsetsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
@@ -101,14 +102,15 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.addAll(new GroupAdminApi(node, gate).apis());
+    var nowhere = new NowhereFetches(node);
+    var first = new FirstPositions(node, nowhere);
+    shared.addAll(new MembershipApi(node, gate, first).apis());
     var late = new LateChanges(node, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
-          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
+          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies, nowhere).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
-          var first = new FirstPositions(node);
-          apis.addAll(new MembershipApi(node, gate, first).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets, first).apis());
           apis.replaceAll(late::guard);
           return apis;

@@ -2,8 +2,10 @@ package io.shredlog.imports;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Refusal;
+import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,9 @@ final class GroupFollower implements ImportTask {
 
   /** Longer than the usual session of a member. */
   private static final long WRITE_ALL_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private static final String UNSURE_OF_READERS =
+      "The source no longer has it, and only the controller knows whether the group reads here.";
 
   /**
    * What one pass found.
@@ -68,10 +73,12 @@ final class GroupFollower implements ImportTask {
     }
   }
 
+  private final NodeContext node;
   private final SourceTopic source;
   private final Import row;
   private final CommittedOffsets book;
   private final MovedGroups moved;
+  private final ReadingGroups reading;
   private final Semaphore demand = new Semaphore(0);
   private long allWrittenAtNanos = System.nanoTime();
 
@@ -80,8 +87,10 @@ final class GroupFollower implements ImportTask {
   private CompletableFuture<Pass> nextPass = new CompletableFuture<>();
   private @Nullable Pass failing;
 
-  GroupFollower(SourceTopic source, Import row, CommittedOffsets book, MovedGroups moved) {
-    this.moved = moved;
+  GroupFollower(NodeContext node, SourceTopic source, Import row, CommittedOffsets book) {
+    this.node = node;
+    this.moved = MovedGroups.committed(node.metadata(), row);
+    this.reading = new ReadingGroups(node.metadata(), row);
     this.source = source;
     this.row = row;
     this.book = book;
@@ -141,13 +150,12 @@ final class GroupFollower implements ImportTask {
 
   private Pass follow(Set<String> wanted) {
     moved.note(source.await(book.movedHere(row.stream())));
-    Set<String> copied = Set.copyOf(source.await(book.copiedHere(row.stream())));
+    List<Committed> copies = source.await(book.copiedHere(row.stream()));
+    Set<String> copied = copies.stream().map(Committed::group).collect(Collectors.toSet());
     // After promotion the topic may go, and its positions with it, so none is withdrawn.
     Set<String> withdrawable =
         row.finalOffsets() == null
-            ? copied.stream()
-                .filter(group -> !moved.joined().has(group))
-                .collect(Collectors.toSet())
+            ? copied.stream().filter(group -> !reading.has(group)).collect(Collectors.toSet())
             : Set.of();
     Set<String> groups = new HashSet<>(wanted);
     groups.addAll(withdrawable);
@@ -162,7 +170,10 @@ final class GroupFollower implements ImportTask {
     }
     groups.removeIf(moved::has);
     Map<String, String> doubts = new TreeMap<>();
-    List<Committed> found = groups.isEmpty() ? List.of() : read(groups, withdrawable, doubts);
+    List<Committed> found =
+        groups.isEmpty()
+            ? List.of()
+            : sparingReaders(read(groups, withdrawable, doubts), copies, doubts);
     source.requireUnchanged(row);
     List<Committed> offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
     Set<String> due = new HashSet<>(wanted);
@@ -176,6 +187,19 @@ final class GroupFollower implements ImportTask {
         doubts,
         offsets.stream().map(Committed::group).filter(withMembers::contains).distinct().toList(),
         offsets);
+  }
+
+  /** Leaves out each withdrawal but those whose groups surely don't read here. */
+  private List<Committed> sparingReaders(
+      List<Committed> found, List<Committed> copies, Map<String, String> doubts) {
+    Set<Committed> gone = copies.stream().map(Committed::withdrawn).collect(Collectors.toSet());
+    gone.retainAll(Set.copyOf(found));
+    if (!gone.isEmpty() && !source.await(Directions.reachesController(node))) {
+      gone.forEach(at -> doubts.put(at.group(), UNSURE_OF_READERS));
+      gone.clear();
+    }
+    gone.removeIf(at -> reading.has(at.group()));
+    return found.stream().filter(at -> at.offset() != Committed.NONE || gone.contains(at)).toList();
   }
 
   /**

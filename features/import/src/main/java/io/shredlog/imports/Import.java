@@ -102,6 +102,11 @@ public record Import(
     return finalOffsets == null ? offset : Math.min(offset, finalOffsets.get(partition));
   }
 
+  /** The key of a group's rows in the tables about this import. */
+  String keyOf(String group) {
+    return streamId + "/" + group;
+  }
+
   /** The id of the source in the list of plaintext copies. */
   String copyId() {
     return PlaintextCopy.idOfSource(String.valueOf(streamId));

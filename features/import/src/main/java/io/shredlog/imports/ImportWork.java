@@ -77,9 +77,7 @@ final class ImportWork {
 
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
     try (var source = new Credentials(node).connect(row.source())) {
-
-      var follower =
-          new GroupFollower(source, row, book, MovedGroups.committed(node.metadata(), row));
+      var follower = new GroupFollower(node, source, row, book);
       groups = follower;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));

@@ -24,12 +24,12 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   }
 
   /** Those that have joined for it here. Some clients commit nothing until an event comes. */
-  MovedGroups joined() {
+  static MovedGroups joined(Metadata metadata, Import row) {
     return new MovedGroups(metadata, row, JOINED);
   }
 
   boolean has(String group) {
-    return metadata.image().get(table, keyOf(row, group)) != null;
+    return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
   /** Returns at once. If it fails, the next call names the same groups. */
@@ -39,7 +39,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
       metadata.update(
           tx -> {
             if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-              news.forEach(group -> tx.put(table, keyOf(row, group), new Moved(group)));
+              news.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
             }
           });
     }
@@ -47,12 +47,8 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
 
   static void forget(Transaction tx, Import row) {
     for (Table<Moved> table : List.of(COMMITTED, JOINED)) {
-      tx.withPrefix(table, keyOf(row, ""))
-          .forEach(moved -> tx.delete(table, keyOf(row, moved.group)));
+      tx.withPrefix(table, row.keyOf(""))
+          .forEach(moved -> tx.delete(table, row.keyOf(moved.group)));
     }
-  }
-
-  private static String keyOf(Import row, String group) {
-    return row.streamId() + "/" + group;
   }
 }

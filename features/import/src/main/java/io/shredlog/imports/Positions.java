@@ -88,8 +88,19 @@ final class Positions implements GroupGate.Voucher {
   public void joins(String group, String stream) {
     Import row = Import.of(node.metadata().image(), stream);
     if (row != null && row.finalOffsets() == null) {
-      MovedGroups.committed(node.metadata(), row).joined().note(List.of(group));
+      MovedGroups.joined(node.metadata(), row).note(List.of(group));
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> gives(String group, String stream, String consumer) {
+    Import row = Import.of(node.metadata().image(), stream);
+    return row == null
+            || row.finalOffsets() != null
+            || MovedGroups.committed(node.metadata(), row).has(group)
+        ? Futures.done()
+        : new ReadingGroups(node.metadata(), row)
+            .noteAsker(group, node.consumers().recordedName(consumer));
   }
 
   private boolean judge(Import row, String group, Pass pass) {

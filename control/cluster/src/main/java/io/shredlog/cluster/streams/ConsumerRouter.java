@@ -136,12 +136,12 @@ public final class ConsumerRouter implements Consumers {
     }
   }
 
-  private static String keyOf(String consumer, StreamInfo stream) {
+  private String keyOf(String consumer, StreamInfo stream) {
     return ConsumerInfo.keyOf(stream.id(), recordedName(consumer));
   }
 
-  /** Client ids that can't be shown are all recorded as one consumer. */
-  private static String recordedName(String consumer) {
+  @Override
+  public String recordedName(String consumer) {
     return NameRules.isConsumer(consumer) ? consumer : "(unprintable client id)";
   }
 

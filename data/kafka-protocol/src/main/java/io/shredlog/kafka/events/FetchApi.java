@@ -10,6 +10,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.FirstPositions;
+import io.shredlog.kafka.groups.NowhereFetches;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Batches;
 import io.shredlog.kafka.wire.Reply;
@@ -65,12 +66,19 @@ public final class FetchApi {
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
+  private final NowhereFetches nowhere;
 
-  public FetchApi(Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies) {
+  public FetchApi(
+      Partitions partitions,
+      Metadata metadata,
+      Guard guard,
+      ReplyMemory replies,
+      NowhereFetches nowhere) {
     this.partitions = partitions;
     this.metadata = metadata;
     this.guard = guard;
     this.replies = replies;
+    this.nowhere = nowhere;
   }
 
   public List<Api<?>> apis() {
@@ -93,13 +101,17 @@ public final class FetchApi {
     List<Fetch.Want> wants = new ArrayList<>();
     for (var topic : data.topics()) {
       for (var partition : topic.partitions()) {
-        if (partition.fetchOffset() == FirstPositions.NOWHERE) {
-          return completedFuture(Reply.of(outOfRange(topic.topic(), partition)));
-        }
         if (Topics.hasPartition(image, topic.topic(), partition.partition())) {
+          var id = new PartitionId(topic.topic(), partition.partition());
+          if (partition.fetchOffset() == FirstPositions.NOWHERE
+              && partitions.find(id).isPresent()) {
+            nowhere.note(
+                request.consumer(), StreamInfo.require(image, id.stream()).group(id.index()));
+            return completedFuture(Reply.of(outOfRange(topic.topic(), partition)));
+          }
           wants.add(
               new Fetch.Want(
-                  new PartitionId(topic.topic(), partition.partition()),
+                  id,
                   partition.fetchOffset(),
                   Math.clamp(partition.partitionMaxBytes(), 0, MAX_REPLY_BYTES)));
         }

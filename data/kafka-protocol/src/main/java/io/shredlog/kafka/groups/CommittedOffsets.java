@@ -66,7 +66,7 @@ public final class CommittedOffsets {
   /** The stored leader epoch of a group's own commit, and the only one that clients are shown. */
   static final int OWN = -1;
 
-  private static final int COPIED = -2;
+  static final int COPIED = -2;
 
   /** Never stored: it stands for an offset that is to be deleted. */
   private static final int WITHDRAWN = -3;
@@ -164,24 +164,21 @@ public final class CommittedOffsets {
 
   /** All the groups that this node holds, and that have committed on the stream here. */
   public CompletableFuture<List<String>> movedHere(String stream) {
-    return groupsHere(offsets -> moved(offsets, stream));
+    return fromShardsHere(offsets -> moved(offsets, stream));
   }
 
-  /**
-   * All the groups that this node holds, and that have a copy of a source's offset on the stream.
-   */
-  public CompletableFuture<List<String>> copiedHere(String stream) {
-    return groupsHere(
+  /** The copies of a source's offsets on the stream, in all the groups that this node holds. */
+  public CompletableFuture<List<Committed>> copiedHere(String stream) {
+    return fromShardsHere(
         offsets ->
             offsets.stream()
                 .filter(stored -> !stored.own())
                 .map(Stored::committed)
                 .filter(copy -> copy.stream().equals(stream) && copy.offset() != Committed.NONE)
-                .map(Committed::group)
                 .collect(Collectors.toSet()));
   }
 
-  private CompletableFuture<List<String>> groupsHere(Function<List<Stored>, Set<String>> choose) {
+  private <T> CompletableFuture<List<T>> fromShardsHere(Function<List<Stored>, Set<T>> choose) {
     return flattened(
         IntStream.range(0, node.settings().groupShards())
             .filter(coordinator::answersFor)
@@ -193,8 +190,7 @@ public final class CommittedOffsets {
             .toList());
   }
 
-  private static CompletableFuture<List<String>> flattened(
-      List<CompletableFuture<List<String>>> lists) {
+  private static <T> CompletableFuture<List<T>> flattened(List<CompletableFuture<List<T>>> lists) {
     return Futures.all(lists).thenApply(all -> all.stream().flatMap(List::stream).toList());
   }
 

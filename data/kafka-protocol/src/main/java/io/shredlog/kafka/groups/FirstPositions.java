@@ -5,19 +5,23 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Release;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.raft.GroupId;
+import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
@@ -28,58 +32,101 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No request says whether a group begins at the start or the end, but for one: told that it is
  * out of range, kafkajs commits -2 or -1. So it is given a position that is out of range, and that
- * commit is stored as the offset that it stands for. Each connection needs its own. Thread-safe.
+ * commit is stored as the offset that it stands for. A node has one for all its connections, since
+ * kafkajs makes a new one without joining again. Thread-safe.
  */
 public final class FirstPositions {
-  /** A position that every leader calls out of range. kafkajs can hold it in a plain number. */
+  /** A position that every replica calls out of range. kafkajs can hold it in a plain number. */
   public static final long NOWHERE = (1L << 53) - 1;
 
-  /** The name of kafkajs's assigner, which no other client has. */
-  private static final String KAFKAJS = "RoundRobinAssigner";
+  // kafkajs gives no name. It joins as of Kafka 2.3 and asks as of Kafka 2.0, as no other does.
+  private static final int ITS_JOIN_VERSION = 5;
+  private static final int ITS_OFFSET_FETCH_VERSION = 4;
 
-  private record Bounds(long start, long end) {}
+  /** A member asks at once. Whoever asks later under its name is a tool. */
+  private static final Duration ASKS_WITHIN = Duration.ofMinutes(2);
 
-  private record Place(String group, String streamId, int partition) {}
+  private static final int MOST_MEMBERS = 10_000;
 
-  private final NodeContext node;
-  private final Map<Place, Bounds> asked = new ConcurrentHashMap<>();
-  private volatile @Nullable String joined;
-
-  public FirstPositions(NodeContext node) {
-    this.node = node;
+  private record Client(String group, String consumer, InetAddress address) {
+    static Client of(Request<?> request, String group) {
+      return new Client(group, request.consumer(), request.clientAddress());
+    }
   }
 
-  void note(Request<JoinGroupRequest> join) {
-    var data = join.body().data();
-    boolean kafkajs = join.peer().library().isEmpty() && data.protocols().find(KAFKAJS) != null;
-    joined = kafkajs ? data.groupId() : null;
-    asked.clear();
+  /** What a partition held when a member asked, and when that was or when it last answered. */
+  private record Bounds(long start, long end, boolean answered, long atNanos) {}
+
+  private static final class Member {
+    final Map<GroupId, Bounds> asked = new ConcurrentHashMap<>();
+
+    /** When it last did something after which it asks. */
+    volatile long dueAtNanos;
+  }
+
+  private final NodeContext node;
+  private final NowhereFetches fetches;
+
+  // Guarded by this.
+  private final LinkedHashMap<Client, Member> members = new LinkedHashMap<>();
+
+  public FirstPositions(NodeContext node, NowhereFetches fetches) {
+    this.node = node;
+    this.fetches = fetches;
+  }
+
+  /** Notes a join that has succeeded. */
+  void joined(Request<?> join, String group) {
+    if (join.peer().library().isEmpty() && join.requestVersion() == ITS_JOIN_VERSION) {
+      var member = new Member();
+      member.dueAtNanos = nanos();
+      synchronized (this) {
+        members.putLast(Client.of(join, group), member);
+        if (members.size() > MOST_MEMBERS) {
+          members.pollFirstEntry();
+        }
+      }
+    }
+  }
+
+  private @Nullable Member memberOf(Request<?> request, String group) {
+    if (!request.peer().library().isEmpty()) {
+      return null;
+    }
+    synchronized (this) {
+      return members.get(Client.of(request, group));
+    }
   }
 
   /** Puts {@link #NOWHERE} in an answer where it is due, by the time that these steps are done. */
-  List<CompletableFuture<?>> ask(String consumer, OffsetFetchResponseGroup found) {
+  List<CompletableFuture<?>> ask(Request<?> request, OffsetFetchResponseGroup found) {
     var steps = new ArrayList<CompletableFuture<?>>();
     Image image = node.metadata().image();
-    if (!found.groupId().equals(joined) || !Releases.allows(image, Release.V0_3)) {
+    Member member = memberOf(request, found.groupId());
+    if (member == null
+        || request.requestVersion() != ITS_OFFSET_FETCH_VERSION
+        || nanos() - member.dueAtNanos > ASKS_WITHIN.toNanos()
+        || !Releases.allows(image, Release.V0_3)) {
       return steps;
     }
     for (var topic : found.topics()) {
       StreamInfo stream = image.get(StreamInfo.TABLE, topic.name());
-      if (stream == null || !isFiltered(image, consumer, stream)) {
+      if (stream == null || !isFiltered(image, request.consumer(), stream)) {
         continue;
       }
       for (var one : topic.partitions()) {
         if (one.errorCode() == Errors.NONE.code()
             && one.committedOffset() == OffsetFetchResponse.INVALID_OFFSET
             && Topics.hasPartition(image, stream.name(), one.partitionIndex())) {
-          var place = new Place(found.groupId(), stream.id(), one.partitionIndex());
           GroupId group = stream.group(one.partitionIndex());
           steps.add(
               LogBounds.start(node, group)
-                  .thenCombine(LogBounds.end(node, group), Bounds::new)
+                  .thenCombine(
+                      LogBounds.end(node, group),
+                      (start, end) -> new Bounds(start, end, false, nanos()))
                   .thenAccept(
                       bounds -> {
-                        asked.putIfAbsent(place, bounds);
+                        member.asked.merge(group, bounds, (old, _) -> old.answered ? bounds : old);
                         one.setCommittedOffset(NOWHERE);
                       }));
         }
@@ -88,24 +135,71 @@ public final class FirstPositions {
     return steps;
   }
 
-  /** A commit would end a group's following of an import's source. */
-  private boolean isFiltered(Image image, String consumer, StreamInfo stream) {
+  private static boolean isFiltered(Image image, String consumer, StreamInfo stream) {
     ConsumerInfo info = image.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), consumer));
-    return info != null
-        && !info.types().isEmpty()
-        && !stream.isOwn()
-        && !node.streams().isMirror(image, stream.name());
+    return info != null && !info.types().isEmpty() && !stream.isOwn();
   }
 
-  /** What to store for a commit. One that is left as -1 has its group asked again. */
-  long resolve(String group, StreamInfo stream, int partition, long offset) {
-    Bounds bounds =
-        offset < 0 && group.equals(joined)
-            ? asked.remove(new Place(group, stream.id(), partition))
-            : null;
-    if (bounds == null) {
-      return offset;
+  /**
+   * Turns a commit's answers to {@link #NOWHERE} into offsets. One that is left as -1 has its group
+   * asked again.
+   */
+  CompletableFuture<?> resolve(Request<?> request, OffsetCommitRequestData commit) {
+    Member member = memberOf(request, commit.groupId());
+    if (member == null || commit.generationIdOrMemberEpoch() < 0) {
+      return Futures.done();
     }
-    return offset == ListOffsetsRequest.EARLIEST_TIMESTAMP ? bounds.start : bounds.end;
+    Image image = node.metadata().image();
+    var steps = new ArrayList<CompletableFuture<Void>>();
+    for (var topic : commit.topics()) {
+      StreamInfo stream = StreamInfo.require(image, topic.name());
+      for (var one : topic.partitions()) {
+        if (one.committedOffset() >= 0) {
+          continue;
+        }
+        member.dueAtNanos = nanos();
+        GroupId group = stream.group(one.partitionIndex());
+        Bounds bounds = member.asked.remove(group);
+        if (bounds == null) {
+          continue;
+        }
+        boolean fromStart = one.committedOffset() == ListOffsetsRequest.EARLIEST_TIMESTAMP;
+        // An own commit would end the group's following of an import's source.
+        boolean follows = node.streams().isMirror(image, stream.name());
+        steps.add(
+            isReset(request.consumer(), group, bounds)
+                .thenAccept(
+                    reset -> {
+                      if (reset) {
+                        member.asked.put(
+                            group, new Bounds(bounds.start, bounds.end, true, nanos()));
+                        one.setCommittedOffset(fromStart ? bounds.start : bounds.end)
+                            .setCommittedLeaderEpoch(
+                                follows ? CommittedOffsets.COPIED : CommittedOffsets.OWN);
+                      }
+                    }));
+      }
+    }
+    return Futures.all(steps);
+  }
+
+  /**
+   * Whether a commit follows a fetch at {@link #NOWHERE}, and so is not the program's own seek. It
+   * comes again if its reply is lost. A first one in doubt counts, which may only repeat events.
+   */
+  private CompletableFuture<Boolean> isReset(String consumer, GroupId partition, Bounds bounds) {
+    Duration age = Duration.ofNanos(nanos() - bounds.atNanos);
+    if (bounds.answered) {
+      return fetches.cameWithin(age, consumer, partition).exceptionally(_ -> false);
+    }
+    return age.compareTo(NowhereFetches.LIMIT) < 0
+        ? CompletableFuture.completedFuture(true)
+        : fetches
+            .cameWithin(age.plus(NowhereFetches.LIMIT), consumer, partition)
+            .exceptionally(_ -> true);
+  }
+
+  private long nanos() {
+    return node.env().clock().nanos();
   }
 }

@@ -17,15 +17,22 @@ import org.apache.kafka.common.protocol.Errors;
 public record GroupGate(
     EmbeddedCoordinator coordinator, Guard guard, Voucher voucher, Streams streams) {
 
-  /** Brings positions up to date from imports' sources. Its futures never fail. */
+  /** Brings positions up to date from imports' sources. */
   public interface Voucher {
-    /** Whether a consumer may resume from what the group now has here on the stream. */
+    /**
+     * Whether a consumer may resume from what the group now has here on the stream. It never fails.
+     */
     CompletableFuture<Boolean> vouches(String group, String stream);
 
     /** Notes that the group now reads the stream here, so the source may forget its position. */
     void joins(String group, String stream);
 
-    /** Does what it can for every group and stream. */
+    /**
+     * Notes that a consumer is about to be given a copied position. If that fails, it must wait.
+     */
+    CompletableFuture<Void> gives(String group, String stream, String consumer);
+
+    /** Does what it can for every group and stream, and never fails. */
     CompletableFuture<?> refreshAll();
   }
 

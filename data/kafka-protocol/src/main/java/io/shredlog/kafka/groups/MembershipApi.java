@@ -52,7 +52,6 @@ public final class MembershipApi {
   private final FirstPositions first;
   private final GroupCoordinator kafka;
 
-  /** Each connection needs its own. */
   public MembershipApi(NodeContext node, GroupGate gate, FirstPositions first) {
     this.first = first;
     this.node = node;
@@ -124,7 +123,6 @@ public final class MembershipApi {
   }
 
   private CompletableFuture<ApiMessage> join(Request<JoinGroupRequest> request) {
-    first.note(request);
     var data = request.body().data();
     List<String> topics = topicsOf(data);
     return gate.pass(
@@ -134,7 +132,13 @@ public final class MembershipApi {
             refuseHiddenStreams(request, data.groupId(), topics)
                 .thenCompose(_ -> gate.admit(request, data.groupId(), topics))
                 .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
-                .thenApply(reply -> new JoinGroupResponse(reply, request.body().version()).data()));
+                .thenApply(
+                    reply -> {
+                      if (reply.errorCode() == Errors.NONE.code()) {
+                        first.joined(request, data.groupId());
+                      }
+                      return new JoinGroupResponse(reply, request.body().version()).data();
+                    }));
   }
 
   /**

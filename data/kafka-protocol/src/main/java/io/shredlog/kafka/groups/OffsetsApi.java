@@ -31,6 +31,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -110,11 +111,15 @@ public final class OffsetsApi {
     return book.commitOwn(
             allowed.groupId(),
             () ->
-                audit.commit(
-                    request,
-                    allowed,
-                    () -> storedFor(request, allowed),
-                    () -> kafka.commitOffsets(request, allowed, NO_CACHING)))
+                first
+                    .resolve(request, allowed)
+                    .thenCompose(
+                        _ ->
+                            audit.commit(
+                                request,
+                                allowed,
+                                () -> storedFor(request, allowed),
+                                () -> kafka.commitOffsets(request, allowed, NO_CACHING))))
         .thenApply(committed -> response.merge(committed).build().data());
   }
 
@@ -187,12 +192,6 @@ public final class OffsetsApi {
         } else if (partition.committedOffset() == FirstPositions.NOWHERE) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.NONE);
         } else {
-          partition.setCommittedOffset(
-              first.resolve(
-                  request.body().data().groupId(),
-                  StreamInfo.require(image, name),
-                  index,
-                  partition.committedOffset()));
           kept.partitions().add(partition.setCommittedLeaderEpoch(CommittedOffsets.OWN));
         }
       }
@@ -243,7 +242,8 @@ public final class OffsetsApi {
                             : some(request, group)
                                 .thenCompose(this::fromFirstNotice)
                                 .thenCompose(found -> awaitImport(request, found))
-                                .thenCompose(found -> askForFirstPositions(request, found)))
+                                .thenCompose(found -> askForFirstPositions(request, found))
+                                .thenCompose(found -> noteCopiesGiven(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -324,8 +324,26 @@ public final class OffsetsApi {
   /** A full coordinator would refuse the commit, which ends the consumer. */
   private CompletableFuture<OffsetFetchResponseGroup> askForFirstPositions(
       Request<?> request, OffsetFetchResponseGroup found) {
-    return after(
-        gate.coordinator().isFull() ? List.of() : first.ask(request.consumer(), found), found);
+    return after(gate.coordinator().isFull() ? List.of() : first.ask(request, found), found);
+  }
+
+  private CompletableFuture<OffsetFetchResponseGroup> noteCopiesGiven(
+      Request<?> request, OffsetFetchResponseGroup found) {
+    var notes = new ArrayList<CompletableFuture<?>>();
+    for (var topic : found.topics()) {
+      if (topic.partitions().stream().anyMatch(OffsetsApi::isCopy)
+          && guard.maySee(request, topic.name())) {
+        notes.add(gate.voucher().gives(found.groupId(), topic.name(), request.consumer()));
+      }
+    }
+    return after(notes, found);
+  }
+
+  /** On an import, a first position is stored as a copy too. */
+  private static boolean isCopy(OffsetFetchResponsePartitions position) {
+    return position.committedOffset() == FirstPositions.NOWHERE
+        || (position.committedOffset() >= 0
+            && position.committedLeaderEpoch() == CommittedOffsets.COPIED);
   }
 
   private static void requireReached(long position, long end) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -624,7 +623,6 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
-  @KnownBug("pipes-4")
   void soDoesOneWhoseConsumerAssignsItselfPartitions() throws Exception {
     TopicPartition partition = create("picked", 1);
     write(kafka.account("w"), "picked", 0, 10);
@@ -643,6 +641,30 @@ class ImportFaultsTest extends Importing {
     Program.await(
         () -> !offsetsForAnUnnamedClient("bystander", "picked").contains(5L), () -> "a withdrawal");
     assertThat(offsetsForAnUnnamedClient("picker", "picked")).as("its position").contains(10L);
+  }
+
+  @Test
+  void aFilteredKafkajsGroupKeepsWhereItBeganAndStillFollowsTheSource() throws Exception {
+    TopicPartition partition = create("sifted", 1);
+    write(kafka.account("w"), "sifted", 0, 10);
+    importTopic("sifted", "--policy", policy);
+    awaitCaughtUp("sifted");
+    shredlog.run(
+        "consumer", "set", "sieve", "--stream", "sifted", "--reads", "sealed", "--types", "refund");
+    Account sieve = Account.on(cluster, "sieve");
+    try (Program first = StockClient.kafkajsFollowing(sieve, "sifted")) {
+      Program.await(
+          () -> offsetsForAnUnnamedClient("sieve", "sifted").contains(10L), first::errors);
+      assertThat(first.stop()).isEmpty();
+    }
+    try (var producer = kafka.account("w").producer()) {
+      producer.send(new ProducerRecord<>("sifted", Orders.refund("w", 0))).get();
+    }
+    awaitCaughtUp("sifted");
+
+    assertThat(committedHere("sieve", partition)).isEqualTo(10);
+    commitAtSource("sieve", partition, 4);
+    assertThat(committedHere("sieve", partition)).isEqualTo(4);
   }
 
   private static String importAsUser(String topic) {

@@ -67,14 +67,13 @@ enum StockClient {
 
   /** As {@link #consume}, for kafkajs in a group that begins at the end, as it does by default. */
   static Program kafkajsFollowing(Account account, String topic) {
-    return new Program(
-        account.scratch(), KAFKAJS.script("follow", topic), account.environment(), List.of());
+    return kafkajs(account, "follow", topic);
   }
 
-  /** As {@link #kafkajsFollowing}, with a partition assigner of the program's own. */
-  static Program kafkajsAssigning(Account account, String topic) {
+  /** As {@link #kafkajsFollowing}, in one of the ways that its script names. */
+  static Program kafkajs(Account account, String action, String topic) {
     return new Program(
-        account.scratch(), KAFKAJS.script("assign", topic), account.environment(), List.of());
+        account.scratch(), KAFKAJS.script(action, topic), account.environment(), List.of());
   }
 
   /** Starts kcat printing each value on a line, until it has reached the end of every partition. */

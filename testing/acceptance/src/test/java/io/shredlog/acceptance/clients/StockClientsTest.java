@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.Shredlog;
-import io.shredlog.envsim.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -174,23 +173,57 @@ class StockClientsTest extends SharedCluster {
   }
 
   @Test
-  @KnownBug("feeds-10")
   void soDoesOneWithAnAssignerOfItsOwn() throws Exception {
-    Shredlog shredlog = cluster.shredlog();
-    Path policy = Orders.policyIn(cluster.scratch());
-    shredlog.run("stream", "create", "scarce", "--partitions", 1, "--policy", policy);
-    shredlog.run(
-        "consumer", "set", "picky", "--stream", "scarce", "--reads", "sealed", "--types", "refund");
+    assertCommitsWhereItBegins("assign");
+  }
+
+  @Test
+  void soDoesOneThatLosesItsConnectionsAsItJoins() throws Exception {
+    assertCommitsWhereItBegins("reconnect");
+  }
+
+  @Test
+  void oneThatIsHeldUpBeginsWhereItJoinedUnlessItSeeksToTheEnd() throws Exception {
+    for (String action : List.of("retry", "resume", "seek")) {
+      Account account = filteredOnItsOwnStream(action);
+      try (var producer = Account.on(cluster, "w").producer();
+          var admin = Account.on(cluster, "w").admin()) {
+        Program reader = track(StockClient.kafkajs(account, action, action));
+        reader.awaitLines(1);
+        producer.send(new ProducerRecord<>(action, Orders.refund("w", 0))).get();
+        Program.await(() -> committed(admin, action) > 0, reader::errors);
+        producer.send(new ProducerRecord<>(action, Orders.refund("w", 1))).get();
+        Program.await(() -> reader.lines().contains(Orders.refund("w", 1)), reader::errors);
+
+        assertThat(reader.stop().contains(Orders.refund("w", 0)))
+            .as("it got the event that came before its " + action)
+            .isNotEqualTo(action.equals("seek"));
+      }
+    }
+  }
+
+  private void assertCommitsWhereItBegins(String action) throws Exception {
+    Account account = filteredOnItsOwnStream(action);
     try (var producer = Account.on(cluster, "w").producer();
         var admin = Account.on(cluster, "w").admin()) {
-      producer.send(new ProducerRecord<>("scarce", Orders.refund("w", 0))).get();
-      Program reader = track(StockClient.kafkajsAssigning(Account.on(cluster, "picky"), "scarce"));
-      Program.await(() -> hasAssignment(admin, "picky"), () -> "its partition");
+      producer.send(new ProducerRecord<>(action, Orders.refund("w", 0))).get();
+      Program reader = track(StockClient.kafkajs(account, action, action));
+      Program.await(() -> hasAssignment(admin, action), () -> "its partition");
       Thread.sleep(3000);
       assertThat(reader.stop()).isEmpty();
 
-      assertThat(committed(admin, "picky")).as("where it will resume").isOne();
+      assertThat(committed(admin, action)).as("where it will resume").isOne();
     }
+  }
+
+  /** Makes a stream, and a consumer of its refunds, that both have this name. */
+  private static Account filteredOnItsOwnStream(String name) {
+    Shredlog shredlog = cluster.shredlog();
+    Path policy = Orders.policyIn(cluster.scratch());
+    shredlog.run("stream", "create", name, "--partitions", 1, "--policy", policy);
+    shredlog.run(
+        "consumer", "set", name, "--stream", name, "--reads", "sealed", "--types", "refund");
+    return Account.on(cluster, name);
   }
 
   private static boolean hasAssignment(Admin admin, String group) {

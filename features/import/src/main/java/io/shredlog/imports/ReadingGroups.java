@@ -1,0 +1,69 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.env.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The groups that read an imported stream here, and so keep positions that the source forgets.
+ *
+ * <p>A consumer that assigns itself partitions joins nothing, and asks for its position just as a
+ * tool does. So whoever is given a position is recorded first, and the group counts as reading once
+ * one of those is known as a consumer of the stream.
+ */
+record ReadingGroups(Metadata metadata, Import row) {
+  /** Tools may come under a new client id each time, so only the latest are kept. */
+  static final int MOST_ASKERS = 16;
+
+  record Askers(String group, List<String> names) {}
+
+  /** By stream id and group. */
+  private static final Table<Askers> ASKERS = new Table<>("import-askers", Askers.class);
+
+  boolean has(String group) {
+    return MovedGroups.joined(metadata, row).has(group)
+        || anyReads(metadata.image(), askers(metadata.image(), group));
+  }
+
+  /** Needs the controller, unless the group or this asker is known already. */
+  CompletableFuture<Void> noteAsker(String group, String name) {
+    if (has(group) || askers(metadata.image(), group).contains(name)) {
+      return Futures.done();
+    }
+    return metadata.update(
+        tx -> {
+          Import now = tx.get(Import.TABLE, row.stream());
+          var names = new ArrayList<>(askers(tx, group));
+          if (now != null
+              && Objects.equals(now.streamId(), row.streamId())
+              && !names.contains(name)
+              && !anyReads(tx, names)) {
+            names.addFirst(name);
+            var latest = names.stream().limit(MOST_ASKERS).toList();
+            tx.put(ASKERS, row.keyOf(group), new Askers(group, latest));
+          }
+        });
+  }
+
+  static void forget(Transaction tx, Import row) {
+    tx.withPrefix(ASKERS, row.keyOf("")).forEach(one -> tx.delete(ASKERS, row.keyOf(one.group)));
+  }
+
+  private List<String> askers(Rows rows, String group) {
+    Askers askers = rows.get(ASKERS, row.keyOf(group));
+    return askers == null ? List.of() : askers.names;
+  }
+
+  private boolean anyReads(Rows rows, List<String> names) {
+    String streamId = String.valueOf(row.streamId());
+    return names.stream()
+        .anyMatch(name -> rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, name)) != null);
+  }
+}
