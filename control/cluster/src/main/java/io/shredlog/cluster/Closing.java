@@ -2,10 +2,10 @@ package io.shredlog.cluster;
 
 /**
  * Marks a stream that takes no appends before its deletion, while its last offsets are read and the
- * last of it is searched for held people's events. The deletion commits only if its own mark still
- * stands, so anyone may lift one.
+ * last of it is searched for held people's events; or no loads before its promotion. Either commits
+ * only if its own mark still stands, so anyone may lift one.
  *
- * @param token drawn for one deletion
+ * @param token drawn for one deletion or promotion
  */
 public record Closing(String streamId, String token) {
   /** By stream id. */

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,16 @@ public interface Appender {
    *     producer has ever appended to it. After a failure, some first batches may have been
    *     written.
    */
-  CompletableFuture<Result> load(Load load);
+  default CompletableFuture<Result> load(Load load) {
+    return load(load, () -> true);
+  }
+
+  /**
+   * The same, for a load that may cease to be wanted while it is prepared.
+   *
+   * @param wanted is asked on the replica's loop, just before each batch enters the log
+   */
+  CompletableFuture<Result> load(Load load, BooleanSupplier wanted);
 
   /**
    * Events for the offsets from one up to another, with any gaps. A log that ends at 0 may be

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells any node how far the offsets of a stream that is {@link Closing} have gone. */
-final class FinalOffsets {
+public final class FinalOffsets {
   private static final Method<GroupId, Long> ASK =
       Method.of("log.final-offset", Method.Lane.CONTROL, GroupId.class, Long.class);
   private static final Duration PER_TRY = Duration.ofSeconds(2);
@@ -29,8 +29,16 @@ final class FinalOffsets {
 
   /** It never fails, since a stream that has lost a partition must still be deleted. */
   static CompletableFuture<Long> of(NodeContext node, StreamInfo stream) {
-    return Futures.all(stream.groups().stream().map(group -> ask(node, group)).toList())
-        .thenApply(ends -> bound(ends, node.metadata().image(), stream));
+    return askAll(node, stream).thenApply(ends -> bound(ends, node.metadata().image(), stream));
+  }
+
+  /** Whether every partition has committed all that it had taken. It needs release 0.3.0. */
+  public static CompletableFuture<Boolean> settle(NodeContext node, StreamInfo stream) {
+    return askAll(node, stream).thenApply(ends -> !ends.contains(UNKNOWN));
+  }
+
+  private static CompletableFuture<List<Long>> askAll(NodeContext node, StreamInfo stream) {
+    return Futures.all(stream.groups().stream().map(group -> ask(node, group)).toList());
   }
 
   private static CompletableFuture<Long> ask(NodeContext node, GroupId group) {

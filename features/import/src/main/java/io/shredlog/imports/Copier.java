@@ -183,7 +183,8 @@ final class Copier implements ImportTask {
             to,
             false);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
-    flights.add(new Flight(load, bytes, appender.load(load)));
+    var result = appender.load(load, () -> LoadBarrier.admits(metadata.image(), row));
+    flights.add(new Flight(load, bytes, result));
     flightBytes += bytes;
     // An empty log starts wherever its first load does, so that one must not fail unnoticed.
     land(emptyLogs.remove(partition) ? 0 : IN_FLIGHT_BYTES);

@@ -252,28 +252,29 @@ final class ImportAdmin {
     }
     if (promotion.sourceLost()) {
       Import.Groups all = row.groups().accepting(true, List.of());
-      return commit(row, row.promotedAt(copied(row), all), promotion, List.of());
+      try (var barrier = new LoadBarrier(node, row)) {
+        barrier.raise();
+        return commit(barrier, row.promotedAt(copied(row), all), promotion, List.of());
+      }
     }
     if (row.stopped() != null) {
       throw Refusal.conflict("The import has stopped. " + row.stopped());
     }
-    try (var source = credentials.connect(row.source())) {
+    try (var source = credentials.connect(row.source());
+        var barrier = new LoadBarrier(node, row)) {
       List<String> notCarried = notCarried(source, row);
-      return commit(row, drain(source, row), promotion, notCarried);
+      return commit(barrier, drain(source, row, barrier), promotion, notCarried);
     }
   }
 
-  private Status commit(Import row, Import promoted, Promotion promotion, List<String> notCarried) {
+  private Status commit(
+      LoadBarrier barrier, Import promoted, Promotion promotion, List<String> notCarried) {
     metadata
         .update(
             tx -> {
-              Import now = require(tx, row.stream());
-              if (!now.equals(row) && !now.equals(promoted)) {
-                throw Refusal.conflict("The import has just changed. Try again.");
-              }
-              tx.put(Import.TABLE, row.stream(), promoted);
+              barrier.replaceWith(tx, promoted);
               if (promotion.sourceLost()) {
-                String streamId = Objects.requireNonNull(row.streamId());
+                String streamId = Objects.requireNonNull(promoted.streamId());
                 LostOffsets.mark(tx, streamId);
                 tx.delete(SourceStarts.TABLE, streamId);
               }
@@ -287,13 +288,17 @@ final class ImportAdmin {
    * The row as promoted, once the source's events are copied and compared, its groups' positions
    * are here, and it has stopped growing.
    */
-  private Import drain(SourceTopic source, Import row) throws InterruptedException {
+  private Import drain(SourceTopic source, Import row, LoadBarrier barrier)
+      throws InterruptedException {
     try (var history = new HistoryCheck(source, row)) {
       List<Long> ends = source.ends(row.startOffsets().size());
       awaitCaughtUp(row, ends);
       Import.Groups groups = settleGroups(source, row, ends);
       history.require(checks(row));
       source.requireUnchanged(row);
+      if (!barrier.raise()) {
+        throw Refusal.conflict("A partition has no leader here. Try again once it has.");
+      }
       if (!source.ends(ends.size()).equals(ends)) {
         throw Refusal.conflict("A producer is still writing to the source. Stop it first.");
       }

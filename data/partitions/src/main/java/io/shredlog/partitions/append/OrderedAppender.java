@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Prepares one connection's requests side by side, and lets them into the logs in turn. A request
@@ -61,7 +62,7 @@ final class OrderedAppender implements Appender {
   }
 
   @Override
-  public CompletableFuture<Result> load(Load load) {
+  public CompletableFuture<Result> load(Load load, BooleanSupplier wanted) {
     LocalPartition named = path.replicas.find(load.partition());
     LocalPartition partition =
         named != null && named.streamId().equals(load.streamId()) ? named : null;
@@ -77,6 +78,7 @@ final class OrderedAppender implements Appender {
           new Submission(new Batch(load.partition(), bytes), partition, stretch, load.stored()));
       from = end;
     }
+    batches.forEach(batch -> batch.wanted = wanted);
     Comparator<Result> causeFirst =
         Comparator.comparing((Result result) -> result.outcome() == Outcome.OK)
             .thenComparing(
@@ -138,6 +140,9 @@ final class OrderedAppender implements Appender {
 
   /** False if a marker or an amendment came first, so that the batch must be prepared again. */
   private boolean offer(Submission batch, LocalPartition partition) {
+    if (!batch.wanted.getAsBoolean()) {
+      batch.postpone("The stream takes no more of this load.");
+    }
     Sequence sequence = batch.sequence();
     boolean repeat = partition.hasWritten(sequence);
     boolean known = sequence.idempotent() && partition.knowsProducer(sequence.producerId());

@@ -12,6 +12,7 @@ import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a request, from arrival to answer. One thread at a time works on it. */
@@ -37,6 +38,9 @@ final class Submission {
 
   /** Whether its client answers a gap by numbering its batches afresh. */
   boolean renumbers;
+
+  /** See {@link Appender#load(Appender.Load, BooleanSupplier)}. */
+  BooleanSupplier wanted = () -> true;
 
   /** Whether other batches of its request were offered while it had to be prepared again. */
   boolean leftBehind;

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalPartition implements Partition {
   private static final Appender.Result CLOSING =
-      Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted.");
+      Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted or promoted.");
 
   /** Well under the shortest election timeout. */
   private static final Duration NO_SUCCESSOR_FOR = Duration.ofMillis(750);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.Config;
@@ -665,6 +666,29 @@ class ImportFaultsTest extends Importing {
     assertThat(committedHere("sieve", partition)).isEqualTo(10);
     commitAtSource("sieve", partition, 4);
     assertThat(committedHere("sieve", partition)).isEqualTo(4);
+  }
+
+  @Test
+  void whatTheAlarmCountsAsWrittenAfterPromotionIsNotHere() throws Exception {
+    TopicPartition partition = create("racing", 1);
+    importTopic("racing");
+    long sent = 0;
+    try (var producer = kafka.account("w").producer("linger.ms=0")) {
+      var promotion =
+          CompletableFuture.runAsync(
+              () -> shredlog.run("stream", "promote", "racing", "--source-lost", "--yes"));
+      while (!promotion.isDone()) {
+        sent = producer.send(order("racing", 0, 0)).get().offset() + 1;
+      }
+      promotion.get();
+    }
+
+    try (var consumer = Account.on(cluster, "r").consumer()) {
+      long missing = sent - consumer.endOffsets(Set.of(partition)).get(partition);
+      Program.await(
+          () -> awaitAlarm("racing", "source-written").contains("grown by " + missing + " "),
+          () -> missing + " to be counted: " + alarmsOn("racing"));
+    }
   }
 
   private static String importAsUser(String topic) {
