@@ -139,6 +139,23 @@ public final class AuditedCall {
         .thenCompose(_ -> call.owing(bytes, change, succeeded));
   }
 
+  /**
+   * A record on this node's disk, which goes to the trail only if the node stops first.
+   *
+   * @param drop for once its changes have a record of their own
+   */
+  public record StandIn(CompletableFuture<Void> kept, Runnable drop) {}
+
+  /** Covers changes that are recorded only after they are made. */
+  public static StandIn standIn(
+      NodeContext node, String principal, String operation, Map<String, String> details) {
+    var call = new AuditedCall(node, principal, operation);
+    details.forEach(call::show);
+    AuditTrail.Event asked = call.event("asked");
+    CompletableFuture<Void> kept = OwedEvents.keep(node, asked);
+    return new StandIn(kept, () -> kept.thenRun(() -> OwedEvents.drop(node, asked)));
+  }
+
   private <R> CompletableFuture<R> owing(
       long reserved, Supplier<CompletableFuture<R>> change, Predicate<R> succeeded) {
     AuditTrail.Event asked = event("asked");

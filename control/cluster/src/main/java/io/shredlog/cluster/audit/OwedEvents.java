@@ -72,6 +72,11 @@ public final class OwedEvents {
             });
   }
 
+  /** Removes an event that was kept, and that the trail doesn't need after all. */
+  static void drop(NodeContext node, AuditTrail.Event event) {
+    node.env().threads().disk().execute(() -> node.env().disk().delete(pathOf(event)));
+  }
+
   /** Completes once the trail has an event that was kept, and frees the room that it has taken. */
   CompletableFuture<Void> pay(NodeContext node, AuditTrail.Event event, long bytes) {
     var debt = new Debt(event, bytes, new CompletableFuture<>());

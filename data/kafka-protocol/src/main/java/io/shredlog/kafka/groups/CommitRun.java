@@ -8,7 +8,11 @@ import io.shredlog.partitions.PartitionId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's commits for one group, after its first. Those that are not recorded one by one
@@ -16,6 +20,8 @@ import java.util.stream.Collectors;
  * consumer soon makes no more until it stops. Thread-safe.
  */
 final class CommitRun {
+  static final String OPERATION = "offsets set";
+
   private static final Duration FIRST_PAUSE = Duration.ofMillis(1500);
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
@@ -31,6 +37,11 @@ final class CommitRun {
   private long pauseNanos = FIRST_PAUSE.toNanos();
   private boolean waiting;
   private int skips;
+  private int underWay;
+  private CompletableFuture<?> turn = Futures.done();
+
+  // Invariant: it is on the disk while any commit is under way or unrecorded.
+  private AuditedCall.@Nullable StandIn standIn;
 
   CommitRun(NodeContext node, String user, String group) {
     this.node = node;
@@ -55,19 +66,54 @@ final class CommitRun {
   /** Notes a commit that has a record of its own. */
   synchronized void recorded(Map<PartitionId, Long> offsets) {
     unrecorded.keySet().removeAll(offsets.keySet());
-    if (unrecorded.isEmpty()) {
+    dropStandInIfDone();
+  }
+
+  /**
+   * Makes a commit that has none.
+   *
+   * @param taken those of the offsets that a reply says are stored
+   */
+  synchronized <R> CompletableFuture<R> commit(
+      Map<PartitionId, Long> offsets,
+      Supplier<CompletableFuture<R>> commit,
+      Function<R, Map<PartitionId, Long>> taken) {
+    if (standIn == null) {
+      standIn = AuditedCall.standIn(node, user, OPERATION, details(offsets, "1 or more"));
+      turn = standIn.kept();
+    }
+    underWay++;
+    // Commits that wait for the disk together keep their order.
+    var begun = turn.thenApply(_ -> commit.get());
+    turn = CompletableFuture.allOf(begun.exceptionally(_ -> null), standIn.kept());
+    return begun
+        .thenCompose(reply -> reply)
+        .whenComplete((reply, error) -> add(error == null ? taken.apply(reply) : Map.of()));
+  }
+
+  private synchronized void add(Map<PartitionId, Long> offsets) {
+    underWay--;
+    if (!offsets.isEmpty()) {
+      unrecorded.putAll(offsets);
+      commits++;
+      lastAtNanos = node.env().clock().nanos();
+      if (!waiting) {
+        lookAfter(pauseNanos);
+      }
+    }
+    dropStandInIfDone();
+  }
+
+  private synchronized void dropStandInIfDone() {
+    if (standIn != null && underWay == 0 && unrecorded.isEmpty()) {
+      standIn.drop().run();
+      standIn = null;
       commits = 0;
     }
   }
 
-  /** Notes a commit that has none. */
-  synchronized void add(Map<PartitionId, Long> offsets) {
-    unrecorded.putAll(offsets);
-    commits++;
-    lastAtNanos = node.env().clock().nanos();
-    if (!waiting) {
-      lookAfter(pauseNanos);
-    }
+  private Map<String, String> details(Map<PartitionId, Long> offsets, String count) {
+    return Map.of("group", group, "offsets", describe(offsets), "commits", count);
   }
 
   private synchronized void lookAfter(long nanos) {
@@ -85,9 +131,8 @@ final class CommitRun {
     } else {
       var offsets = new LinkedHashMap<>(unrecorded);
       long count = commits;
-      var details =
-          Map.of("group", group, "offsets", describe(offsets), "commits", Long.toString(count));
-      AuditedCall.owing(node, user, "offsets set", details, Futures::done, _ -> true)
+      var details = details(offsets, Long.toString(count));
+      AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> true)
           .whenComplete((_, error) -> settle(offsets, count, error == null));
     }
   }
@@ -97,6 +142,7 @@ final class CommitRun {
       offsets.forEach(unrecorded::remove);
       commits = Math.max(0, commits - count);
       pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos());
+      dropStandInIfDone();
     }
     lookAfter(pauseNanos);
   }

@@ -77,7 +77,7 @@ final class GroupAudit {
                   .thenCompose(
                       progress ->
                           progress
-                              ? commit.get().thenApply(reply -> addTo(run, moved, reply))
+                              ? run.commit(moved, commit, reply -> taken(moved, reply))
                               : recorded(request, data, commit));
             });
   }
@@ -85,7 +85,8 @@ final class GroupAudit {
   /** Whether each offset moves forward, and no further than a consumer may have read. */
   private CompletableFuture<Boolean> isProgress(
       String consumer, CommitRun run, Map<PartitionId, Long> before, Map<PartitionId, Long> moved) {
-    if (moved.keySet().stream().anyMatch(id -> moved.get(id) < before.getOrDefault(id, -1L))) {
+    if (moved.entrySet().stream()
+        .anyMatch(to -> to.getValue() < before.getOrDefault(to.getKey(), -1L))) {
       return CompletableFuture.completedFuture(false);
     }
     if (!run.recordsEachSkip()) {
@@ -107,18 +108,15 @@ final class GroupAudit {
             });
   }
 
-  private static OffsetCommitResponseData addTo(
-      CommitRun run, Map<PartitionId, Long> moved, OffsetCommitResponseData reply) {
+  private static Map<PartitionId, Long> taken(
+      Map<PartitionId, Long> moved, OffsetCommitResponseData reply) {
     var taken = new LinkedHashMap<>(moved);
     for (var topic : reply.topics()) {
       topic.partitions().stream()
           .filter(one -> one.errorCode() != Errors.NONE.code())
           .forEach(one -> taken.remove(new PartitionId(topic.name(), one.partitionIndex())));
     }
-    if (!taken.isEmpty()) {
-      run.add(taken);
-    }
-    return reply;
+    return taken;
   }
 
   private static Map<PartitionId, Long> offsetsIn(OffsetFetchResponseGroup stored) {
@@ -149,7 +147,7 @@ final class GroupAudit {
     return AuditedCall.owing(
             node,
             request.consumer(),
-            "offsets set",
+            CommitRun.OPERATION,
             Map.of("group", data.groupId(), "offsets", CommitRun.describe(offsets)),
             commit,
             GroupAudit::succeeded)
