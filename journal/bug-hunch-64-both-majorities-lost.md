@@ -10,4 +10,4 @@
 
 **Test.** `LostMajorityTest.aSecureClusterThatHasLostTheControllerAndTheLedgerTogetherIsRecovered`.
 
-**Cost.** A node that has missed an administrator's removal lets them run those two, as in [vigil-5](bug-vigil-5-restored-before-the-keepers.md). Neither changes anything in a cluster that is well.
+**Cost.** At first a node that had missed an administrator's removal let them run those two. That was [tally-1](bug-tally-1-removed-administrator-vouched.md).

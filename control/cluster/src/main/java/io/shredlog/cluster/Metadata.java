@@ -2,6 +2,7 @@ package io.shredlog.cluster;
 
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,6 +65,15 @@ public interface Metadata {
    * cut off from the controller. That takes some seconds while a log node is silent.
    */
   CompletableFuture<Void> awaitEnforced();
+
+  /** Sends this node's image to the keepers that lack it, for {@link #hearKeepers} to find. */
+  void lodgeWithKeepers();
+
+  /**
+   * Takes whatever newer metadata half of the keepers have, which needs no leader, and refuses
+   * retriably if fewer answer. Gives their images that it could not take, being of another fork.
+   */
+  CompletableFuture<List<Image>> hearKeepers();
 
   /**
    * Whether this node has lately compared its image with the controller's, or with the keepers'.

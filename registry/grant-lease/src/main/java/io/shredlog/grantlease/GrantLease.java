@@ -111,6 +111,31 @@ public final class GrantLease {
     return !secure || (isHeld() && !lacksRevocationOf(user));
   }
 
+  /**
+   * For the ways out of having no leader, and so no lease. Completes once this node's image has
+   * every revocation of an administrator that is in the metadata of half of the keepers.
+   */
+  public CompletableFuture<Void> standInForLease(String administrator) {
+    if (!secure || isHeld()) {
+      return Futures.done();
+    }
+    return metadata
+        .hearKeepers()
+        .thenAccept(
+            forks -> {
+              User here = metadata.image().get(User.TABLE, administrator);
+              for (Image fork : forks) {
+                User there = fork.get(User.TABLE, administrator);
+                if (here == null
+                    || there == null
+                    || !there.has(Grant.ADMIN, null)
+                    || !there.verifiers().tokenHash().equals(here.verifiers().tokenHash())) {
+                  throw outOfTouch();
+                }
+              }
+            });
+  }
+
   private boolean isHeld() {
     return metadata.leases().holdsOnMetadata(renewedAtNanos, LedgerCalls.LEASE);
   }
@@ -210,6 +235,7 @@ public final class GrantLease {
             })
         .thenCompose(
             _ -> {
+              metadata.lodgeWithKeepers();
               // A note that is left behind only takes room.
               if (Revocations.areChecked(image)) {
                 ledger.notes(ofUser).thenAccept(notes -> forgetOlder(notes.keySet(), version));

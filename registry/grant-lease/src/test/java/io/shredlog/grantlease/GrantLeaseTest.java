@@ -9,6 +9,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.access.UserRoutes.Change;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,34 @@ class GrantLeaseTest {
     world.network().heal();
     world.runUntil("the others are served again", () -> serves(4, "ben"));
     assertThat(serves(4, "ada")).isFalse();
+  }
+
+  @Test
+  void aNodeWithNoLeaseTakesNobodyForAnAdministratorUntilHalfOfTheKeepersAnswer() {
+    call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+    world.network().isolate(new NodeId(4));
+    call(UserRoutes.REMOVE, new Named("ada"));
+
+    assertThatThrownBy(() -> world.await(cluster.services(4).standInForLease("ada")))
+        .hasMessageContaining("Half of the keepers");
+
+    Stream.of(1, 2, 3, 5, 101, 102).forEach(node -> cluster.machine(node).kill());
+    world.network().heal();
+    world.await(cluster.services(4).standInForLease("ada"));
+    assertThat(cluster.context(4).access().allows("ada", Grant.ADMIN, null)).isFalse();
+  }
+
+  @Test
+  void keepersThatAreCutOffFromTheControllerAreGivenARemovalBeforeItIsReported() {
+    world.network().partition(CONTROLLERS, KEEPERS);
+    world.runFor(Duration.ofSeconds(3));
+
+    world.await(cluster.context(5).admin().call("test", UserRoutes.REMOVE, new Named("ada")));
+
+    assertThat(KEEPERS)
+        .filteredOn(
+            id -> cluster.context(id.value()).metadata().image().get(User.TABLE, "ada") == null)
+        .hasSizeGreaterThan(2);
   }
 
   @Test

@@ -38,7 +38,7 @@ public final class ApiHandler implements HttpHandler {
 
   /**
    * What an operator needs when neither the controller nor the ledger has a leader. It names no
-   * person, and changes nothing in a cluster that is well.
+   * person, and what changes anything needs the word of half of the keepers instead.
    */
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
       Set.of(
@@ -128,6 +128,9 @@ public final class ApiHandler implements HttpHandler {
         || route.grant() == Grant.OPEN
         || route.grant() == Grant.EXPORT) {
       partitions.confirmAwake().join();
+    }
+    if (route.changes() && WITHOUT_LEASE.contains(route)) {
+      grants.standInForLease(principal).join();
     }
     boolean granted = admit(exchange, route);
     Supplier<CompletableFuture<R>> work =

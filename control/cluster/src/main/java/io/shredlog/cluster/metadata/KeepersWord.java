@@ -91,6 +91,36 @@ public record KeepersWord(Env env, String cluster) {
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
+  /** Every image that this one doesn't cover, of half of the keepers or more. */
+  CompletableFuture<List<StoredImage>> allBeyond(StoredImage image) {
+    return stampsOfHalf(image)
+        .thenCompose(
+            stamps ->
+                Futures.all(
+                    stamps.entrySet().stream()
+                        .filter(said -> !Lineage.covers(image, said.getValue()))
+                        .map(said -> fetch(said.getKey()))
+                        .toList()))
+        .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Sends an image to those of its own keepers that say that they are behind it. */
+  void lodge(StoredImage image) {
+    for (NodeId keeper : keepersIn(image)) {
+      stampOf(keeper)
+          .thenAccept(
+              stamp -> {
+                if (stamp.version() < image.version()) {
+                  env.rpc()
+                      .send(
+                          keeper,
+                          ControllerCalls.SEED,
+                          new ControllerCalls.Offer(cluster, image.whole()));
+                }
+              });
+    }
+  }
+
   private CompletableFuture<Optional<StoredImage>> fetch(NodeId keeper) {
     return env.rpc()
         .call(

@@ -352,6 +352,28 @@ public final class MetadataClient implements Metadata {
   }
 
   @Override
+  public void lodgeWithKeepers() {
+    new KeepersWord(env, cluster).lodge(cache.stored());
+  }
+
+  @Override
+  public CompletableFuture<List<Image>> hearKeepers() {
+    return new KeepersWord(env, cluster)
+        .allBeyond(cache.stored())
+        .thenApplyAsync(
+            theirs -> {
+              theirs.forEach(
+                  image ->
+                      cache.apply(new Update(image.version(), List.of(), image.whole(), false)));
+              return theirs.stream()
+                  .filter(image -> !Lineage.covers(cache.stored(), image.stamp()))
+                  .map(Image.class::cast)
+                  .toList();
+            },
+            loop);
+  }
+
+  @Override
   public boolean isInformed() {
     return feed.isInformed();
   }

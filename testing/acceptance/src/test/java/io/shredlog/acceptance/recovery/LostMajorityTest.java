@@ -123,6 +123,12 @@ class LostMajorityTest {
               .toList());
       Time.sleep(Duration.ofSeconds(8));
       assertThat(shredlog.attempt("user", "list").text()).contains("out of touch");
+      // Only the keepers can say that this administrator has not been removed.
+      List<Server> left = cluster.keepers().subList(0, 2);
+      left.forEach(Server::freeze);
+      Time.sleep(Duration.ofSeconds(7));
+      assertThat(shredlog.attempt("node", "vouch", "--all").text()).contains("Half of the keepers");
+      left.forEach(Server::thaw);
 
       shredlog.run("cluster", "recover", "--yes");
       assertThat(

@@ -1,0 +1,15 @@
+# tally-1: a removed administrator ran `node vouch` on a node that was cut off
+
+**Found by** the tester of the latest fixes to the core (a model).
+
+**How it showed.** An administrator was removed while one node was cut off. That node then took their `node vouch`, which can let an old disk vote.
+
+**Cause.** The fix for [hunch-64](bug-hunch-64-both-majorities-lost.md) let `node vouch` and `cluster recover` go by the node's own metadata, however old.
+
+**Fix.** With no lease, the node first takes the newest metadata of half of the keepers, which needs no leader. If one has a fork that the node can't take, the caller must be an administrator there too. Keepers that are cut off from the controller are sent a revocation's metadata 6 s before it is reported, and pass it on to each other.
+
+At first the report waited until most of them had that metadata. That failed a removal which the ledger had noted, and which every node with a lease enforces, so it was dropped. A keeper that takes the note but gets the metadata from nobody would not tell of it.
+
+**Tests.** `GrantLeaseTest.aNodeWithNoLeaseTakesNobodyForAnAdministratorUntilHalfOfTheKeepersAnswer` and `keepersThatAreCutOffFromTheControllerAreGivenARemovalBeforeItIsReported`. `LostMajorityTest` has the refusal on real processes.
+
+**Cost.** On a secure cluster with no controller, `node vouch` needs half of the keepers, as `cluster recover` did already. Either takes a second longer if one is silent.
