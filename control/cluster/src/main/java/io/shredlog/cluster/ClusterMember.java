@@ -17,6 +17,7 @@ import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ControllerSeat;
 import io.shredlog.cluster.metadata.ImageCache;
+import io.shredlog.cluster.metadata.KeepersWord;
 import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
 import io.shredlog.cluster.placement.Capacity;
@@ -121,7 +122,7 @@ public final class ClusterMember {
       var board = new HealthBoard(env, loop, metadata);
       Balancer.start(loop, metadata, board, leaders, health);
       LeaderTable.start(loop, metadata, board);
-      ReleaseSwitch.start(loop, metadata, board, health);
+      ReleaseSwitch.start(loop, metadata, board, health, this::requireKeepersUpgraded);
       metadata.whileLeading(
           loop,
           () ->
@@ -130,6 +131,13 @@ public final class ClusterMember {
                   () -> board.silentFor(HealthBoard.DOWN_AFTER).forEach(metadata::seedIfEmpty)));
       LeaderlessWatch.start(env, groups, metadata, leaders, health);
     }
+  }
+
+  private CompletableFuture<Void> requireKeepersUpgraded() {
+    List<NodeId> hosts = leaders.keepers().hosts();
+    return Placement.find(image(), GroupKind.LEDGER.group(0)) != null || hosts.isEmpty()
+        ? Futures.done()
+        : new KeepersWord(env, setup.settings().clusterId()).requireUpgraded(keepers().stream().filter(keeper -> hosts.contains(keeper.id())).toList());
   }
 
   /**

@@ -77,6 +77,28 @@ class ReleasesTest {
   }
 
   @Test
+  void aBorrowedKeeperOfAnEarlierReleaseHoldsItUpButOneThatIsDownDoesNot() {
+    List.of(1, 2, 3).forEach(id -> cluster.machine(id).replaceDisk(new SimDisk()));
+    var keepers = NodeInfo.withRole(cluster.context(KEEPER).metadata().image(), Role.KEEPER);
+    var settings = ClusterSettings.local("heir", 3, 0, 9092, false).borrowing(keepers, 3);
+    NodeContext heir = new SimCluster<>(world, settings, Tallies::new).context(1);
+    // It runs, and knows none of this release's calls.
+    cluster.machine(KEEPER).kill();
+    cluster.machine(KEEPER).boot();
+
+    world.await(heir.metadata().update(tx -> tx.put(IN_USE, "in-use", Release.V0_2)));
+    world.runFor(ofSeconds(70));
+
+    assertThat(Releases.inUse(heir.metadata().image())).isEqualTo(Release.V0_2);
+    assertThat(world.await(heir.alarms().list()))
+        .anyMatch(alarm -> alarm.message().contains("this cluster uses: keeper-4."));
+
+    cluster.machine(KEEPER).kill();
+    world.runFor(ofSeconds(5));
+    assertThat(Releases.inUse(heir.metadata().image())).isEqualTo(Release.CURRENT);
+  }
+
+  @Test
   void theSwitchWaitsForANodeThatRecordedTheReleaseButNoLongerSaysSo() {
     cluster.machine(KEEPER).kill();
     world.runFor(ofSeconds(3));

@@ -9,12 +9,15 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Founding;
 import io.shredlog.env.Loop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The controller's duty of switching the cluster to this build's release.
  *
  * <p>What a node recorded at its start is not enough. It may since have been put back to an older
  * release, on a copy of its folder. So every node must also be saying that it runs this one.
+ * Borrowed keepers are no members, and are asked apart.
  */
 public final class ReleaseSwitch {
   private static final Duration PERIOD = Duration.ofMillis(200);
@@ -26,18 +29,24 @@ public final class ReleaseSwitch {
   private final Metadata metadata;
   private final HealthBoard board;
   private final Alarms alarms;
+  private final Supplier<CompletableFuture<Void>> borrowedKeepers;
   private boolean busy;
 
-  private ReleaseSwitch(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms) {
+  private ReleaseSwitch(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms, Supplier<CompletableFuture<Void>> borrowedKeepers) {
+    this.borrowedKeepers = borrowedKeepers;
     this.loop = loop;
     this.metadata = metadata;
     this.board = board;
     this.alarms = alarms;
   }
 
-  /** Runs on the board's loop. */
-  public static void start(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms) {
-    var duty = new ReleaseSwitch(loop, metadata, board, alarms);
+  /**
+   * Runs on the board's loop.
+   *
+   * @param borrowedKeepers refuses while they are not known to have the release
+   */
+  public static void start(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms, Supplier<CompletableFuture<Void>> borrowedKeepers) {
+    var duty = new ReleaseSwitch(loop, metadata, board, alarms, borrowedKeepers);
     metadata.whileLeading(loop, () -> loop.every(PERIOD, duty::tick));
   }
 
@@ -45,7 +54,7 @@ public final class ReleaseSwitch {
     if (!busy && isDue(metadata.image())) {
       busy = true;
       loop.when(
-          alarms.watch("switch the cluster to its release", metadata.update(this::switchIfDue)),
+          alarms.watch("switch the cluster to its release", borrowedKeepers.get().thenCompose(_ -> metadata.update(this::switchIfDue))),
           _ -> busy = false,
           _ -> busy = false);
     }

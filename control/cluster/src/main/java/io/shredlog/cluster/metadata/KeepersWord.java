@@ -3,6 +3,7 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.InheritedKeepers;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
@@ -11,12 +12,15 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * What the keepers have seen of the metadata. They are never restored from images, so they can tell
@@ -70,6 +74,37 @@ public record KeepersWord(Env env, String cluster) {
   /** Refuses, retriably, unless half of an image's keepers answer. */
   public CompletableFuture<?> requireHalf(Image image) {
     return stampsOfHalf(image);
+  }
+
+  /**
+   * Refuses unless most of these keepers answer, and none that runs is of an earlier release. One
+   * that is down may be lost for good.
+   */
+  public CompletableFuture<Void> requireUpgraded(List<NodeInfo> keepers) {
+    var older = new ConcurrentSkipListSet<String>();
+    return Futures.all(
+            keepers.stream()
+                .map(
+                    keeper ->
+                        stampOf(keeper.id())
+                            .handle(
+                                (_, error) -> {
+                                  if (error != null && RpcEndpoint.showsUnserved(error)) {
+                                    older.add(keeper.name());
+                                  }
+                                  return error == null;
+                                }))
+                .toList())
+        .thenAccept(
+            answered -> {
+              if (!older.isEmpty()) {
+                throw Refusal.unavailable(
+                    "Upgrade the keepers that this cluster uses: " + String.join(", ", older) + ".");
+              }
+              if (2 * Collections.frequency(answered, true) <= keepers.size()) {
+                throw Refusal.unavailable("Start the keepers that this cluster uses.");
+              }
+            });
   }
 
   CompletableFuture<Stamp> stampOf(NodeId keeper) {
