@@ -130,7 +130,9 @@ public final class Main {
         switch (failure) {
           case Refusal refusal -> refusal.getMessage();
           case IOException _, UncheckedIOException _ ->
-              "A file can't be used (" + failure + "). Check its path and permissions.";
+              "A file can't be used ("
+                  + failure
+                  + "). Check its path, its permissions and the room on its disk.";
           default -> throw failure;
         };
     System.err.println(Text.printable(message));

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyError;
@@ -28,11 +29,23 @@ public final class NativeCode {
           "io.netty.native.workdir",
           "shredlog.native.folder");
 
+  private static final long ROOM_BYTES = 8 << 20;
+
   private NativeCode() {}
 
-  /** Loads all of it now, so that a node that can't do so never starts. */
-  static void load(Path otherwise) throws IOException {
-    Path own = Files.createTempDirectory(folder(otherwise), "shredlog-native");
+  /**
+   * Loads all of it now, so that a node that can't do so never starts.
+   *
+   * @param freeSome frees some room on the node's disk, which may be the same, or says that it
+   *     can't
+   */
+  static void load(Path otherwise, BooleanSupplier freeSome) throws IOException {
+    Path folder = folder(otherwise);
+    boolean mayFree = true;
+    while (mayFree && folder.toFile().getUsableSpace() < ROOM_BYTES) {
+      mayFree = freeSome.getAsBoolean();
+    }
+    Path own = Files.createTempDirectory(folder, "shredlog-native");
     unpackInto(own);
     try {
       Native.load();

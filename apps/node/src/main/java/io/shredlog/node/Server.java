@@ -26,6 +26,7 @@ import io.shredlog.envos.SystemThreads;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.imports.ImportService;
 import io.shredlog.kafka.KafkaService;
+import io.shredlog.keeper.SpareRoom;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.node.admin.AdminServer;
 import io.shredlog.node.admin.ApiHandler;
@@ -74,7 +75,7 @@ public final class Server {
   private final PeerNetwork network;
   private volatile @Nullable ClusterMember member;
 
-  private Server(NodeConfig config, Path configFile, Path data) {
+  private Server(NodeConfig config, Path configFile, FolderDisk disk) {
     this.config = config;
     NodeConfig.Tls files = config.tls();
     this.tls =
@@ -95,14 +96,7 @@ public final class Server {
             threads,
             entropy);
     this.env =
-        new Env(
-            self,
-            new SystemClock(),
-            entropy,
-            threads,
-            new FolderDisk(data, Server::halt),
-            network.rpc(),
-            Server::halt);
+        new Env(self, new SystemClock(), entropy, threads, disk, network.rpc(), Server::halt);
   }
 
   /** Runs a node from its file of settings. Returns only by throwing, if it can't start. */
@@ -116,10 +110,11 @@ public final class Server {
       if (lock.tryLock() == null) {
         throw Refusal.conflict("Another process is using " + data + ". Stop it first.");
       }
-      PrivateFiles.write(data.resolve("pid"), ProcessHandle.current().pid() + "\n");
-      NativeCode.load(data);
-      new Server(config, configFile, data).start();
-      PrivateFiles.write(data.resolve(STARTED), "");
+      PrivateFiles.jot(data.resolve("pid"), ProcessHandle.current().pid() + "\n");
+      var disk = new FolderDisk(data, Server::halt);
+      NativeCode.load(data, () -> SpareRoom.giveUpPiece(disk));
+      new Server(config, configFile, disk).start();
+      PrivateFiles.jot(data.resolve(STARTED), "");
       new CompletableFuture<Void>().join();
     } catch (CompletionException | StoredFormat.NewerFormatException e) {
       Throwable cause = Futures.cause(e);

@@ -1,5 +1,6 @@
 package io.shredlog.envos;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -44,6 +45,23 @@ public final class PrivateFiles {
     }
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     syncFolder(folder);
+  }
+
+  /**
+   * Gives this text to a file that nothing depends on. It is written in place, which needs no room.
+   * If a full disk refuses even that, the file is left out.
+   */
+  public static void jot(Path file, String text) throws IOException {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    try (var channel = Files.newByteChannel(file, Set.of(CREATE, WRITE), FILE)) {
+      Channels.newOutputStream(channel).write(bytes);
+      channel.truncate(bytes.length);
+    } catch (IOException e) {
+      if (!FolderDisk.meansFull(e)) {
+        throw e;
+      }
+      Files.deleteIfExists(file);
+    }
   }
 
   static void syncFolder(Path folder) throws IOException {

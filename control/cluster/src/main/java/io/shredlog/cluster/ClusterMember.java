@@ -137,7 +137,9 @@ public final class ClusterMember {
     List<NodeId> hosts = leaders.keepers().hosts();
     return Placement.find(image(), GroupKind.LEDGER.group(0)) != null || hosts.isEmpty()
         ? Futures.done()
-        : new KeepersWord(env, setup.settings().clusterId()).requireUpgraded(keepers().stream().filter(keeper -> hosts.contains(keeper.id())).toList());
+        : new KeepersWord(env, setup.settings().clusterId())
+            .requireUpgraded(
+                keepers().stream().filter(keeper -> hosts.contains(keeper.id())).toList());
   }
 
   /**

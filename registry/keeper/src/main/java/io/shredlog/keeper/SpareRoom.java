@@ -10,7 +10,7 @@ import java.time.Duration;
  * Room that a keeper holds on its disk, and gives up piece by piece once something else has filled
  * the rest. New keys, erasures and elections all need a majority of the keepers to write.
  */
-final class SpareRoom {
+public final class SpareRoom {
   private static final String FOLDER = "spare-room";
   private static final long MOST_BYTES = 32 << 20;
   private static final int PIECES = 8;
@@ -34,6 +34,17 @@ final class SpareRoom {
     }
     room.adjust();
     room.lookLater();
+  }
+
+  /** Gives up a piece before the keeper runs, if there is one. */
+  public static boolean giveUpPiece(Disk disk) {
+    for (int number = PIECES - 1; number >= 0; number--) {
+      if (disk.exists(piece(number))) {
+        disk.delete(piece(number));
+        return true;
+      }
+    }
+    return false;
   }
 
   private void lookLater() {

@@ -32,7 +32,12 @@ public final class ReleaseSwitch {
   private final Supplier<CompletableFuture<Void>> borrowedKeepers;
   private boolean busy;
 
-  private ReleaseSwitch(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms, Supplier<CompletableFuture<Void>> borrowedKeepers) {
+  private ReleaseSwitch(
+      Loop loop,
+      Metadata metadata,
+      HealthBoard board,
+      Alarms alarms,
+      Supplier<CompletableFuture<Void>> borrowedKeepers) {
     this.borrowedKeepers = borrowedKeepers;
     this.loop = loop;
     this.metadata = metadata;
@@ -45,7 +50,12 @@ public final class ReleaseSwitch {
    *
    * @param borrowedKeepers refuses while they are not known to have the release
    */
-  public static void start(Loop loop, Metadata metadata, HealthBoard board, Alarms alarms, Supplier<CompletableFuture<Void>> borrowedKeepers) {
+  public static void start(
+      Loop loop,
+      Metadata metadata,
+      HealthBoard board,
+      Alarms alarms,
+      Supplier<CompletableFuture<Void>> borrowedKeepers) {
     var duty = new ReleaseSwitch(loop, metadata, board, alarms, borrowedKeepers);
     metadata.whileLeading(loop, () -> loop.every(PERIOD, duty::tick));
   }
@@ -54,7 +64,9 @@ public final class ReleaseSwitch {
     if (!busy && isDue(metadata.image())) {
       busy = true;
       loop.when(
-          alarms.watch("switch the cluster to its release", borrowedKeepers.get().thenCompose(_ -> metadata.update(this::switchIfDue))),
+          alarms.watch(
+              "switch the cluster to its release",
+              borrowedKeepers.get().thenCompose(_ -> metadata.update(this::switchIfDue))),
           _ -> busy = false,
           _ -> busy = false);
     }

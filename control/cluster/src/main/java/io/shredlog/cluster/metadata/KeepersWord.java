@@ -99,7 +99,9 @@ public record KeepersWord(Env env, String cluster) {
             answered -> {
               if (!older.isEmpty()) {
                 throw Refusal.unavailable(
-                    "Upgrade the keepers that this cluster uses: " + String.join(", ", older) + ".");
+                    "Upgrade the keepers that this cluster uses: "
+                        + String.join(", ", older)
+                        + ".");
               }
               if (2 * Collections.frequency(answered, true) <= keepers.size()) {
                 throw Refusal.unavailable("Start the keepers that this cluster uses.");

@@ -121,7 +121,11 @@ public final class ShareHolder {
   private Settled settle(@Nullable Root root) {
     boolean holdsRoot = false;
     if (root != null) {
-      vault.settle(root);
+      try {
+        vault.settle(root);
+      } catch (DiskFullException _) {
+        // It still answers, or it would pass for down. Its old generation says what it hasn't done.
+      }
       holdsRoot = vault.holds(root) && !vault.isDamaged() && pages.seemsWhole(root.top());
     }
     holdsLatest = holdsRoot;
