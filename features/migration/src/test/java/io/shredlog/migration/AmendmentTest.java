@@ -395,7 +395,27 @@ entities:
     quayside.awaitAlarm("erasure-held-by-amendment");
     quayside.call(EventDeletion.TRIM, TRIM_FIRST);
     quayside.world.runFor(Duration.ofSeconds(70));
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
 
+    assertErasuresWaitFor("archive", quayside);
+  }
+
+  @Test
+  void whatWasFoundHoldsErasuresWhileATrimLeavesItOnTheDisks() {
+    var quayside = archivedThoughSealedWrongly(138);
+    quayside.append(0, List.of(delivered(5, 6)));
+    inherit(quayside);
+    quayside.call(EventDeletion.TRIM, TRIM_FIRST);
+    quayside.world.runFor(Duration.ofSeconds(70));
+
+    quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).isNotEmpty();
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).isEmpty();
     assertErasuresWaitFor("archive", quayside);
   }
 

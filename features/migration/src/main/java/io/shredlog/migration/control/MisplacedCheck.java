@@ -34,7 +34,7 @@ import java.util.function.Supplier;
 public final class MisplacedCheck {
   private static final Duration TICK = Duration.ofSeconds(1);
 
-  /** Retention, an erasure or another backfill may have removed what was found. */
+  /** An erasure or another backfill may have removed what was found. */
   private static final Duration SEARCH_AGAIN_AFTER = Duration.ofMinutes(1);
 
   /** A long search is followed by a rest this many times as long. */
@@ -188,8 +188,13 @@ public final class MisplacedCheck {
         || OrderedPolicy.versionOf(tx, stream) != version) {
       return;
     }
-    boolean found = result.found;
     MisplacedValues before = tx.get(MisplacedValues.TABLE, stream.id());
+    boolean foundBefore =
+        before != null
+            && before.searchedVersion() == version
+            && MisplacedValues.copyOf(tx, stream.id()) != null;
+    // A deleted event stays in its file for as long as any other there, and on a node that is down.
+    boolean found = result.found || (foundBefore && !result.whole);
     boolean inherited = before != null && before.inherited();
     boolean coversBackups =
         before != null && before.coversBackups() && (!inherited || (result.whole && !found));
@@ -198,9 +203,8 @@ public final class MisplacedCheck {
         stream.id(),
         new MisplacedValues(version, found && inherited, coversBackups));
     MisplacedValues.endWait(tx, stream.id());
-    boolean foundBefore = before != null && before.searchedVersion() == version;
     if (inherited && foundBefore && !found) {
-      // The stream has deleted them, but an archive need not have.
+      // They are gone from the stream, but need not be from an archive.
       Recipients.awaitPurges(tx, stream.id(), stream.name());
     } else if (found || (inherited && !result.whole)) {
       Recipients.suspectSealed(tx, stream);
