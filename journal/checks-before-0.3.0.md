@@ -29,8 +29,8 @@ All ran on one machine that was busy with other clusters.
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 
-Three changes made the simulation milder, by the judgement of a checker (a model), and have not been undone. A reader that is over 5,000 events behind fetches eight times as much, since one seed missed its limit by 84 events while the reader rested between fetches.
-A producer repeats a batch that must wait on the same connection. Half of the seeds take no backup.
+Three changes made the simulation milder for a time, by the judgement of a checker (a model), and are undone: larger fetches for a reader that was far behind, no backup in half of the seeds, and retries on the same connection.
+Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
 
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing. The test now starts the node first in just that case, which a tester judged slightly weaker.

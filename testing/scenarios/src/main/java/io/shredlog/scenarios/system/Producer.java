@@ -48,6 +48,7 @@ final class Producer {
   private int lastAcknowledged = -1;
   private boolean stopped;
   private @Nullable Connection connection;
+  private boolean keepsConnection;
   private boolean refused;
 
   Producer(Site site, Truth truth, Coverage coverage, int partition, long id) {
@@ -101,7 +102,15 @@ final class Producer {
         .thenAccept(results -> answered(results.stream().map(List::getFirst).toList()));
   }
 
-  /** A refused batch is sent again on the same connection. Any other goes on a new one. */
+  /**
+   * Sends a batch that must wait again on the same connection, as stock clients do. After a recovery
+   * that is how a partition tells its earliest batch. Otherwise every try is on a new one.
+   */
+  Producer keepingItsConnection() {
+    keepsConnection = true;
+    return this;
+  }
+
   private Appender connectTo(Node node) {
     if (connection == null || !refused || !node.equals(connection.node())) {
       connection = new Connection(node, Site.partitions(node).appender());
@@ -114,7 +123,7 @@ final class Producer {
     for (Appender.Result result : results) {
       coverage.reached("append: " + result.outcome());
       if (result.outcome() != Outcome.OK) {
-        refused = result.outcome() == Outcome.TRY_AGAIN;
+        refused = keepsConnection && result.outcome() == Outcome.TRY_AGAIN;
         site.violations()
             .require(
                 RETRIABLE.contains(result.outcome()),

@@ -54,9 +54,6 @@ final class Reader {
 
   private static final int MAX_BYTES = 8 << 10;
 
-  /** Small fetches would take most of a minute over so many events. */
-  private static final int FAR_BEHIND = 5000;
-
   private final Site site;
   private final Truth truth;
   private final Kind kind;
@@ -162,8 +159,7 @@ final class Reader {
     View view =
         kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
     long knownEnd = truth.end(partition.index());
-    int maxBytes = knownEnd - position > FAR_BEHIND ? 8 * MAX_BYTES : MAX_BYTES;
-    Fetch fetch = kind.fetch(partition, position, maxBytes);
+    Fetch fetch = kind.fetch(partition, position, MAX_BYTES);
     return site.ask(
             site.pickFor(partition),
             node ->

@@ -151,7 +151,7 @@ public final class SystemScenario implements Nemesis.Target {
 
   private void play() {
     begin();
-    boolean backsUp = random.nextBoolean();
+    boolean backsUpOften = random.nextBoolean();
     for (int storm = 0; storm < STORMS; storm++) {
       if (storm > 0) {
         nemesis.takeImages();
@@ -159,7 +159,7 @@ public final class SystemScenario implements Nemesis.Target {
       sometimes(30, swaps::begin);
       sometimes(40, () -> cast.clients().gatherCrowd(operator::isCutOver));
       Duration length = Duration.ofSeconds(random.nextInt(4, 16));
-      boolean backUp = backsUp && operator.hasFinished(Step.READERS) && !oneIn(3);
+      boolean backUp = operator.hasFinished(Step.READERS) && (backsUpOften ? !oneIn(3) : oneIn(3));
       nemesis.storm(length, backUp ? () -> archivist.tryBackup(length) : () -> {});
       cast.inspector().checkDisks(false);
       cast.recover();
