@@ -34,6 +34,11 @@ public interface RestoreGuard {
     return Futures.done();
   }
 
+  /** Tells later restores of the streams' policies and contents, which their backups may lack. */
+  default CompletableFuture<?> notePolicies() {
+    return Futures.done();
+  }
+
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
 

@@ -1,5 +1,7 @@
 package io.shredlog.backup;
 
+import io.shredlog.cluster.ConsumerInfo;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.backup.Site.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -272,6 +274,77 @@ class SinceTheBackupTest {
     heir.migrate(QUARANTINING, Step.BACKFILL, Step.RETIRE);
     assertThat(heir.read().getLast().valueText()).isEqualTo(expected);
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void anAssignedEventStaysItsOwnersThoughAnAmendmentGivesItToAnother(
+      boolean sealedBackup, boolean earlyDrill) {
+    Site owner = Site.owner(16, sealedBackup ? QUARANTINING : null).visit("ada");
+    owner.tryAppend(List.of("{\"type\":\"call\",\"id\":\"cy\",\"name\":\"BEN\"}"));
+    owner.backUp(store);
+    if (!sealedBackup) {
+      owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    }
+    Site heir = owner.attached();
+    if (earlyDrill) {
+      heir.restore(store);
+    }
+    assignToBen(owner);
+    String amended =
+        QUARANTINING
+            + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n";
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, amended));
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+
+    heir.restore(store).sleep(Duration.ofSeconds(2));
+    assertThat(heir.read()).noneMatch(SinceTheBackupTest::showsBen);
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store);
+    assertThat(heir.read()).noneMatch(SinceTheBackupTest::showsBen);
+    heir.migrate(amended, sealedBackup ? Step.READERS : Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.read()).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
+    assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+  }
+
+  private static boolean showsBen(Event event) {
+    return String.valueOf(event.valueText()).contains("BEN");
+  }
+
+  @Test
+  void aTakeoverGivesALivingPersonBackTheEventThatWasAssignedSince() {
+    Site owner = Site.owner(17, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("about ben"));
+    owner.backUp(store);
+    assignToBen(owner);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(heir.read().getLast().valueText()).isEqualTo("about ben");
+    heir.erase("ben", ErasureState.KEY_DESTROYED);
+    assertThat(heir.read().getLast().valueText()).isNull();
+  }
+
+  @Test
+  void aPolicyIsConfirmedOnlyOnceATakeoverWouldKeepIt() {
+    Site owner = Site.owner(18, null).visit("ada");
+    owner.backUp(store);
+    owner.settings.foundersWith(Role.KEEPER).forEach(k -> owner.cluster.machine(k.value()).kill());
+    var admin = owner.node().admin();
+    var readers = new MigrationRoutes.Readers(STREAM, POLICY, ConsumerInfo.Reads.OPEN);
+    var writers = new MigrationRoutes.Of(STREAM);
+
+    assertThatThrownBy(() -> owner.world.await(admin.call("ann", MigrationRoutes.READERS, readers)))
+        .hasMessageContaining("takeover");
+    assertThatThrownBy(() -> owner.world.await(admin.call("ann", MigrationRoutes.WRITERS, writers)))
+        .hasMessageContaining("takeover");
+
+    owner.cluster.startAll();
+    owner.call(MigrationRoutes.WRITERS, writers);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(StreamInfo.require(heir.node().metadata().image(), STREAM).policy()).isEqualTo(POLICY);
   }
 
   @Test

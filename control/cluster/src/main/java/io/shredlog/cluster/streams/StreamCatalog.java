@@ -360,7 +360,11 @@ public final class StreamCatalog implements Streams {
           }
           Placements.listCopies(tx, stream, hosts(tx, stream));
           return stream;
-        });
+        })
+        .thenCompose(
+            stream ->
+                (contents == Contents.PLAINTEXT ? restoreGuard.notePolicies() : Futures.done())
+                    .thenApply(_ -> stream));
   }
 
   /** The nodes that host any partition of a stream. */

@@ -34,9 +34,12 @@ final class Assignments {
     saved.forEach(this::put);
   }
 
-  /** Takes it unless a migration has begun, the offset has one already, or there is no room. */
+  /**
+   * Takes it unless a migration has begun, the offset has one already, or there is no room. A
+   * restore gives only the owners, and does so in a migration too, before its backfill.
+   */
   void add(Control.Assign assign, PartitionState state) {
-    if (!state.migrating()
+    if ((!state.migrating() || assign.batch().length == 0)
         && assign.generation() == state.generation()
         && !byOffset.containsKey(assign.offset())
         && hasRoomFor(assign)) {

@@ -128,6 +128,14 @@ public final class RestoreRoutes {
           LoadAssignments.class,
           Nothing.class);
 
+  public static final Route<Place, Nothing> LATER_ASSIGNMENTS =
+      Route.query(
+          "restore/later-assignments",
+          "Load the owners of events that were assigned since the backup.",
+          Grant.ADMIN,
+          Place.class,
+          Nothing.class);
+
   public static final Route<LoadDeletions, Nothing> DELETIONS =
       Route.query(
           "restore/deletions",

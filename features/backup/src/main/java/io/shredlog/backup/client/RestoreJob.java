@@ -227,6 +227,10 @@ public final class RestoreJob {
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */
   private void attach(StreamInfo stream, String policy) {
+    List<SavedStream> saved =
+        manifest.outline().streams().stream().filter(one -> one.info().equals(stream)).toList();
+    BackupJob.placesOf(manifest.id(), saved)
+        .forEach(place -> admin.call(RestoreRoutes.LATER_ASSIGNMENTS, place));
     MigrationStatus status =
         admin.call(MigrationRoutes.MASK, new MigrationRoutes.Amend(stream.name(), policy));
     for (int polls = 0; !status.hasFinished(Step.READERS); polls++) {

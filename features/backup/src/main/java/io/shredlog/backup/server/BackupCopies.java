@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Image;
@@ -58,7 +59,12 @@ final class BackupCopies {
    * Notes the changes to streams that have overtaken backups. The list is settled before and after.
    */
   CompletableFuture<Void> review() {
-    return settle().thenCompose(this::noteStreams).thenAccept(_ -> {});
+    return settle()
+        .thenCompose(this::noteStreams)
+        .thenCompose(
+            catalogue ->
+                LaterAssignments.note(ledger, new StreamNotes(catalogue, node.metadata().image())))
+        .thenAccept(_ -> {});
   }
 
   /** Brings the list into line with the ledger as it is now. */
@@ -118,7 +124,7 @@ final class BackupCopies {
               Math.max(
                   Math.max(
                       image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE)),
-                  Quarantines.versionOfAssignments(image));
+                  Math.max(Quarantines.versionOfAssignments(image), image.versionOf(SavedAssignment.TABLE)));
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
             loop.when(

@@ -32,7 +32,7 @@ public final class BackupService {
     var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys));
     copies.start();
     revoker.start();
-    new DrillWatch(node, keys).start();
+    new DrillWatch(node, keys, copies).start();
     new OffsetEras(node, keys, partitions).start();
     chunks.serve();
 
@@ -63,6 +63,7 @@ public final class BackupService {
     admin.serve(
         RestoreRoutes.KEYS, (_, load) -> tables.load(load.shard(), load.first(), load.rows()));
     admin.serve(RestoreRoutes.ASSIGNMENTS, (_, load) -> chunks.assign(load));
+    admin.serve(RestoreRoutes.LATER_ASSIGNMENTS, (_, place) -> chunks.assignLater(place));
     admin.serve(RestoreRoutes.DELETIONS, (_, load) -> chunks.inherit(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
     admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open().thenApply(_ -> Nothing.NOTHING));

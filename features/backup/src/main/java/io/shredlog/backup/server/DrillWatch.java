@@ -63,12 +63,14 @@ final class DrillWatch implements RestoreGuard {
 
   private final NodeContext node;
   private final Keys keys;
+  private final BackupCopies copies;
   private final Loop loop;
   private volatile @Nullable Look last;
   private boolean looking;
   private long calmAtNanos;
 
-  DrillWatch(NodeContext node, Keys keys) {
+  DrillWatch(NodeContext node, Keys keys, BackupCopies copies) {
+    this.copies = copies;
     this.node = node;
     this.keys = keys;
     this.loop = node.env().threads().controlLoop();
@@ -141,12 +143,15 @@ final class DrillWatch implements RestoreGuard {
   public CompletableFuture<?> noteAssignments() {
     Ledger ledger = keys.tables().ledger();
     return Catalogue.read(ledger)
+        .thenCombine(node.metadata().latest(), StreamNotes::new)
         .thenCompose(
-            catalogue ->
-                Catalogue.write(
-                    ledger,
-                    List.<BackupFact>copyOf(
-                        QuarantineInBackups.due(catalogue, node.metadata().image()))));
+            notes ->
+                CompletableFuture.allOf(
+                    LaterAssignments.note(ledger, notes),
+                    Catalogue.write(
+                        ledger,
+                        List.<BackupFact>copyOf(
+                            QuarantineInBackups.due(notes.catalogue(), notes.rows())))));
   }
 
   @Override
@@ -159,11 +164,23 @@ final class DrillWatch implements RestoreGuard {
         Catalogue.read(ledger)
             .thenCombine(node.metadata().latest(), StreamNotes::new)
             .thenCompose(notes -> Catalogue.write(ledger, notes.dueRetention(streamId)));
+    return awaitNote(noted, "retention");
+  }
+
+  @Override
+  public CompletableFuture<?> notePolicies() {
+    return keys.readOnly() || Restoring.find(node.metadata().image()) != null
+        ? Futures.done()
+        : awaitNote(copies.review(), "policy or classification");
+  }
+
+  private CompletableFuture<?> awaitNote(CompletableFuture<?> noted, String what) {
     return loop.within(PATIENCE, noted, "")
         .exceptionally(
             _ -> {
               throw Refusal.timedOut(
-                  "The retention is in force, but the keepers have not noted it, so a takeover would go back to a backup's. Run this again once they answer.");
+                  "The %s is in force, but the keepers have not noted it, so a takeover would go back to a backup's. Run this again once they answer."
+                      .formatted(what));
             });
   }
 

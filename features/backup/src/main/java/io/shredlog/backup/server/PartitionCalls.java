@@ -237,7 +237,18 @@ final class PartitionCalls {
     return call(load.place(), ASSIGN, load);
   }
 
-  /** The events are stored under their owners' keys already, so none is read in their place. */
+  /** For a stream that a later policy will seal afresh, and masks meanwhile. */
+  CompletableFuture<Nothing> assignLater(Place place) {
+    return LaterAssignments.of(keys.tables().ledger(), place.stream().info().id(), place.partition())
+        .thenApply(notes -> notes.stream().map(LaterAssignments.Note::assigned).toList())
+        .thenCompose(
+            assigned ->
+                assigned.isEmpty()
+                    ? CompletableFuture.completedFuture(Nothing.NOTHING)
+                    : assign(new LoadAssignments(place, assigned)));
+  }
+
+  /** The events are stored under their owners' keys, or will be, so none is read in their place. */
   private CompletableFuture<Nothing> assign(Partition partition, LoadAssignments load) {
     requireRestoring();
     if (!load.assigned().isEmpty() && !Releases.allows(node.metadata().image(), Release.V0_3)) {
@@ -252,6 +263,7 @@ final class PartitionCalls {
     int generation = partition.state().generation();
     return Futures.all(
             load.assigned().stream()
+                .filter(one -> partition.assignedTo(one.offset()).isEmpty())
                 .map(
                     one ->
                         partition

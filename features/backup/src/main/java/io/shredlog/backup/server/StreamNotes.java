@@ -1,6 +1,7 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupInfo;
+import java.util.Set;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
@@ -50,11 +51,15 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
   /** What it lacks of one stream's retention. */
   List<BackupFact> dueRetention(String streamId) {
     StreamInfo stream = StreamInfo.withId(rows, streamId);
-    boolean saved =
-        catalogue.all(Begun.class).stream()
-            .flatMap(backup -> backup.held().stream())
-            .anyMatch(held -> held.streamId().equals(streamId));
-    return stream != null && saved ? retention(stream) : List.of();
+    return stream != null && savedStreams().contains(streamId) ? retention(stream) : List.of();
+  }
+
+  /** The ids of the streams that some backup has, or had. */
+  Set<String> savedStreams() {
+    return catalogue.all(Begun.class).stream()
+        .flatMap(backup -> backup.held().stream())
+        .map(Held::streamId)
+        .collect(Collectors.toSet());
   }
 
   private List<BackupFact> retention(StreamInfo stream) {

@@ -291,7 +291,15 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> node.metadata().update(tx -> tx.delete(Restoring.TABLE, Restoring.KEY)))
+        .thenCompose(_ -> LaterAssignments.all(ledger))
+        .thenCompose(
+            assigned ->
+                node.metadata()
+                    .update(
+                        tx -> {
+                          LaterAssignments.inherit(tx, assigned);
+                          tx.delete(Restoring.TABLE, Restoring.KEY);
+                        }))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
   }

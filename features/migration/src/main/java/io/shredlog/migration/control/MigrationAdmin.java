@@ -53,7 +53,7 @@ public final class MigrationAdmin {
   public void start() {
     AdminApi admin = node.admin();
     admin.serve(MigrationRoutes.READERS, this::readers);
-    admin.serve(MigrationRoutes.WRITERS, (by, of) -> take(by, of.stream(), Steps::writers));
+    admin.serve(MigrationRoutes.WRITERS, this::writers);
     admin.serve(MigrationRoutes.BACKFILL, this::backfill);
     admin.serveRecording(
         MigrationRoutes.CUTOVER,
@@ -73,7 +73,17 @@ public final class MigrationAdmin {
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
     Policy policy = Policy.parse(request.policy()).requireSettled();
     boolean strict = node.settings().secure();
-    return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict));
+    return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict))
+        .thenCompose(status -> notePolicies().thenApply(_ -> status));
+  }
+
+  private CompletableFuture<MigrationStatus> writers(String by, MigrationRoutes.Of request) {
+    return notePolicies().thenCompose(_ -> take(by, request.stream(), Steps::writers));
+  }
+
+  /** A takeover must not go back to a backup's policy, or to none. */
+  private CompletableFuture<?> notePolicies() {
+    return node.streams().restoreGuard().notePolicies();
   }
 
   private CompletableFuture<MigrationStatus> backfill(String by, MigrationRoutes.Backfill request) {
@@ -224,6 +234,7 @@ public final class MigrationAdmin {
     Policy policy = Policy.parse(request.policy()).requireSettled();
     return take(by, request.stream(), steps -> step.accept(steps, policy))
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
+        .thenCompose(_ -> notePolicies())
         .thenCompose(_ -> latest(request.stream(), this::status));
   }
 

@@ -36,7 +36,7 @@ public record SavedAssignment(
     return prefixOf(streamId, partition) + offset;
   }
 
-  private static String prefixOf(String streamId, int partition) {
+  public static String prefixOf(String streamId, int partition) {
     return streamId + "/" + partition + "/";
   }
 

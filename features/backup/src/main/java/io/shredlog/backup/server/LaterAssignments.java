@@ -1,0 +1,94 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.backup.api.Manifest.Assigned;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.env.Codec;
+import io.shredlog.env.Futures;
+import io.shredlog.env.StoredFormat;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.migration.model.SavedAssignment;
+import io.shredlog.sealing.KeyId;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Whose the assigned events of backed-up streams are, in the ledger. An older backup doesn't say,
+ * and an amended policy may give such an event to someone else.
+ */
+final class LaterAssignments {
+  private static final String NOTES = "assigned/";
+  private static final StoredFormat<Note> FORMAT =
+      new StoredFormat<>("SLAS", 1, Codec.cbor(Note.class));
+
+  /** One event's owners. No offset of a stream is ever used twice, so it holds for every backup. */
+  record Note(String streamId, int partition, long offset, List<KeyId> owners) {
+    Assigned assigned() {
+      return new Assigned(offset, owners.stream().map(KeyId::hex).toList());
+    }
+  }
+
+  private LaterAssignments() {}
+
+  /** Writes the notes that the ledger lacks. */
+  static CompletableFuture<?> note(Ledger ledger, StreamNotes streams) {
+    Set<String> saved = streams.savedStreams();
+    List<SavedAssignment> all =
+        streams.rows().all(SavedAssignment.TABLE).stream()
+            .filter(one -> saved.contains(one.streamId()))
+            .toList();
+    if (all.isEmpty()) {
+      return Futures.done();
+    }
+    return ledger
+        .notes(NOTES)
+        .thenCompose(
+            noted ->
+                Futures.all(
+                    all.stream()
+                        .filter(one -> !noted.containsKey(NOTES + one.key()))
+                        .map(one -> ledger.note(NOTES + one.key(), encode(one)))
+                        .toList()));
+  }
+
+  private static byte[] encode(SavedAssignment one) {
+    return FORMAT.encode(new Note(one.streamId(), one.partition(), one.offset(), one.owners()));
+  }
+
+  static CompletableFuture<List<Note>> all(Ledger ledger) {
+    return read(ledger, NOTES);
+  }
+
+  static CompletableFuture<List<Note>> of(Ledger ledger, String streamId, int partition) {
+    return read(ledger, NOTES + SavedAssignment.prefixOf(streamId, partition));
+  }
+
+  private static CompletableFuture<List<Note>> read(Ledger ledger, String prefix) {
+    return ledger
+        .notes(prefix)
+        .thenApply(
+            notes ->
+                notes.entrySet().stream()
+                    .map(note -> FORMAT.decode("Note " + note.getKey(), note.getValue()))
+                    .toList());
+  }
+
+  /**
+   * Has a cluster that is taking over seal them under their owners' keys, as after a recovery. A
+   * stream that is masked by a later policy was given them as it was loaded.
+   */
+  static void inherit(Transaction tx, List<Note> notes) {
+    for (Note note : notes) {
+      StreamInfo stream = StreamInfo.withId(tx, note.streamId);
+      if (stream != null && stream.policy() != null && !stream.migrating()) {
+        var row =
+            new SavedAssignment(
+                stream.id(), note.partition, note.offset, stream.newestGeneration(), note.owners);
+        if (tx.get(SavedAssignment.TABLE, row.key()) == null) {
+          tx.put(SavedAssignment.TABLE, row.key(), row);
+        }
+      }
+    }
+  }
+}
