@@ -1,7 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.cluster.ConsumerInfo;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.backup.Site.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
@@ -26,6 +25,7 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a drill and a takeover make of things that their backup doesn't have. */
@@ -307,6 +308,49 @@ class SinceTheBackupTest {
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
   }
 
+  @Test
+  void aSealedReaderOfADrillGetsNothingThatALaterPolicyQuarantines() {
+    String clear = "  note: {clear: [key, $.type, $.name]}\n";
+    Site owner = Site.owner(19, QUARANTINING + clear).visit("ada");
+    owner.tryAppend(List.of("{\"type\":\"note\",\"name\":\"BEN\"}"));
+    owner.backUp(store);
+    String personal =
+        "  note: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n";
+    owner.migrate(QUARANTINING + personal, Step.READERS, Step.RETIRE);
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.readSealed()).anyMatch(SinceTheBackupTest::showsBen);
+    assertThat(drill.readSealed(View.Masking.AND_QUARANTINED))
+        .hasSize(2)
+        .noneMatch(SinceTheBackupTest::showsBen);
+    assignToBen(owner);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    assertThat(drill.restore(store).readSealed())
+        .hasSize(2)
+        .noneMatch(SinceTheBackupTest::showsBen);
+  }
+
+  @Test
+  void aSealedReaderOfADrillNeedsNoKeyThatWasMadeSince() {
+    String trip =
+        "  trip: {clear: [key, $.type, $.id, $.by%s], people: [{id: $.id, owns: [$.name%s]}%s]}\n";
+    Site owner = Site.owner(20, POLICY + trip.formatted(", $.to, $.phone", "", ""));
+    owner.tryAppend(
+        List.of(
+            "{\"type\":\"trip\",\"id\":\"ben\",\"name\":\"BEN\",\"to\":\"BENHAM\",\"by\":\"cy\",\"phone\":\"555\"}"));
+    owner.visit("ada").backUp(store);
+    String stricter = POLICY + trip.formatted("", ", $.to", ", {id: $.by, owns: [$.phone]}");
+    owner.migrate(stricter, Step.READERS, Step.RETIRE);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+
+    Site drill = owner.attached().restore(store);
+
+    List<Event> opened = drill.open(drill.readSealed());
+    assertThat(opened).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
+    assertThat(opened.getFirst().valueText()).contains("555");
+    assertThat(opened.getFirst().headerText("shredlog-erased")).contains("name", "to");
+  }
+
   private static boolean showsBen(Event event) {
     return String.valueOf(event.valueText()).contains("BEN");
   }
@@ -344,7 +388,8 @@ class SinceTheBackupTest {
     owner.call(MigrationRoutes.WRITERS, writers);
     owner.loseLogNodes();
     Site heir = owner.attached().restoreAndTakeOver(store);
-    assertThat(StreamInfo.require(heir.node().metadata().image(), STREAM).policy()).isEqualTo(POLICY);
+    assertThat(StreamInfo.require(heir.node().metadata().image(), STREAM).policy())
+        .isEqualTo(POLICY);
   }
 
   @Test

@@ -536,9 +536,13 @@ final class Site implements AdminCalls, JobHost {
 
   /** Every event as it is stored, as a sealed consumer might keep them. */
   List<Event> readSealed() {
+    return readSealed(View.Masking.ALL);
+  }
+
+  List<Event> readSealed(View.Masking masking) {
     var events = new ArrayList<Event>();
     Partition partition = services(leader()).partitions.find(PARTITION).orElseThrow();
-    var view = new View(partition.state().generation(), false, false);
+    var view = new View(partition.state().generation(), false, false).masking(masking);
     long end = partition.state().endOffset();
     for (long next = partition.state().startOffset(); next < end; ) {
       var page = new EventPage();

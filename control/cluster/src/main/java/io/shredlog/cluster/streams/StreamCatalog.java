@@ -339,28 +339,30 @@ public final class StreamCatalog implements Streams {
 
   /** Records the operator's word on whether a stream with no policy holds personal data. */
   public CompletableFuture<StreamInfo> classify(String name, Contents contents) {
-    return metadata.transact(
-        tx -> {
-          restoreGuard.requireChangeableUnlessLoading(tx);
-          StreamInfo before = StreamInfo.require(tx, name);
-          if (before.policy() != null) {
-            throw Refusal.conflict(
-                "Stream '"
-                    + name
-                    + "' has a policy, so it holds personal data. Leave it as it is.");
-          }
-          if (contents == Contents.SEALED) {
-            throw Refusal.invalid("Only a migration seals a stream. See `shredlog migrate run`.");
-          }
-          StreamInfo stream = before.classified(contents);
-          tx.put(StreamInfo.TABLE, name, stream);
-          if (contents == Contents.NO_PERSONAL_DATA) {
-            tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
-                .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
-          }
-          Placements.listCopies(tx, stream, hosts(tx, stream));
-          return stream;
-        })
+    return metadata
+        .transact(
+            tx -> {
+              restoreGuard.requireChangeableUnlessLoading(tx);
+              StreamInfo before = StreamInfo.require(tx, name);
+              if (before.policy() != null) {
+                throw Refusal.conflict(
+                    "Stream '"
+                        + name
+                        + "' has a policy, so it holds personal data. Leave it as it is.");
+              }
+              if (contents == Contents.SEALED) {
+                throw Refusal.invalid(
+                    "Only a migration seals a stream. See `shredlog migrate run`.");
+              }
+              StreamInfo stream = before.classified(contents);
+              tx.put(StreamInfo.TABLE, name, stream);
+              if (contents == Contents.NO_PERSONAL_DATA) {
+                tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
+                    .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+              }
+              Placements.listCopies(tx, stream, hosts(tx, stream));
+              return stream;
+            })
         .thenCompose(
             stream ->
                 (contents == Contents.PLAINTEXT ? restoreGuard.notePolicies() : Futures.done())

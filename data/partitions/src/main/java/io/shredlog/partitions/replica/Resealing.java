@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.View;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
@@ -17,7 +18,7 @@ import java.util.random.RandomGenerator;
 /**
  * One page of stored events, while a newer policy calls some of their clear fields personal. An
  * envelope is bound to the clear fields, so they can't simply be blanked: an event that shows
- * something of an erased person is served sealed by the newer policy, and the others as they are.
+ * something of an erased person is served sealed afresh, and the others as they are.
  */
 final class Resealing {
 
@@ -95,13 +96,19 @@ final class Resealing {
   private CompletableFuture<ErasureGuard> reseal(ErasureGuard ticket, EventBatch out) {
     var masked = new EventBatch();
     plan.mask(masked);
+    if (order.view().masking() == View.Masking.AND_QUARANTINED) {
+      var withheld = new EventBatch();
+      Withholding.withholdFindings(plan, masked, withheld);
+      masked = withheld;
+    }
     for (int event = 0; event < opened.count(); event++) {
       types.add(plan.type(event));
       if (!opened.sameBody(event, masked, event)) {
         changed.add(masked, event);
       }
     }
-    plan.within(Long.MAX_VALUE, Long.MAX_VALUE).scan(rules, changed, Form.MASKED, people.clear());
+    plan.within(Long.MAX_VALUE, Long.MAX_VALUE)
+        .scan(sealer(), changed, Form.MASKED, people.clear());
 
     return resolve(Keys.Need.CREATE)
         .thenApplyAsync(
@@ -110,6 +117,12 @@ final class Resealing {
               return new BothGuards(ticket, created);
             },
             order.workers());
+  }
+
+  /** A drill makes no keys, and its backup has only those that the stored form needed. */
+  private StreamRules sealer() {
+    StreamRules older = order.newer() == null ? null : order.newer().sealedBy();
+    return keys.readOnly() && older != null ? older : rules;
   }
 
   private void merge(EventBatch merged) {

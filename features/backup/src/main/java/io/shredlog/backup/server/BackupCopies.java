@@ -1,6 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Image;
@@ -17,6 +16,7 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,7 +124,9 @@ final class BackupCopies {
               Math.max(
                   Math.max(
                       image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE)),
-                  Math.max(Quarantines.versionOfAssignments(image), image.versionOf(SavedAssignment.TABLE)));
+                  Math.max(
+                      Quarantines.versionOfAssignments(image),
+                      image.versionOf(SavedAssignment.TABLE)));
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
             loop.when(

@@ -239,7 +239,8 @@ final class PartitionCalls {
 
   /** For a stream that a later policy will seal afresh, and masks meanwhile. */
   CompletableFuture<Nothing> assignLater(Place place) {
-    return LaterAssignments.of(keys.tables().ledger(), place.stream().info().id(), place.partition())
+    return LaterAssignments.of(
+            keys.tables().ledger(), place.stream().info().id(), place.partition())
         .thenApply(notes -> notes.stream().map(LaterAssignments.Note::assigned).toList())
         .thenCompose(
             assigned ->

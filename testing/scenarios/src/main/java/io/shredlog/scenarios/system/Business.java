@@ -44,7 +44,8 @@ final class Business {
     eraser = new Eraser(site, truth, inspector, site.coverage());
     migrator = new Migrator(site, truth, migrations);
     for (int partition = 0; partition < truth.partitions(); partition++) {
-      producers.add(new Producer(site, truth, site.coverage(), partition, partition).keepingItsConnection());
+      producers.add(
+          new Producer(site, truth, site.coverage(), partition, partition).keepingItsConnection());
     }
     int history = site.world().random().nextInt(12) == 0 ? 2500 : 100;
     producers.forEach(producer -> producer.batchUpTo(history / 20));

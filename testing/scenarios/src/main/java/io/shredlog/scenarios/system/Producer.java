@@ -103,8 +103,8 @@ final class Producer {
   }
 
   /**
-   * Sends a batch that must wait again on the same connection, as stock clients do. After a recovery
-   * that is how a partition tells its earliest batch. Otherwise every try is on a new one.
+   * Sends a batch that must wait again on the same connection, as stock clients do. After a
+   * recovery that is how a partition tells its earliest batch. Otherwise every try is on a new one.
    */
   Producer keepingItsConnection() {
     keepsConnection = true;
