@@ -18,6 +18,16 @@ Setting room aside in the ledger's open file was weighed too. No other program c
 
 **Still open.** A program that goes on taking whatever is freed uses the room up, and half of the keepers that can't write are then as good as down. A key that is handed out unrecorded brings the false `erased` back. The old test stays, as `andEvenOnceTheirSpareRoomIsUsedUp`, after a checker (a model) found the new one weaker.
 
+Three more ways were weighed, and none was built.
+
+| way | why not |
+|---|---|
+| Record a key on the half that can write | The manual survives the loss of any half. Losing that half would bring the false `erased` back. |
+| Reserve slots in blocks | After a rollback, a leader can't tell which of a block were used. It must destroy living people's keys unasked, or miss them. Blocks run out too. |
+| Give the ledger a fixed room that it overwrites | It could work, but its log, snapshots and votes would all need new formats, and tombstones grow without bound. |
+
+A keeper in that state now starts, and is reported as full and behind, not as down ([tally-2](bug-tally-2-start-on-a-full-disk.md)).
+
 **Cost.** That room. The simulation's full disks have it used up already, so they are as full as before.
 
 Before the spare room, with real processes, every event was served after the restarts when the ledger's leader had room. In another run, in which the first two keepers were full, the ledger lost its leader and could elect none, so all appends and open reads waited, with `no-leader`. Each new key is now a write, so a full leader gets there sooner.

@@ -1,6 +1,6 @@
 # tally-2: no server started on a disk with no byte free
 
-**Found by** the tester of the fixes for disks and alarms (a model).
+**Found by** the tester of the fixes to the core (a model).
 
 **How it showed.** Another program filled a keeper's and a log node's disks while they were down. Both exited at each start, the keeper with all of its spare room unused. A running keeper that had used that room up raised `keeper-down`, whose advice is to start it.
 

@@ -15,9 +15,14 @@ public record InheritedKeepers(List<NodeId> hosts, boolean holdMetadata) {
       new Table<>("inherited-keepers", InheritedKeepers.class);
   private static final String KEY = "ledger";
 
+  /** Whether or not they have been adopted. */
+  public static @Nullable InheritedKeepers find(Rows rows) {
+    return rows.get(TABLE, KEY);
+  }
+
   /** Those that are not yet adopted, if there are any. */
   public static @Nullable InheritedKeepers unadopted(Rows rows) {
-    return Placement.find(rows, GroupKind.LEDGER.group(0)) == null ? rows.get(TABLE, KEY) : null;
+    return Placement.find(rows, GroupKind.LEDGER.group(0)) == null ? find(rows) : null;
   }
 
   /** None can be replaced before the adoption, so the first list stands. */

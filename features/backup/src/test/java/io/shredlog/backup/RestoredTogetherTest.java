@@ -15,6 +15,8 @@ import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.custody.Adoption;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.Event;
@@ -201,6 +203,88 @@ class RestoredTogetherTest {
     heir.recoverPartitions(1);
 
     assertThat(heir.names()).containsExactly("null");
+  }
+
+  @Test
+  void soTheyDoWhileAdoptedKeepersAreYetToBeRestarted() {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.loseLogNodes();
+    Site heir = site.attached().restoreAndTakeOver(store);
+    heir.call(Adoption.ADOPT, Nothing.NOTHING);
+    heir.sleep(Duration.ofSeconds(3));
+    List<SimDisk> ofHeir = heir.images();
+    heir.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    heir.erase("ada", ErasureState.KEY_DESTROYED);
+    heir.sleep(Duration.ofSeconds(3));
+
+    heir.putBack(ofHeir);
+    heir.sleep(Duration.ofSeconds(30));
+    heir.recoverPartitions(1);
+
+    assertThat(heir.names()).containsExactly("null");
+  }
+
+  @Test
+  void imagesOfTheDrillThatTookOverGiveOutNoOffsetAgain() {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.loseLogNodes();
+    Site heir = site.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(3));
+    List<SimDisk> ofDrill = heir.images();
+    long used = heir.takeOver(store, null).visit("ben").read().getLast().offset();
+
+    for (String name : List.of("cat", "dan")) {
+      heir.sleep(Duration.ofSeconds(3));
+      // An append gets in before the keepers have spoken of the disks.
+      site.world
+          .network()
+          .intercept(
+              (_, to, method, _) ->
+                  method.equals("raft.disk") && !heir.logNodes().contains(to.value())
+                      ? null
+                      : Duration.ZERO);
+      heir.putBack(ofDrill);
+      heir.sleep(Duration.ofSeconds(20));
+      heir.visit("ada");
+      site.world.network().heal();
+      heir.sleep(Duration.ofSeconds(10));
+      heir.recoverPartitions(1);
+      heir.visit(name);
+
+      var firstNew = heir.fetch(heir.leader(), 1).batches().getFirst();
+      assertThat(BatchHeader.baseOffset(firstNew)).isGreaterThan(used);
+      used =
+          heir.services(heir.leader())
+                  .partitions()
+                  .find(Site.PARTITION)
+                  .orElseThrow()
+                  .state()
+                  .endOffset()
+              - 1;
+    }
+  }
+
+  @Test
+  void norDoTheyUndoTheTakeoverIfTheDisksAreFoundOldFirst() {
+    var store = new MemoryStore();
+    site.backUp(store);
+    site.loseLogNodes();
+    Site heir = site.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(3));
+    List<SimDisk> ofDrill = heir.images();
+    heir.takeOver(store, null).sleep(Duration.ofSeconds(3));
+    site.world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("metadata.deposit") ? null : Duration.ZERO);
+
+    heir.putBack(ofDrill);
+    heir.sleep(Duration.ofSeconds(20));
+    site.world.network().heal();
+    heir.sleep(Duration.ofSeconds(10));
+
+    assertThat(Restoring.find(heir.node().metadata().image())).isNull();
   }
 
   @Test

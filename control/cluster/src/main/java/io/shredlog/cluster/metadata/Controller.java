@@ -140,7 +140,7 @@ final class Controller {
 
   private void review() {
     if (term > 0 && !catchingUp && mayRepeatVersions()) {
-      catchUp(this::renumber);
+      catchUp(this::renumberUnlessKept);
       return;
     }
     boolean now = term > 0 && !catchingUp;
@@ -166,12 +166,23 @@ final class Controller {
         && Terms.recoveries(image().version()) < Math.max(1, groups.rollbacksMet());
   }
 
+  /** Images from before the takeover don't know that the keepers have since held the metadata. */
+  private CompletableFuture<Void> renumberUnlessKept() {
+    long inTerm = term;
+    StoredImage own = image();
+    var keepers = new KeepersWord(env, client.cluster());
+    return keepers
+        .stampsOfHalf(own)
+        .thenCompose(stamps -> keepers.beyond(own, stamps))
+        .thenComposeAsync(
+            later -> later.isPresent() ? goOnFrom(later.get(), inTerm) : renumber(inTerm), loop);
+  }
+
   /**
    * Counts as a recovery, so that the keepers' notes of revocations are applied. The empty commit
    * first brings in any that are under way.
    */
-  private CompletableFuture<Void> renumber() {
-    long inTerm = term;
+  private CompletableFuture<Void> renumber(long inTerm) {
     var nothing = new OpenTransaction.Commit(List.of(), List.of(), null);
     return replica
         .propose(inTerm, MetadataMachine.COMMANDS.encode(nothing))

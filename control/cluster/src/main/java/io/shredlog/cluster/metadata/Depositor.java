@@ -3,6 +3,7 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.metadata.ControllerCalls.Deposit;
 import io.shredlog.cluster.metadata.ControllerCalls.Offer;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
@@ -10,19 +11,24 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The controller's duty of giving its metadata to keepers that are not yet adopted, and so don't
- * follow it. It belongs to the loop.
+ * The controller's duty of giving its metadata to keepers that don't follow it: those that are not
+ * yet adopted, or have not been restarted since. It belongs to the loop.
  */
 final class Depositor {
+  /** How a keeper refuses a deposit once it follows the controller itself. */
+  static final String ADOPTED = "This keeper has been adopted.";
+
   private static final Duration LIMIT = Duration.ofSeconds(5);
   private static final Duration REST = Duration.ofSeconds(1);
 
@@ -34,6 +40,7 @@ final class Depositor {
   private final Leaders leaders;
   private final Map<NodeId, Stamp> held = new HashMap<>();
   private final Set<NodeId> busy = new HashSet<>();
+  private final Set<NodeId> following = new HashSet<>();
   private boolean cancelled;
 
   Depositor(Env env, Loop loop, MetadataClient metadata, ImageCache cache, Leaders leaders) {
@@ -55,19 +62,30 @@ final class Depositor {
 
   private void look() {
     StoredImage image = cache.stored();
-    InheritedKeepers keepers = InheritedKeepers.unadopted(image);
+    InheritedKeepers keepers = InheritedKeepers.find(image);
     if (cancelled || keepers == null || Lineage.of(image) == null) {
       return;
     }
-    for (NodeId keeper : keepers.hosts()) {
+    for (NodeId keeper : guests(image, keepers)) {
       if (!image.stamp().equals(held.get(keeper)) && busy.add(keeper)) {
-        loop.when(give(keeper, keepers), _ -> again(keeper), _ -> rest(keeper));
+        loop.when(give(keeper, keepers), _ -> again(keeper), error -> failed(keeper, error));
       }
     }
   }
 
-  private void rest(NodeId keeper) {
+  private List<NodeId> guests(StoredImage image, InheritedKeepers keepers) {
+    boolean listed = InheritedKeepers.unadopted(image) == null;
+    return keepers.hosts().stream()
+        .filter(keeper -> !following.contains(keeper))
+        .filter(keeper -> !listed || NodeInfo.find(image, keeper) != null)
+        .toList();
+  }
+
+  private void failed(NodeId keeper, Throwable error) {
     held.remove(keeper);
+    if (Refusal.of(error).getMessage().equals(ADOPTED)) {
+      following.add(keeper);
+    }
     loop.after(REST, () -> again(keeper));
   }
 

@@ -109,7 +109,7 @@ final class ImageFeed {
         ControllerCalls.DEPOSIT,
         (_, deposit) ->
             cluster.equals(deposit.cluster())
-                ? CompletableFuture.failedFuture(Refusal.conflict("This keeper has been adopted."))
+                ? CompletableFuture.failedFuture(Refusal.conflict(Depositor.ADOPTED))
                 : guests.take(deposit));
     rpc.serve(
         ControllerCalls.SEED,

@@ -36,10 +36,12 @@ public record KeepersWord(Env env, String cluster) {
     return ledger == null ? List.of() : ledger.replicas();
   }
 
-  /** Those that hold the metadata, if only as a deposit. */
+  /** Those that may hold the metadata, if only as a deposit. */
   private static List<NodeId> holdersIn(Rows rows) {
     InheritedKeepers inherited = InheritedKeepers.unadopted(rows);
-    return inherited != null && inherited.holdMetadata() ? inherited.hosts() : keepersIn(rows);
+    return inherited != null && (inherited.holdMetadata() || Releases.allows(rows, Release.V0_3))
+        ? inherited.hosts()
+        : keepersIn(rows);
   }
 
   /** The stamps of those of an image's keepers that answer. */

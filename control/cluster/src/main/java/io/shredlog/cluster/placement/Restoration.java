@@ -30,6 +30,14 @@ public final class Restoration {
         keepHosts(tx, restored, placement, then.hosts());
       }
     }
+    // Images of the drill that took over have yet to skip, and would skip to the same offsets.
+    restored.all(StreamInfo.TABLE).stream()
+        .map(StreamInfo::id)
+        .filter(
+            id ->
+                LostOffsets.replacesPartitions(tx, id)
+                    && !LostOffsets.replacesPartitions(restored, id))
+        .forEach(lacking::add);
     lacking.forEach(streamId -> LostOffsets.markAfresh(tx, streamId));
     relistDisks(tx, restored);
     listOutdated(tx, restored);
