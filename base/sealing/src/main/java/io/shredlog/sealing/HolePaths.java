@@ -9,6 +9,7 @@ import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.Framing;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -114,10 +115,12 @@ final class HolePaths {
   private void nameIn(JsonDocument document, String root, int longestStep) {
     JsonTape tape = document.tape;
     var sealedNames = new BitSet();
+    var trail = new Trail(root, tape, sealedNames, longestStep);
+    var intoStrings = new Trail(root, tape, sealedNames, SHORT_STEP_BYTES);
     for (int value = 0; value < tape.count() && isJsonHoleLeft(); value++) {
       if (tape.isMember(value) && holes.start(hole) == document.inRecord(tape.nameStart(value))) {
         sealedNames.set(value);
-        give(wanted.test(hole) ? pathTo(root, tape, value, sealedNames, longestStep) + "~" : "");
+        give(wanted.test(hole) ? trail.to(value) + "~" : "");
       }
       int start = document.inRecord(tape.start(value));
       if (!isJsonHoleLeft() || holes.start(hole) < start) {
@@ -126,12 +129,12 @@ final class HolePaths {
       if (holes.start(hole) == start) {
         give(
             wanted.test(hole)
-                ? pathTo(root, tape, value, sealedNames, longestStep).toString()
+                ? trail.to(value)
                 : "");
       } else if (tape.isString(value)
           && holes.start(hole) < document.inRecord(tape.start(value) + tape.length(value))
           && Classifier.isOnTape(document.scanInside(value))) {
-        String inside = pathTo(root, tape, value, sealedNames, SHORT_STEP_BYTES) + FieldPath.INSIDE;
+        String inside = intoStrings.to(value) + FieldPath.INSIDE;
         nameIn(document.inner(), inside, SHORT_STEP_BYTES);
       }
     }
@@ -152,19 +155,48 @@ final class HolePaths {
     }
   }
 
-  private static StringBuilder pathTo(
-      String root, JsonTape tape, int value, BitSet sealedNames, int longestStep) {
-    if (value == 0) {
-      return new StringBuilder(root);
+  /** The paths of a document's values, asked for in order. Each step is spelt once. */
+  private static final class Trail {
+    /** A value on the way to the last one, and the length of its path. */
+    private record Step(int value, int end) {}
+
+    private final ArrayDeque<Step> steps = new ArrayDeque<>();
+    private final StringBuilder path;
+    private final JsonTape tape;
+    private final BitSet sealedNames;
+    private final int longestStep;
+
+    Trail(String root, JsonTape tape, BitSet sealedNames, int longestStep) {
+      this.path = new StringBuilder(root);
+      this.tape = tape;
+      this.sealedNames = sealedNames;
+      this.longestStep = longestStep;
+      steps.add(new Step(0, root.length()));
     }
-    StringBuilder path = pathTo(root, tape, tape.parent(value), sealedNames, longestStep);
-    if (!tape.isMember(value)) {
-      return path.append('[').append(tape.position(value)).append(']');
+
+    String to(int value) {
+      while (tape.after(steps.getLast().value()) <= value) {
+        steps.removeLast();
+      }
+      path.setLength(steps.getLast().end());
+      descendTo(value);
+      return path.toString();
     }
-    boolean shown = !sealedNames.get(value) && fits(tape, value, longestStep);
-    FieldPath.appendName(
-        shown ? tape.name(value) : Utf8Names.placeholder(tape.position(value)), path);
-    return path;
+
+    private void descendTo(int value) {
+      if (value == steps.getLast().value()) {
+        return;
+      }
+      descendTo(tape.parent(value));
+      if (tape.isMember(value)) {
+        boolean shown = !sealedNames.get(value) && fits(tape, value, longestStep);
+        FieldPath.appendName(
+            shown ? tape.name(value) : Utf8Names.placeholder(tape.position(value)), path);
+      } else {
+        path.append('[').append(tape.position(value)).append(']');
+      }
+      steps.add(new Step(value, path.length()));
+    }
   }
 
   private static boolean fits(JsonTape tape, int member, int longestStep) {
