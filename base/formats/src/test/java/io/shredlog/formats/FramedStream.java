@@ -142,6 +142,18 @@ final class FramedStream {
     return Arrays.asList(flaws);
   }
 
+  /** Whether the audit would find that the two differ only where the original is erased. */
+  boolean differsOnlyByErasure(Event original, Event sealed) {
+    scan(List.of(original), Form.MASKED);
+    var page = new SealedPage();
+    page.events().add(sealed);
+    lookUp(page.collect());
+    var check = new SealCheck(rules, false);
+    check.expect(plan, 0);
+    assertThat(check.open(page, 0)).isTrue();
+    return check.unlessErasedSince(false) != null;
+  }
+
   List<Event> mask(List<Event> events, Form form) {
     var masked = new EventBatch();
     scan(events, form).mask(masked);

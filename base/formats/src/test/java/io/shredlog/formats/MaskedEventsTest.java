@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -122,6 +123,36 @@ class MaskedEventsTest {
 
     assertThat(second.erase("1").open(second.seal(scrubbed, Form.MASKED)))
         .isEqualTo(second.mask(both, Form.PRODUCED));
+  }
+
+  /** A message, an optional field, a field out of turn, and a map with numbers as keys. */
+  @ParameterizedTest
+  @CsvSource({
+    "$.to, 12020805 2807",
+    "$.voucher, 1805 2807",
+    "$.count, 2807 2005",
+    "$.votes.*~, 2807 320408051001"
+  })
+  void aFieldThatALaterPolicyFreesMayBeErasedFromTheOldStreamAlone(String path, String fields) {
+    String policy = "{version: 2, entities: {e: {clear: [$], people: [{id: $.id, owns: [%s]}]}}}";
+    String schema =
+        """
+        syntax = "proto3";
+        message E {
+          int32 id = 1; E to = 2; optional int32 voucher = 3; int32 count = 4; int32 total = 5;
+          map<int32, int32> votes = 6;
+        }
+        """;
+    var first = new FramedStream(policy.formatted("'" + path + "'")).with(1, PROTOBUF, schema);
+    var second = new FramedStream(policy.formatted("key")).with(1, PROTOBUF, schema);
+    Function<String, Event> order =
+        hex -> event(framed(1, HexFormat.of().parseHex("000801" + hex.replace(" ", ""))));
+    Event old = first.erase("1").mask(List.of(order.apply(fields)), Form.PRODUCED).getFirst();
+
+    assertThat(second.differsOnlyByErasure(old, second.seal(order.apply(fields)))).isTrue();
+    for (String wrong : List.of(fields.replace("2807", "2808"), fields + "3801")) {
+      assertThat(second.differsOnlyByErasure(old, second.seal(order.apply(wrong)))).isFalse();
+    }
   }
 
   /** The buyer 1 comes first, then the lesser id twice, and then the seller 2 and their phone. */

@@ -6,7 +6,9 @@ import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.Schemas;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ final class ErasedMatch {
   private final int headers;
   private final int erasedMark;
   private final ErasedPaths erased;
+
+  /** Whether the documents being compared were decoded under a schema. */
+  private boolean decoded;
 
   /** Each batch has one event. */
   ErasedMatch(EventBatch old, EventBatch fresh, Schemas schemas) {
@@ -74,7 +79,8 @@ final class ErasedMatch {
 
   private boolean scan(JsonDocument into, EventBatch events, boolean inKey) {
     FramedJson.View view = inKey ? framed.key(events, 0) : framed.value(events, 0);
-    byte[] json = view.status() == FramedJson.Status.DECODED ? view.json() : payload(events, inKey);
+    decoded = view.status() == FramedJson.Status.DECODED;
+    byte[] json = decoded ? view.json() : payload(events, inKey);
     return json != null && into.scan(json, 0, json.length) == JsonTape.Result.VALID;
   }
 
@@ -99,7 +105,36 @@ final class ErasedMatch {
     return before.isContainer(value)
         && after.isContainer(its)
         && before.isObject(value) == after.isObject(its)
-        && sameChildren(inKey, one, value, other, its);
+        && (decoded && before.isObject(value)
+            ? sameMembers(inKey, one, value, other, its)
+            : sameChildren(inKey, one, value, other, its));
+  }
+
+  /** An erased Protobuf field is left out, or is shown in another place than it came in. */
+  private boolean sameMembers(
+      boolean inKey, JsonDocument one, int value, JsonDocument other, int its) {
+    JsonTape before = one.tape;
+    JsonTape after = other.tape;
+    var inOrder = new ArrayList<Integer>();
+    var unpaired = new HashMap<String, Integer>();
+    for (int twin = its + 1; twin < after.after(its); twin = after.after(twin)) {
+      inOrder.add(twin);
+      unpaired.put(after.name(twin), twin);
+    }
+    for (int child = value + 1; child < before.after(value); child = before.after(child)) {
+      int position = before.position(child);
+      boolean nameless =
+          position < inOrder.size()
+              && (before.nameIsPlaceholder(child) || erased.contains(inKey, one, child, "~"));
+      Integer twin =
+          unpaired.remove(nameless ? after.name(inOrder.get(position)) : before.name(child));
+      if (twin == null
+          ? !erased.contains(inKey, one, child, "")
+          : !same(inKey, one, child, other, twin)) {
+        return false;
+      }
+    }
+    return unpaired.values().stream().allMatch(twin -> erased.contains(inKey, other, twin, ""));
   }
 
   private boolean sameChildren(

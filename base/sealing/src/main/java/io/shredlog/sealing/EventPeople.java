@@ -24,6 +24,8 @@ final class EventPeople {
   private static final int RANK = 1;
   private static final int PERSON = 2;
 
+  private record Offer(int part, int rank, KeyId id) {}
+
   /** The people named, each once. Complete after {@link #settle}. */
   final KeyBatch people = new KeyBatch();
 
@@ -34,6 +36,7 @@ final class EventPeople {
   final List<KeyId> aliases = new ArrayList<>();
 
   private final IntRows parts = new IntRows(3);
+  private final List<Offer> overridden = new ArrayList<>();
   private final BitSet ambiguous = new BitSet();
   private final Map<String, Integer> namedBindings = new HashMap<>();
   private final Map<String, Integer> names = new HashMap<>();
@@ -61,6 +64,7 @@ final class EventPeople {
       formerIds.clear();
     }
     aliases.clear();
+    overridden.clear();
     this.roles = roles;
     erasedNames = 0;
     if (!ambiguous.isEmpty()) {
@@ -144,6 +148,11 @@ final class EventPeople {
     }
   }
 
+  /** Offers an id that decoders don't see. It never wins, and is ambiguous if it would have. */
+  void offerOverridden(int part, int rank, long hi, long lo) {
+    overridden.add(new Offer(part, rank, new KeyId(hi, lo)));
+  }
+
   /** Whether the part already has an id that comes before this rank. */
   boolean outranks(int part, int rank) {
     return parts.get(part, RANK) < rank;
@@ -159,6 +168,17 @@ final class EventPeople {
 
   /** Ends the offers. */
   void settle() {
+    for (int nth = 0; nth < overridden.size(); nth++) {
+      Offer offer = overridden.get(nth);
+      int part = offer.part();
+      boolean agrees =
+          parts.get(part, RANK) != NO_RANK
+              && offer.id().equals(new KeyId(ids[2 * part], ids[2 * part + 1]));
+      if (!agrees && !outranks(part, offer.rank())) {
+        ambiguous.set(part);
+        people.add(offer.id());
+      }
+    }
     for (int part = 0; part < parts.size(); part++) {
       boolean named = parts.get(part, RANK) != NO_RANK;
       parts.set(part, PERSON, named ? people.add(ids[2 * part], ids[2 * part + 1]) : -1);

@@ -99,6 +99,10 @@ final class Walk {
   private @Nullable ErasedPaths blanked;
 
   private boolean valueIsErased;
+
+  /** Whether the value being visited is in a choice of a oneof that a later one overrides. */
+  private boolean isOverridden;
+
   private int binaryWalks;
   private int[] slots = new int[4];
   private byte[] bytes = new byte[0];
@@ -152,6 +156,7 @@ final class Walk {
     keyGuess = null;
     valueIsErased = false;
     hasErasedName = false;
+    isOverridden = false;
     firstIdAt = -1;
     lastPersonalAt = -1;
     int start = events.keyStart(event);
@@ -279,6 +284,7 @@ final class Walk {
       }
       walkChildren(key.document(), 0, place, 0);
       found.inKey = false;
+      isOverridden = false;
     }
   }
 
@@ -341,6 +347,7 @@ final class Walk {
     boolean learns = usual && binaryWalks++ % WALKS_A_BINARY_LESSON == 0 && takesShapes();
     binaryLesson = learns ? new ArrayList<>() : null;
     walk(document, 0, entity.value(), 0);
+    isOverridden = false;
     if (binaryLesson != null && !found.tooMany) {
       var spots = binaryLesson.toArray(BinaryShape.Spot[]::new);
       policy.binaryShapes().put(tape, new BinaryShape(entity, type, tape.outline(), spots));
@@ -367,6 +374,9 @@ final class Walk {
     Tape tape = document.tape();
     trail[depth] = value;
     cast.moved(depth);
+    if (tape instanceof BinaryTape binary) {
+      isOverridden = binary.isOverridden(value);
+    }
     if (tapes[depth] != tape) {
       tapes[depth] = tape;
     }
@@ -703,7 +713,11 @@ final class Walk {
       return;
     }
     ids.hash(entity.idPrefixes().get(source.role()), policy.wasHexadecimal(entity, source));
-    cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
+    if (isOverridden) {
+      cast.offerOverridden(part, source.rank(), ids.hash.hi, ids.hash.lo);
+    } else {
+      cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
+    }
     if (ids.alias != null) {
       cast.aliases.add(ids.alias);
     }

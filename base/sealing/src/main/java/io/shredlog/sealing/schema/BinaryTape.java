@@ -13,6 +13,7 @@ import io.shredlog.sealing.schema.Type.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,7 @@ public final class BinaryTape implements Tape {
   private boolean valid;
   private boolean reordered;
   private final List<Overridden> overrides = new ArrayList<>();
+  private final BitSet overridden = new BitSet();
 
   @SuppressWarnings("ReferenceEquality")
   void begin(Schema schema, byte[] bytes) {
@@ -88,6 +90,9 @@ public final class BinaryTape implements Tape {
     count = 0;
     reordered = false;
     overrides.clear();
+    if (!overridden.isEmpty()) {
+      overridden.clear();
+    }
     outlineHash = System.identityHashCode(schema);
     outlined = fields.length < MOST_OUTLINED_FIELDS;
   }
@@ -165,6 +170,16 @@ public final class BinaryTape implements Tape {
 
   void addOverride(int earlier, int later) {
     overrides.add(new Overridden(earlier, later));
+  }
+
+  void markOverridden(int choice) {
+    overridden.set(choice, after(choice));
+    outlined = false;
+  }
+
+  /** Whether it is in a choice of a oneof that decoders drop for a later one. */
+  public boolean isOverridden(int value) {
+    return overridden.get(value);
   }
 
   /** Each choice that follows another of its oneof in one message. */
@@ -486,12 +501,41 @@ public final class BinaryTape implements Tape {
     return table.names().isEmpty() ? null : table.get(name(member));
   }
 
-  /** Of several, a decoder takes the last. */
+  /** Of several, a decoder takes the last, in whichever part of its message or map that is. */
   @Override
   public int member(int value, NameTable<Boolean> names) {
+    if (!reordered) {
+      return memberOfPart(value, names, -1);
+    }
     int found = -1;
+    for (int part : partsOf(value)) {
+      found = memberOfPart(part, names, found);
+    }
+    return found;
+  }
+
+  /** The rows that a Protobuf decoder merges with this one, and itself, in order. */
+  private List<Integer> partsOf(int value) {
+    if (field(value).site != Site.RECORD) {
+      return List.of(value);
+    }
+    var parts = new ArrayList<Integer>();
+    for (int above : partsOf(parent(value))) {
+      for (int child = above + 1; child < after(above); child = after(child)) {
+        if (fieldId(child) == fieldId(value)) {
+          parts.add(child);
+        }
+      }
+    }
+    return parts;
+  }
+
+  private int memberOfPart(int value, NameTable<Boolean> names, int earlier) {
+    int found = earlier;
     for (int child = value + 1; child < after(value); child = after(child)) {
-      if (isMember(child) && byName(child, names) != null && !isNull(child) && !isUnset(child)) {
+      if (isMember(child) && byName(child, names) != null && !isNull(child) && !isUnset(child)
+          && !isOverridden(child)
+          && (found < 0 || hasOwnName(child) || !isAbsent(child))) {
         found = child;
         if (schema.format() == Schema.Format.AVRO) {
           break;

@@ -84,7 +84,7 @@ final class ProtobufScanner extends Scanner {
     if (damage != null) {
       throw new Stop(damage);
     }
-    if (merged) {
+    if (merged || !tape.overrides().isEmpty()) {
       chooseAcrossParts();
     }
     if (lacksRequired) {
@@ -204,7 +204,8 @@ final class ProtobufScanner extends Scanner {
   private void chooseAcrossParts() {
     record Slot(int message, int number) {}
     var firstParts = new HashMap<Slot, Integer>();
-    var latest = new HashMap<Slot, Integer>();
+    // The rows of each oneof's latest choice.
+    var latest = new HashMap<Slot, List<Integer>>();
     int[] wholes = new int[tape.count()];
     for (int row = 1; row < wholes.length; row++) {
       wholes[row] = row;
@@ -217,15 +218,19 @@ final class ProtobufScanner extends Scanner {
         Integer first = firstParts.putIfAbsent(new Slot(wholes[parent], field.number), row);
         wholes[row] = first == null ? row : first;
       }
-      Integer earlier =
-          field.lastChoice == 0
-              ? null
-              : latest.put(new Slot(wholes[parent], field.lastChoice), row);
-      if (earlier != null
-          && tape.parent(earlier) != parent
-          && tape.field(earlier).number != field.number) {
-        tape.addOverride(tape.start(earlier), tape.start(row));
+      if (field.lastChoice == 0) {
+        continue;
       }
+      List<Integer> rows =
+          latest.computeIfAbsent(new Slot(wholes[parent], field.lastChoice), _ -> new ArrayList<>());
+      if (!rows.isEmpty() && tape.field(rows.getLast()).number != field.number) {
+        if (tape.parent(rows.getLast()) != parent) {
+          tape.addOverride(tape.start(rows.getLast()), tape.start(row));
+        }
+        rows.forEach(tape::markOverridden);
+        rows.clear();
+      }
+      rows.add(row);
     }
   }
 
