@@ -18,6 +18,9 @@ No fix can open every such record:
 3. So only something that was put aside for that one record can open it: its plaintext or its keystream, under its owners' keys.
 4. Nothing in a kept record says which event it is but its nonce. Each migration, and each backup in mid-migration, seals the event afresh with a new one, and the cluster keeps none of the old. So it can't know all the copies to put something aside for.
 
+Records sealed from some later release on could be mended, and that is not built. Each quarantined event would have an id that migrations keep, and a key derived from that id and the quarantine key, which an assignment would put aside under its owners' keys.
+That needs a new record format and lending call, and those keys would have to outlive the stream, its backups and every recovery. It would open no record that has been kept so far.
+
 The library gives no wrong answer meanwhile: the record stays closed and marked as quarantined, and the cluster has the event under its owner's key.
 
 **Test.** `ReaderLibraryTest.aRecordThatWasAssignedOutOfQuarantineIsWithheldAndNeverCalledErased`.

@@ -127,10 +127,7 @@ final class HolePaths {
         return;
       }
       if (holes.start(hole) == start) {
-        give(
-            wanted.test(hole)
-                ? trail.to(value)
-                : "");
+        give(wanted.test(hole) ? trail.to(value) : "");
       } else if (tape.isString(value)
           && holes.start(hole) < document.inRecord(tape.start(value) + tape.length(value))
           && Classifier.isOnTape(document.scanInside(value))) {

@@ -533,7 +533,10 @@ public final class BinaryTape implements Tape {
   private int memberOfPart(int value, NameTable<Boolean> names, int earlier) {
     int found = earlier;
     for (int child = value + 1; child < after(value); child = after(child)) {
-      if (isMember(child) && byName(child, names) != null && !isNull(child) && !isUnset(child)
+      if (isMember(child)
+          && byName(child, names) != null
+          && !isNull(child)
+          && !isUnset(child)
           && !isOverridden(child)
           && (found < 0 || hasOwnName(child) || !isAbsent(child))) {
         found = child;

@@ -222,7 +222,8 @@ final class ProtobufScanner extends Scanner {
         continue;
       }
       List<Integer> rows =
-          latest.computeIfAbsent(new Slot(wholes[parent], field.lastChoice), _ -> new ArrayList<>());
+          latest.computeIfAbsent(
+              new Slot(wholes[parent], field.lastChoice), _ -> new ArrayList<>());
       if (!rows.isEmpty() && tape.field(rows.getLast()).number != field.number) {
         if (tape.parent(rows.getLast()) != parent) {
           tape.addOverride(tape.start(rows.getLast()), tape.start(row));
