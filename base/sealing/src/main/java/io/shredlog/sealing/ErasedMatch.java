@@ -105,7 +105,7 @@ final class ErasedMatch {
     return before.isContainer(value)
         && after.isContainer(its)
         && before.isObject(value) == after.isObject(its)
-        && (decoded && before.isObject(value)
+        && ((decoded && before.isObject(value))
             ? sameMembers(inKey, one, value, other, its)
             : sameChildren(inKey, one, value, other, its));
   }
