@@ -8,7 +8,7 @@
 
 **Fix.** Without such proof, the node's own wall clock must agree that under 2 s have passed. Otherwise its peers must answer, as after any power cut. Always asking for the proof was tried first, and stopped a group whose replicas had only been power-cycled beside a lost leader.
 
-An image of a cleanly stopped node has the proof. But any later run was heard by most witnesses, one of which must answer. That fails only with two witnesses, which a restored cluster has before its takeover. It is among the [limits](../base/raft/README.md#limits).
+**Still open.** An image of a cleanly stopped node has the proof. But any later run was heard by most witnesses, one of which must answer. That fails only with two witnesses, which a restored cluster has before its takeover. Comparing clocks would not do there: over a long stop, a pause hides in their drift, and a jump of the wall clock would stall a sound group. `witnessWhoseClockStoodStillDoesNotVouchForAnImageFromACleanStop` is expected to fail.
 
 **Test.** `WitnessTest.witnessWhoseClockStoodStillDoesNotTakeAnImageForADiskThatHasJustStopped`.
 

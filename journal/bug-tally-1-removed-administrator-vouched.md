@@ -8,7 +8,7 @@
 
 **Fix.** With no lease, the node first takes the newest metadata of half of the keepers, which needs no leader. If one has a fork that the node can't take, the caller must be an administrator there too. Keepers that are cut off from the controller are sent a revocation's metadata 6 s before it is reported, and pass it on to each other.
 
-At first the report waited until most of them had that metadata. That failed a removal which the ledger had noted, and which every node with a lease enforces, so it was dropped. A keeper that takes the note but gets the metadata from nobody would not tell of it.
+**Still open.** At first the report waited until most of them had that metadata. That failed a removal which the ledger had noted, and which every node with a lease enforces, so it was dropped. A keeper that takes the note but gets the metadata from nobody does not tell of it, since with no leader it can't read its ledger. `aNodeWithNoLeaseLearnsOfARemovalWhoseMetadataNoKeeperGot` is expected to fail.
 
 **Tests.** `GrantLeaseTest.aNodeWithNoLeaseTakesNobodyForAnAdministratorUntilHalfOfTheKeepersAnswer` and `keepersThatAreCutOffFromTheControllerAreGivenARemovalBeforeItIsReported`. `LostMajorityTest` has the refusal on real processes.
 

@@ -3,6 +3,7 @@ package io.shredlog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
@@ -78,6 +79,26 @@ class WitnessTest {
     group.machine(3).driftClock(1e-6);
     group.isolate(3);
     rollBackTwoAfterCommit(group.machine(2).disk().copy());
+    group.machine(3).driftClock(1);
+    group.machine(3).resume();
+    group.world.network().heal();
+    start(2);
+
+    expectNothingLost();
+  }
+
+  /** With only two witnesses, one is enough to hear of a run, and the other to vouch. */
+  @Test
+  @KnownBug("hunch-110")
+  void witnessWhoseClockStoodStillDoesNotVouchForAnImageFromACleanStop() {
+    group.world.await(group.host(2).close());
+    group.machine(2).kill();
+    SimDisk image = group.machine(2).disk().copy();
+    group.machine(3).pause();
+    group.machine(3).driftClock(1e-6);
+    group.isolate(3);
+    start(2);
+    rollBackTwoAfterCommit(image);
     group.machine(3).driftClock(1);
     group.machine(3).resume();
     group.world.network().heal();

@@ -122,6 +122,25 @@ class GrantLeaseTest {
   }
 
   @Test
+  @KnownBug("tally-1")
+  void aNodeWithNoLeaseLearnsOfARemovalWhoseMetadataNoKeeperGot() {
+    call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+    loseTheControllerAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    Stream.of(3, 101, 102).forEach(cluster::start);
+    world.runFor(Duration.ofSeconds(10));
+
+    var heard = cluster.services(3).standInForLease("ada");
+    world.runUntil("the keepers have answered", heard::isDone);
+
+    assertThat(
+            !heard.isCompletedExceptionally()
+                && !cluster.services(3).lacksRevocationOf("ada")
+                && cluster.context(3).access().allows("ada", Grant.ADMIN, null))
+        .isFalse();
+  }
+
+  @Test
   void aRestartFromAnOldImageBringsNoGrantBack() {
     world.network().partition(CONTROLLERS, OUTLYING);
     call(UserRoutes.REVOKE, open("ada"));
