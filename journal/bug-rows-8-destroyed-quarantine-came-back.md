@@ -10,7 +10,7 @@
 
 - Earlier releases noted nothing. A stream's plaintext always goes under its first key, so that needs no note. For later migrations, the controller reads at the switch whether the audit trail has `destroy` before or after them (`EarlierActions`). A repeated `migrate readers` counts as a migration, which errs toward keeping events.
 - A drill or a takeover that seals a backup by a later policy now withholds what it quarantines, if any key of the stream has been destroyed, and erasures wait for another `destroy`. Destroying those events unasked could have taken some that were under a living key.
-- A trim is saved in the metadata before it is answered (`SavedTrim`). A partition that lacks it serves nobody, and begins no migration, until it has repeated it.
+- A trim is saved in the metadata before it is answered (`SavedOffset`). A partition that lacks it serves nobody, and begins no migration, until it has repeated it.
 
 **Failed tries.** The trim's first draft waited for the partition to have the newest policy, which waited for the trim. It also served the events while it repeated a retirement.
 

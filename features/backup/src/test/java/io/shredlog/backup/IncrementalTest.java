@@ -92,6 +92,28 @@ class IncrementalTest {
   }
 
   @Test
+  void thoseThatItKeptGoAtTheReleaseAfterATakeoverToo() {
+    Site owner = Site.owner(new SimWorld(6), 1 << 10).withStream(Site.POLICY).visit("ada");
+    IntStream.range(0, 20).forEach(n -> owner.visit("p" + n));
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada"), "CASE-1"));
+    owner.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 1L, null, null));
+    owner.sleep(Duration.ofSeconds(30));
+    owner.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 0L, null, null));
+    int events = owner.visit("ben").readSealed().size();
+    owner.backUp(store);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    heir.sleep(Duration.ofSeconds(15));
+    assertThat(heir.open(heir.readSealed())).map(Site::nameIn).hasSize(events).startsWith("ADA");
+
+    heir.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("ada"), "CASE-1"));
+    heir.sleep(Duration.ofSeconds(15));
+
+    long start = heir.fetch(heir.leader(), 0).logStartOffset();
+    assertThat(start).isEqualTo(22 - (events - 1));
+  }
+
+  @Test
   void eventsThatARecoveryDroppedStayDropped() {
     Site owner = Site.owner(3, null).visit("ada");
     List<SimDisk> images = owner.images();

@@ -8,7 +8,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.SavedTrim;
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Streams.FinalOffset;
@@ -115,7 +115,7 @@ record StreamDeletion(
   static void remove(Transaction tx, StreamInfo stream) {
     tx.delete(StreamInfo.TABLE, stream.name());
     StreamOnDisk.forget(tx, stream);
-    SavedTrim.forget(tx, stream.id());
+    SavedOffset.forget(tx, stream.id());
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));

@@ -4,7 +4,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedTrim;
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
@@ -90,16 +90,16 @@ public final class EventDeletion {
                         start ->
                             save(
                                     rows,
-                                    new SavedTrim(stream.id(), asked.partition(), doomed.before()))
+                                    stream.id(), asked.partition(), doomed.before())
                                 .thenApply(_ -> new Trimmed(start))));
   }
 
-  private CompletableFuture<Void> save(Rows rows, SavedTrim trim) {
+  private CompletableFuture<Void> save(Rows rows, String streamId, int partition, long offset) {
     if (!Releases.allows(rows, Release.V0_3) || Restoring.isLoading(rows)) {
       return Futures.done();
     }
     return node.metadata()
-        .update(trim::saveIn)
+        .update(tx -> SavedOffset.TRIMMED.raise(tx, streamId, partition, offset))
         .exceptionally(
             _ -> {
               throw Refusal.timedOut(

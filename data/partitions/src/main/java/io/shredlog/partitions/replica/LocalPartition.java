@@ -6,7 +6,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.SavedTrim;
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Env;
@@ -169,7 +169,18 @@ public final class LocalPartition implements Partition {
   @Override
   public Deletions deletions() {
     Control.Absent absent = machine.absent();
-    return new Deletions(machine.firstOffset(), absent.fromByType(), absent.to());
+    PartitionState state = state();
+    long expired = Math.max(state.expiredOffset(), inheritedExpiry());
+    boolean keeps =
+        expired > state.startOffset() && Releases.allows(host.node.metadata().image(), Release.V0_3);
+    return new Deletions(
+        machine.firstOffset(), absent.fromByType(), absent.to(), keeps ? expired : 0);
+  }
+
+  /** How far its original had expired, if it was restored with events that a hold had kept. */
+  long inheritedExpiry() {
+    long saved = SavedOffset.EXPIRED.of(host.node.metadata().image(), streamId(), id().index());
+    return Math.min(saved, state().endOffset());
   }
 
   /** Where to read from an offset: further on, if no event of these types was deleted between. */
@@ -264,7 +275,7 @@ public final class LocalPartition implements Partition {
   }
 
   private long savedTrim(PartitionState state) {
-    long saved = SavedTrim.offsetOf(host.node.metadata().image(), streamId(), id().index());
+    long saved = SavedOffset.TRIMMED.of(host.node.metadata().image(), streamId(), id().index());
     return Math.min(saved, state.endOffset());
   }
 

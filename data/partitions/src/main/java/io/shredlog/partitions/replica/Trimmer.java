@@ -122,7 +122,8 @@ final class Trimmer {
             partition.log().spans(),
             partition.history(),
             agreed.getAsLong(),
-            began);
+            began)
+            .or(() -> inherited(applied));
     PartitionState state = applied.state();
     boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();
     if (state.policy() == null && !(expires && stream.mayHoldPersonalData())) {
@@ -145,6 +146,15 @@ final class Trimmer {
                   loop)
               .whenCompleteAsync((_, error) -> end(stream, began, error), loop);
     }
+  }
+
+  /** A restore puts what a hold had kept in one file with events that have not expired. */
+  private Optional<Control.Trim> inherited(Applied applied) {
+    long offset = partition.inheritedExpiry();
+    return offset > applied.state().expiredOffset()
+        ? Optional.of(
+            Retention.upTo(offset, applied, partition.settledIndex(), partition.log().spans()))
+        : Optional.empty();
   }
 
   private CompletableFuture<Void> pass(

@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -291,7 +292,20 @@ final class PartitionCalls {
     if (load.deletions().firstOffset() > partition.state().endOffset()) {
       throw Refusal.invalid("The first offset is past the partition's end.");
     }
-    return partition.commands().inherit(load.deletions()).thenApply(_ -> Nothing.NOTHING);
+    long expired = Math.min(load.deletions().expiredTo(), partition.state().endOffset());
+    return partition
+        .commands()
+        .inherit(load.deletions())
+        .thenCompose(
+            _ ->
+                expired <= 0
+                    ? Futures.done()
+                    : node.metadata()
+                        .update(
+                            tx ->
+                                SavedOffset.EXPIRED.raise(
+                                    tx, partition.streamId(), partition.id().index(), expired)))
+        .thenApply(_ -> Nothing.NOTHING);
   }
 
   private void requireRestoring() {
