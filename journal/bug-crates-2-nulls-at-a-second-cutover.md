@@ -1,6 +1,6 @@
 # crates-2: in a second migration, an `open` consumer began to get nulls at its cutover
 
-**Found by** the tester of backups and migrations (a model), on real processes.
+**Found by** the tester of the operator's tools (a model), on real processes.
 
 **How it showed.** The new policy made a clear field personal, and quarantined it in an event with no id. A consumer without the `quarantine` grant read `York` before its cutover, and null after it.
 

@@ -1,6 +1,6 @@
 # crates-5: after a takeover, expired events stayed when their hold was released
 
-**Found by** the tester of backups and migrations (a model), on real processes.
+**Found by** the tester of the operator's tools (a model), on real processes.
 
 **How it showed.** Three events that retention had kept for a hold were still served a minute after its release.
 

@@ -42,6 +42,9 @@ public interface RestoreGuard {
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
 
+  /** Refuses if a new migration of the stream could undo erasures that a takeover can't repeat. */
+  default void requireMigratable(Rows rows, StreamInfo stream) {}
+
   /** The same, for a change that a restore may have to make while it loads. */
   default void requireChangeableUnlessLoading(Rows rows) {}
 

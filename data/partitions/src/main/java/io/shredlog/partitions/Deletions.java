@@ -11,6 +11,7 @@ import java.util.Map;
  * @param absentTo how far that holds
  * @param expiredTo the events below it have expired, and are there only for a legal hold; or 0
  */
-public record Deletions(long firstOffset, Map<String, Long> absentFrom, long absentTo, long expiredTo) {
+public record Deletions(
+    long firstOffset, Map<String, Long> absentFrom, long absentTo, long expiredTo) {
   public static final Deletions NONE = new Deletions(0, Map.of(), 0, 0);
 }

@@ -23,6 +23,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -91,6 +92,24 @@ class EarlierBackupsTest {
     heir.erase("bea", ErasureState.KEY_DESTROYED);
     assertThat(heir.open(heir.readSealed()).stream().map(Event::valueText).skip(1))
         .containsExactly(null, "litter");
+  }
+
+  @Test
+  void whatItMayHaveAssignedSinceIsNotSealedAfreshUntilTheKeyIsDealtWith() {
+    Site owner = Site.owner(23, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of("junk"));
+    backUpAsBefore030(owner);
+    Ledger ledger = Ledger.connect(owner.node());
+    for (String note : owner.world.await(ledger.notes("backup-3/attributed/")).keySet()) {
+      owner.world.await(ledger.note(note, new byte[0]));
+    }
+    Site heir = takeOver(owner);
+    String next = QUARANTINING + "# again\n";
+
+    assertThatThrownBy(() -> heir.migrate(next, Step.READERS, Step.READERS))
+        .hasMessageContaining("may have assigned");
+
+    heir.writeOff("quarantine").migrate(next, Step.READERS, Step.RETIRE);
   }
 
   @Test

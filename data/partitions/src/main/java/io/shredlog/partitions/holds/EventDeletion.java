@@ -88,9 +88,7 @@ public final class EventDeletion {
                     .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT))
                     .thenCompose(
                         start ->
-                            save(
-                                    rows,
-                                    stream.id(), asked.partition(), doomed.before())
+                            save(rows, stream.id(), asked.partition(), doomed.before())
                                 .thenApply(_ -> new Trimmed(start))));
   }
 

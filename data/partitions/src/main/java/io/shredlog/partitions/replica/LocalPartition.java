@@ -172,7 +172,8 @@ public final class LocalPartition implements Partition {
     PartitionState state = state();
     long expired = Math.max(state.expiredOffset(), inheritedExpiry());
     boolean keeps =
-        expired > state.startOffset() && Releases.allows(host.node.metadata().image(), Release.V0_3);
+        expired > state.startOffset()
+            && Releases.allows(host.node.metadata().image(), Release.V0_3);
     return new Deletions(
         machine.firstOffset(), absent.fromByType(), absent.to(), keeps ? expired : 0);
   }

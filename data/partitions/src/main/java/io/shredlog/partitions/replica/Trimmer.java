@@ -113,16 +113,17 @@ final class Trimmer {
       return;
     }
     Optional<Control.Trim> due =
-        retention.due(
-            stream,
-            applied,
-            new Retention.Reach(
-                partition.settledIndex(),
-                SourceStarts.of(node.metadata().image(), stream.id(), partition.id().index())),
-            partition.log().spans(),
-            partition.history(),
-            agreed.getAsLong(),
-            began)
+        retention
+            .due(
+                stream,
+                applied,
+                new Retention.Reach(
+                    partition.settledIndex(),
+                    SourceStarts.of(node.metadata().image(), stream.id(), partition.id().index())),
+                partition.log().spans(),
+                partition.history(),
+                agreed.getAsLong(),
+                began)
             .or(() -> inherited(applied));
     PartitionState state = applied.state();
     boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();

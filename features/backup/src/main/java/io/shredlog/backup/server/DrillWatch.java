@@ -124,6 +124,11 @@ final class DrillWatch implements RestoreGuard {
   }
 
   @Override
+  public void requireMigratable(Rows rows, StreamInfo stream) {
+    QuarantineInBackups.requireKnownOwners(rows, stream);
+  }
+
+  @Override
   public void requireChangeableUnlessLoading(Rows rows) {
     if (!Restoring.isLoading(rows)) {
       requireChangeable(rows);

@@ -1,6 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -14,6 +13,7 @@ import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;

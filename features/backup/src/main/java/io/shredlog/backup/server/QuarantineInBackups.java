@@ -38,6 +38,9 @@ final class QuarantineInBackups {
    */
   private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
 
+  /** Those of them whose backup is from before 0.3.0, so that the ledger may lack the owners. */
+  private static final Table<String> UNKNOWN = new Table<>("unknown-assignments", String.class);
+
   private QuarantineInBackups() {}
 
   /**
@@ -77,6 +80,26 @@ final class QuarantineInBackups {
     Quarantines.listed(tx).stream()
         .filter(copy -> !whole.contains(copy.streamId()))
         .forEach(copy -> tx.put(WITHHELD, copy.id(), copy.id()));
+  }
+
+  /** A takeover's step, beside {@link #withhold}. */
+  static void noteUnknown(Transaction tx, Catalogue catalogue, String backup) {
+    if (catalogue.all(Attributed.class).stream().noneMatch(then -> then.backup().equals(backup))) {
+      Quarantines.listed(tx).forEach(copy -> tx.put(UNKNOWN, copy.id(), copy.id()));
+    }
+  }
+
+  /** Refuses a migration that could give to someone else an event whose owner is erased. */
+  static void requireKnownOwners(Rows rows, StreamInfo stream) {
+    for (PlaintextCopy copy : Quarantines.listed(rows)) {
+      if (stream.id().equals(copy.streamId())
+          && copy.writtenOff() == null
+          && rows.get(UNKNOWN, copy.id()) != null) {
+        throw Refusal.conflict(
+            "The cluster that was taken over may have assigned quarantined events of '%s' to people who are now erased, and a migration could show them again. Use `shredlog quarantine assign` and `destroy` first. If you know that it assigned none, run `shredlog copy write-off %s`."
+                .formatted(stream.name(), copy.id()));
+      }
+    }
   }
 
   /** Whether the stream has such a key that is not yet destroyed. */

@@ -250,6 +250,7 @@ final class Takeover {
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
     QuarantineInBackups.withhold(tx, servable);
+    QuarantineInBackups.noteUnknown(tx, catalogue, drill.backup());
     UsedOffsets.addForEveryName(tx, era * LostOffsets.SKIP);
     return streams.stream().filter(StreamInfo::migrating).toList();
   }

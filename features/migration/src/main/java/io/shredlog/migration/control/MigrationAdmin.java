@@ -73,7 +73,10 @@ public final class MigrationAdmin {
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
     Policy policy = Policy.parse(request.policy()).requireSettled();
     boolean strict = node.settings().secure();
-    return take(by, request.stream(), steps -> steps.readers(policy, request.all(), strict))
+    return take(
+            by,
+            request.stream(),
+            steps -> steps.readers(policy, request.all(), strict, node.streams().restoreGuard()))
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -58,7 +59,8 @@ final class Steps {
   }
 
   /** {@code undeclared} says what undeclared consumers read; {@code strict} forbids any. */
-  void readers(Policy policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict) {
+  void readers(
+      Policy policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict, RestoreGuard guard) {
     if (Restoring.find(tx) != null) {
       throw keptAsRestored();
     }
@@ -80,6 +82,7 @@ final class Steps {
     if (last != null && last.stage() != Stage.RETIRED) {
       throw conflict("is still retiring its old stream. Finish `shredlog migrate retire` first.");
     }
+    guard.requireMigratable(tx, stream);
     // The present policy is how a stream is sealed afresh, and shares nothing that it did not.
     if (!policy.text().equals(stream.policy())) {
       policy.requireSafeDefaults();
