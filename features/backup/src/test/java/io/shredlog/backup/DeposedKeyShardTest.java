@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keyshards.Keys;
@@ -18,25 +19,26 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key shard is recovered from a leader that was cut off with a new key in its log. */
 class DeposedKeyShardTest {
-  private final Site site = Site.withOwnController(1).withStream(POLICY).visit("ada");
-  private final List<String> people =
-      IntStream.range(0, 100)
-          .mapToObj(n -> "p" + n)
-          .filter(person -> Identity.shardOf(idOf(person).hi(), site.settings.keyShards()) == 0)
-          .toList();
-  private final String inFlight = people.get(1);
+  private Site site;
+  private List<String> people;
+  private String inFlight;
   private int survivor;
   private List<Integer> others;
 
-  @BeforeEach
-  void settle() {
+  private void settle(Site started) {
+    site = started.visit("ada");
+    people =
+        IntStream.range(0, 100)
+            .mapToObj(n -> "p" + n)
+            .filter(person -> Identity.shardOf(idOf(person).hi(), site.settings.keyShards()) == 0)
+            .toList();
+    inFlight = people.get(1);
     site.sleep(Duration.ofSeconds(20));
     site.visit(people.getFirst());
     survivor = site.logNodes().stream().filter(n -> shardOn(n).hasLeaderLease()).findAny().get();
@@ -46,6 +48,7 @@ class DeposedKeyShardTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKeyThatItsSuccessorReplacedIsDroppedAndTheRealOneIsDestroyed(boolean stopsAtOnce) {
+    settle(Site.withOwnController(1).withStream(POLICY));
     site.world.network().isolate(new NodeId(survivor));
     askSurvivorForKey();
     if (stopsAtOnce) {
@@ -67,6 +70,7 @@ class DeposedKeyShardTest {
 
   @Test
   void soItIsIfTheSuccessorStartedFromASnapshotOfLaterElections() {
+    settle(Site.withOwnController(1).withStream(POLICY));
     site.world.network().isolate(new NodeId(survivor));
     askSurvivorForKey();
     site.cluster.machine(survivor).cutPower();
@@ -86,6 +90,7 @@ class DeposedKeyShardTest {
 
   @Test
   void aKeyThatItsSuccessorCommittedIsKeptThoughLaterOnesAreLost() {
+    settle(Site.withOwnController(1).withStream(POLICY));
     site.world
         .network()
         .intercept(
@@ -100,6 +105,28 @@ class DeposedKeyShardTest {
 
     assertThat(site.open(kept).stream().map(Site::nameIn))
         .containsExactly("ADA", nameOf(people.getFirst()), nameOf(inFlight), "null");
+  }
+
+  @Test
+  @KnownBug("hunch-101")
+  void imagesOfEveryNodeFromThatMomentDoNotBringAReplacedKeyBack() {
+    settle(Site.owner(1, POLICY));
+    site.world.network().isolate(new NodeId(survivor));
+    askSurvivorForKey();
+    List<SimDisk> images = site.images();
+    site.sleep(Duration.ofSeconds(10));
+    List<Event> kept = site.visit(inFlight).readSealed();
+    site.sleep(Duration.ofSeconds(3));
+    site.world.network().heal();
+
+    site.putBack(images);
+    site.sleep(Duration.ofSeconds(20));
+    site.recoverPartitions(2);
+    if (site.hasAlarm("keys-lost")) {
+      site.beginKeyRecovery(null).complete();
+    }
+
+    assertThat(site.open(kept).getLast().headerText("shredlog-lost")).isNotNull();
   }
 
   private void askSurvivorForKey() {
