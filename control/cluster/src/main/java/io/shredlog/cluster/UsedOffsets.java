@@ -50,6 +50,18 @@ public record UsedOffsets(String name, long end, long order) {
     return rows.get(TABLE, name) != null || firstIn(rows, name, streamId) > 0;
   }
 
+  /**
+   * How many skips take a partition that has kept another log's offsets, and ends there, past those
+   * of streams whose names are lost.
+   */
+  public static long skipsPastLostNames(Rows rows, String streamId, int partition, long end) {
+    Long floor = rows.get(FLOOR, ALL);
+    boolean kept = isImported(rows, streamId, partition) || LostOffsets.marked(rows, streamId);
+    return floor == null || !kept
+        ? 0
+        : Math.max(1, floor / LostOffsets.SKIP - end / LostOffsets.SKIP);
+  }
+
   /** Records that streams whose names are lost may have used the offsets below one. */
   public static void addForEveryName(Transaction tx, long end) {
     tx.put(FLOOR, ALL, end);

@@ -15,6 +15,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
@@ -227,6 +228,26 @@ class SkippingTest {
     var late = new Appender.Load(old, ORDERS, 1, List.of(batchOf(at(1, 5, "late"))), 2, false);
     assertThat(log.world.await(log.appender().load(late)).outcome()).isEqualTo(Outcome.NOT_LEADER);
     assertThat(valuesFrom(log, 0)).isEmpty();
+  }
+
+  @Test
+  void anImportThatIsMadeAfterATakeoverAppendsPastEveryLostOffset() {
+    var log = LogWorld.plaintext(14);
+    long floor = 3 * LostOffsets.SKIP;
+    Metadata metadata = log.cluster.context(1).metadata();
+    log.world.await(
+        metadata.update(
+            tx -> {
+              UsedOffsets.addForEveryName(tx, floor);
+              UsedOffsets.noteImport(tx, StreamInfo.require(tx, "orders"));
+            }));
+    log.world.runFor(Duration.ofSeconds(2));
+    var load = new Appender.Load(log.streamId(), ORDERS, 0, List.of(batch("imported")), 1, false);
+    assertThat(log.world.await(log.appender().load(load)).outcome()).isEqualTo(Outcome.OK);
+
+    assertThat(log.offer(batch("first")).baseOffset()).isEqualTo(floor + 1);
+    assertThat(log.offer(batch("second")).baseOffset()).isEqualTo(floor + 2);
+    assertThat(valuesFrom(log, 0)).containsExactly("imported", "first", "second");
   }
 
   @Test

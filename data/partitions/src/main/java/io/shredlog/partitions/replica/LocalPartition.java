@@ -122,9 +122,12 @@ public final class LocalPartition implements Partition {
   /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
   private long firstSkipsFrom(long endOffset) {
     boolean begunAgain = Terms.recoveries(log.term(Math.max(1, log.firstIndex() - 1))) > 0;
+    Image image = host.node.metadata().image();
     return Math.max(
         begunAgain ? LostOffsets.SLACK : 0,
-        LostOffsets.skipsFrom(host.node.metadata().image(), streamId, endOffset));
+        Math.max(
+            LostOffsets.skipsFrom(image, streamId, endOffset),
+            UsedOffsets.skipsPastLostNames(image, streamId, id.index(), endOffset)));
   }
 
   @Override
