@@ -49,6 +49,14 @@ public final class Recipients {
     return names;
   }
 
+  /** Changes whenever {@link #of} may. */
+  public static long versionIn(Image image) {
+    return Stream.of(StreamInfo.TABLE, ConsumerInfo.TABLE, FORMER, PURGED)
+        .mapToLong(image::versionOf)
+        .max()
+        .orElseThrow();
+  }
+
   /** Call it when a consumer is declared anew. */
   public static void redeclare(Transaction tx, StreamInfo stream, ConsumerInfo next) {
     ConsumerInfo before = tx.get(ConsumerInfo.TABLE, next.key());

@@ -12,12 +12,14 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
@@ -33,6 +35,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -349,6 +352,45 @@ class SinceTheBackupTest {
     assertThat(opened).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
     assertThat(opened.getFirst().valueText()).contains("555");
     assertThat(opened.getFirst().headerText("shredlog-erased")).contains("name", "to");
+  }
+
+  @Test
+  void aTakeoverKnowsWhoWasGivenPersonalDataSinceItsBackup() {
+    Site owner = Site.owner(21, POLICY).visit("ada");
+    owner.backUp(store);
+    declare(owner, "crm");
+    declare(owner, "trial");
+    owner.sleep(Duration.ofSeconds(1));
+    owner.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("trial", STREAM));
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("trial"));
+    owner.sleep(Duration.ofSeconds(1));
+
+    assertThat(recipientsAfterATakeover(owner)).containsExactly("crm");
+  }
+
+  @Test
+  @KnownBug("crates-11")
+  void evenIfTheKeepersWereAwayFromThenOn() {
+    Site owner = Site.owner(22, null).visit("ada");
+    owner.backUp(store);
+    List<NodeId> keepers = owner.settings.foundersWith(Role.KEEPER);
+    keepers.forEach(keeper -> owner.cluster.machine(keeper.value()).kill());
+    declare(owner, "crm");
+    owner.loseLogNodes();
+    keepers.forEach(keeper -> owner.cluster.start(keeper.value()));
+
+    assertThat(recipientsAfterATakeover(owner)).contains("crm");
+  }
+
+  private static void declare(Site site, String consumer) {
+    site.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(consumer, STREAM, ConsumerInfo.Reads.OPEN, List.of(), null));
+  }
+
+  private Set<String> recipientsAfterATakeover(Site owner) {
+    owner.loseLogNodes();
+    return Recipients.of(owner.attached().restoreAndTakeOver(store).node().metadata().image());
   }
 
   private static boolean showsBen(Event event) {

@@ -107,9 +107,15 @@ final class Takeover {
               inherit(unknownPlaintext(), tx);
               Recipients.inherit(tx, request.recipients());
             })
+        .thenCompose(_ -> inheritLaterRecipients())
         .thenCompose(_ -> copies.settle())
         .thenCompose(_ -> ledger.takeOver())
         .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<?> inheritLaterRecipients() {
+    return LaterRecipients.read(ledger)
+        .thenCompose(names -> node.metadata().update(tx -> Recipients.inherit(tx, names)));
   }
 
   /** No backup can tell what the old cluster stored after it. */
@@ -292,6 +298,7 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> drills.end(identity))
+        .thenCompose(_ -> inheritLaterRecipients())
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
             assigned ->
