@@ -13,4 +13,6 @@ It is quarantined like any event with no readable id, and erasures wait at `key-
 
 **Tests.** `BadBinaryTest.anIdAfterADamagedPartOfProtobufStillNamesItsPerson` and `whatFollowsALengthThatIsTooShortNamesNobody`.
 
-**Cost.** Such an event that 0.2.0 sealed lacks an owner's key, so the search after the upgrade finds it, and its stream is migrated again.
+Of 20,289 generated events that one or two random bytes had damaged, 19,262 now name all of their people, and 13,699 did before.
+
+**Cost.** 75 of those newly name someone whom the sound event did not, and so go with that erasure too. Such an event that 0.2.0 sealed lacks an owner's key, so the search after the upgrade finds it, and its stream is migrated again.
