@@ -33,6 +33,9 @@ public interface Alarms {
    */
   <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt);
 
+  /** While this node has only just begun to lead the controller, lists wait for that check. */
+  void expect(CompletableFuture<?> firstCheck);
+
   /** Every node's alarms, as of about a second ago. */
   CompletableFuture<List<Alarm>> list();
 }

@@ -119,7 +119,7 @@ public final class ClusterMember {
     if (setup.self().has(Role.CONTROLLER)) {
       User first = User.administrator(ClusterSettings.ADMINISTRATOR, setup.administrator());
       Founding.start(loop, metadata, settings, first);
-      var board = new HealthBoard(env, loop, metadata);
+      var board = new HealthBoard(env, loop, metadata, health);
       Balancer.start(loop, metadata, board, leaders, health);
       LeaderTable.start(loop, metadata, board);
       ReleaseSwitch.start(loop, metadata, board, health, this::requireKeepersUpgraded);

@@ -11,8 +11,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
@@ -31,7 +33,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -337,6 +341,39 @@ class ErasureTest {
 
     quayside.writers().awaitErasure("7", ErasureState.ERASED);
     quayside.awaitEndOf("erasure-blocked");
+  }
+
+  @Test
+  void theAlarmAboutAPlaintextStreamIsInEveryListOnceTheControllerIsBack() {
+    var quayside = new Quayside(23, 1);
+    quayside.append(0, Orders.history(0, 100, 50));
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    quayside.awaitAlarm("erasure-blocked");
+
+    // The ledger is slower to answer than the nodes are to report.
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, reply) ->
+                Duration.ofMillis(reply && method.equals("ledger.progress") ? 1500 : 0));
+
+    quayside.world.runFor(Duration.ofSeconds(10));
+    var controller = quayside.cluster.context(1).groups().find(GroupKind.CONTROLLER.group(0));
+    int leader = Objects.requireNonNull(controller.orElseThrow().status().leader()).value();
+    var followers = Stream.of(1, 2, 3).filter(id -> id != leader).map(quayside::machine).toList();
+
+    followers.forEach(SimMachine::pause);
+    quayside.world.runFor(Duration.ofSeconds(14));
+    followers.forEach(SimMachine::resume);
+    quayside.world.await(quayside.cluster.context(leader).metadata().latest());
+
+    for (int look = 0; look < 60; look++) {
+      var alarms = quayside.cluster.context(look % 3 + 1).alarms();
+      List<String> kinds = quayside.world.await(alarms.list()).stream().map(Alarm::kind).toList();
+      assertTrue(kinds.contains("erasure-blocked"), "look " + look + ": " + kinds);
+      quayside.world.runFor(Duration.ofMillis(50));
+    }
   }
 
   @ParameterizedTest

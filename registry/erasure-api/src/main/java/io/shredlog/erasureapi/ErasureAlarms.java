@@ -5,6 +5,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Rpc;
@@ -15,6 +16,7 @@ import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,28 +30,29 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
   private static final Duration ANSWERS_WITHIN = Duration.ofSeconds(1);
 
   /** A controller that was {@code justElected} can't yet list the nodes that are down. */
-  void check(boolean justElected) {
-    ledger
+  CompletableFuture<Void> check(boolean justElected) {
+    return ledger
         .progress()
-        .thenAccept(
+        .thenCompose(
             progress -> {
               alarmIfCrowded(progress.end());
-              if (progress.erased() < progress.end()) {
-                alarmIfOverdue(progress.erased(), OVERDUE_AFTER, progress, "erasure-overdue");
-                alarmIfOverdue(
-                    progress.keyDestroyed(), KEY_OVERDUE_AFTER, progress, "erasure-delayed");
-                if (justElected) {
-                  alarmAboutCopies(progress, this::isSilent);
-                } else {
-                  node.alarms()
-                      .list()
-                      .thenAccept(
-                          raised ->
-                              alarmAboutCopies(
-                                  progress,
-                                  id -> CompletableFuture.completedFuture(isDown(id, raised))));
-                }
+              if (progress.erased() >= progress.end()) {
+                return Futures.done();
               }
+              return CompletableFuture.allOf(
+                  alarmIfOverdue(progress.erased(), OVERDUE_AFTER, progress, "erasure-overdue"),
+                  alarmIfOverdue(
+                      progress.keyDestroyed(), KEY_OVERDUE_AFTER, progress, "erasure-delayed"),
+                  justElected
+                      ? alarmAboutCopies(progress, this::isSilent)
+                      : node.alarms()
+                          .list()
+                          .thenCompose(
+                              raised ->
+                                  alarmAboutCopies(
+                                      progress,
+                                      id ->
+                                          CompletableFuture.completedFuture(isDown(id, raised)))));
             });
   }
 
@@ -67,8 +70,9 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
             });
   }
 
-  private void alarmIfOverdue(long watermark, Duration limit, Progress progress, String kind) {
-    ledger
+  private CompletableFuture<Void> alarmIfOverdue(
+      long watermark, Duration limit, Progress progress, String kind) {
+    return ledger
         .call(LedgerQueries.STORIES, new LedgerQueries.After(watermark, 1, false))
         .thenAccept(
             reply -> {
@@ -88,10 +92,11 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
   }
 
   // A live disk that waits for its scrub needs no operator.
-  private void alarmAboutCopies(
+  private CompletableFuture<Void> alarmAboutCopies(
       Progress progress, Function<NodeId, CompletableFuture<Boolean>> isDown) {
     Image image = node.metadata().image();
     var down = new HashMap<NodeId, CompletableFuture<Boolean>>();
+    var asked = new ArrayList<CompletableFuture<Void>>();
     for (PlaintextCopy copy : Copies.all(image, progress)) {
       if (progress.keyDestroyed() <= progress.erased() || !copy.holdsUp(progress.keyDestroyed())) {
         continue;
@@ -100,15 +105,17 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
       if (!Copies.awaitsScrub(image, copy)) {
         alarmAbout(image, copy);
       } else if (host != null) {
-        down.computeIfAbsent(host, isDown)
-            .thenAccept(
-                away -> {
-                  if (away) {
-                    alarmAbout(image, copy);
-                  }
-                });
+        asked.add(
+            down.computeIfAbsent(host, isDown)
+                .thenAccept(
+                    away -> {
+                      if (away) {
+                        alarmAbout(image, copy);
+                      }
+                    }));
       }
     }
+    return Futures.all(asked).thenAccept(_ -> {});
   }
 
   private void alarmAbout(Image image, PlaintextCopy copy) {

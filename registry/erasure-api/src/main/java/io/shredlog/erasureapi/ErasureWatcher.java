@@ -27,6 +27,7 @@ public final class ErasureWatcher implements Timer {
   private final NotedCopies noted;
   private final Loop loop;
   private final Timer alarms;
+  private final CompletableFuture<Void> firstCheck = new CompletableFuture<>();
   private CompletableFuture<?> listing = Futures.done();
   private boolean cancelled;
   private boolean owner;
@@ -47,6 +48,7 @@ public final class ErasureWatcher implements Timer {
             loop,
             () -> {
               var watcher = new ErasureWatcher(node, ledger, loop);
+              node.alarms().expect(watcher.firstCheck);
               watcher.awaitOwnership();
               return watcher;
             });
@@ -56,19 +58,23 @@ public final class ErasureWatcher implements Timer {
   public void cancel() {
     cancelled = true;
     alarms.cancel();
+    firstCheck.complete(null);
   }
 
   // A drill makes no claim: one that was delayed past its takeover would have missed the old
   // cluster's copies.
   private void awaitOwnership() {
     if (owner) {
-      new ErasureAlarms(node, ledger).check(true);
+      Futures.forward(new ErasureAlarms(node, ledger).check(true), firstCheck);
       follow(0);
     } else if (!cancelled) {
       loop.when(
           ledger.identity().thenCompose(identity -> inheritIf(identity.owner())),
           owns -> {
             owner = owns;
+            if (!owns) {
+              firstCheck.complete(null);
+            }
             loop.after(RETRY_AFTER, this::awaitOwnership);
           },
           _ -> loop.after(RETRY_AFTER, this::awaitOwnership));

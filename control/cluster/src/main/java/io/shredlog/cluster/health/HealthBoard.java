@@ -38,11 +38,13 @@ public final class HealthBoard {
   private final Env env;
   private final Loop loop;
   private final Metadata metadata;
+  private final HealthReporter own;
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private boolean leading;
   private long sinceNanos;
 
-  public HealthBoard(Env env, Loop loop, Metadata metadata) {
+  public HealthBoard(Env env, Loop loop, Metadata metadata, HealthReporter own) {
+    this.own = own;
     this.env = env;
     this.loop = loop;
     this.metadata = metadata;
@@ -108,7 +110,7 @@ public final class HealthBoard {
   private CompletableFuture<Overview> overview() {
     requireLeading();
     List<NodeId> all = metadata.image().all(NodeInfo.TABLE).stream().map(NodeInfo::id).toList();
-    if (!heard.keySet().containsAll(all)
+    if ((!heard.keySet().containsAll(all) || own.expectsMore())
         && env.clock().nanos() - sinceNanos < GATHERING.toNanos()) {
       return loop.sleep(Duration.ofMillis(50)).thenCompose(_ -> overview());
     }
@@ -122,9 +124,15 @@ public final class HealthBoard {
                         new NodeHealth(
                             id,
                             heard.containsKey(id) && !silent.contains(id),
-                            lastHeard(id).report(),
+                            shownOf(id),
                             heard.containsKey(id) && lastHeard(id).report().release() == null))
                 .toList()));
+  }
+
+  /** What this node has raised since its last report may be all that a new leader has found. */
+  private Report shownOf(NodeId node) {
+    Report last = lastHeard(node).report();
+    return node.equals(env.self()) ? last.withAlarms(own.own()) : last;
   }
 
   private NodeId[] latelySilent() {

@@ -32,6 +32,11 @@ public final class HealthCalls {
     public Report {
       lags = Objects.requireNonNullElse(lags, List.of());
     }
+
+    Report withAlarms(List<Alarm> now) {
+      return new Report(
+          now, freeBytes, totalBytes, lagging, led, leads, partitionCapacity, release, lags);
+    }
   }
 
   /** A node's claim to lead a group. */

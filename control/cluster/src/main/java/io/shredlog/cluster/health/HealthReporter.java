@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -60,6 +61,7 @@ public final class HealthReporter implements Alarms {
   private final int partitionCapacity;
   private final ConcurrentSkipListMap<String, Raised> raised = new ConcurrentSkipListMap<>();
 
+  private final AtomicInteger checksExpected = new AtomicInteger();
   private final FailingWork failing;
   private final PastAlarms past;
   private final AtomicLong lookedAtNanos;
@@ -121,6 +123,16 @@ public final class HealthReporter implements Alarms {
   public <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt) {
     failing.watch(work, attempt);
     return attempt;
+  }
+
+  @Override
+  public void expect(CompletableFuture<?> firstCheck) {
+    checksExpected.incrementAndGet();
+    firstCheck.whenComplete((_, _) -> checksExpected.decrementAndGet());
+  }
+
+  boolean expectsMore() {
+    return checksExpected.get() > 0;
   }
 
   @Override
