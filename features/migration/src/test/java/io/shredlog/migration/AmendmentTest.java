@@ -13,6 +13,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -417,6 +418,21 @@ entities:
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
     assertThat(quayside.disksShowing(Orders.secretOf(4))).isEmpty();
     assertErasuresWaitFor("archive", quayside);
+  }
+
+  @Test
+  @KnownBug("hunch-126")
+  void soDoesWhatATrimLeftThereBeforeTheSearch() {
+    var quayside = archivedThoughSealedWrongly(139);
+    quayside.append(0, List.of(delivered(5, 6)));
+    quayside.call(EventDeletion.TRIM, TRIM_FIRST);
+    inherit(quayside);
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    boolean erased = quayside.erasure("4").state() == ErasureState.ERASED;
+    assertThat(erased && !quayside.disksShowing(Orders.secretOf(4)).isEmpty()).isFalse();
   }
 
   @Test
