@@ -3,6 +3,7 @@ package io.shredlog.formats;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.formats.FramedStream.id;
+import static io.shredlog.sealing.schema.Schema.Format.AVRO;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.Form;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +72,7 @@ class JoinedMessagesTest {
     "$.meta.trace, 0a03120142 0a020801, B",
     "$.meta.inner.kind, 0a041a020801 0a021a00, B",
     "$.tags.t, 12060a0174120142 2001 12060a0175120141, B",
+    "$.tags.t, 12060a0174120142 12030a0174, *",
     "$.first, 2a0142 320141, *"
   })
   void theTypeIsInWhicheverPartHasIt(String path, String fields, String type) {
@@ -93,5 +96,15 @@ class JoinedMessagesTest {
                 """);
 
     assertThat(stream.scan(List.of(joined(fields)), Form.PRODUCED).type(0)).isEqualTo(type);
+  }
+
+  @Test
+  void ofAKeyThatAnAvroMapRepeatsTheLastHasTheType() {
+    FramedStream stream =
+        new FramedStream("{version: 2, type: $.t, entities: {A: {clear: [$]}, B: {clear: [$]}}}")
+            .with(1, AVRO, "{\"type\":\"map\",\"values\":\"string\"}");
+    Event twice = event(framed(1, HexFormat.of().parseHex("04" + "02740241" + "02740242" + "00")));
+
+    assertThat(stream.scan(List.of(twice), Form.PRODUCED).type(0)).isEqualTo("B");
   }
 }

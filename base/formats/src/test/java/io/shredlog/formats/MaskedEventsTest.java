@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.Schema.Format;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,6 +96,22 @@ class MaskedEventsTest {
     List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
 
     assertThat(stream.scan(scrubbed, Form.MASKED).findings()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("hunch-136")
+  void anErasedBooleanKeyHidesNoOtherEntryFromADecoder() {
+    FramedStream stream =
+        new FramedStream(
+                "{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: ['$.m.*~', '$.m.*']}]}}}")
+            .with(1, PROTOBUF, "syntax = 'proto3'; message E { map<bool, string> m = 1; }");
+    byte[] entries = HexFormat.of().parseHex("00" + "0a050800120131" + "0a050801120132");
+
+    List<Event> masked = stream.erase("2").mask(List.of(event(framed(1, entries))), Form.PRODUCED);
+
+    assertThat(new FramedJson(stream.rules.schemas()).value(EventBatch.of(masked), 0).json())
+        .asString()
+        .contains("\"false\":\"1\"");
   }
 
   @Test

@@ -533,16 +533,17 @@ public final class BinaryTape implements Tape {
   private int memberOfPart(int value, NameTable<Boolean> names, int earlier) {
     int found = earlier;
     for (int child = value + 1; child < after(value); child = after(child)) {
-      if (isMember(child)
-          && byName(child, names) != null
-          && !isNull(child)
-          && !isUnset(child)
-          && !isOverridden(child)
-          && (found < 0 || hasOwnName(child) || !isAbsent(child))) {
+      if (!isMember(child) || byName(child, names) == null || isOverridden(child)) {
+        continue;
+      }
+      boolean isSet = !isNull(child) && !isUnset(child);
+      if (hasOwnName(child)) {
+        // A map's entry replaces any earlier one of its key, even with nothing.
+        found = isSet ? child : -1;
+      } else if (isSet && schema.format() == Schema.Format.AVRO) {
+        return child;
+      } else if (isSet && (found < 0 || !isAbsent(child))) {
         found = child;
-        if (schema.format() == Schema.Format.AVRO) {
-          break;
-        }
       }
     }
     return found;
