@@ -47,6 +47,11 @@ class SinceTheBackupTest {
 
   private static final String AMENDED = QUARANTINING.replace("id: $.id", "id: [$.id, $.city]");
 
+  private static final String WITH_CALLS =
+      QUARANTINING + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n";
+
+  private static final String CALL_ABOUT_BEN = "{\"type\":\"call\",\"id\":\"cy\",\"name\":\"BEN\"}";
+
   private final MemoryStore store = new MemoryStore();
 
   @Test
@@ -285,7 +290,7 @@ class SinceTheBackupTest {
   void anAssignedEventStaysItsOwnersThoughAnAmendmentGivesItToAnother(
       boolean sealedBackup, boolean earlyDrill) {
     Site owner = Site.owner(16, sealedBackup ? QUARANTINING : null).visit("ada");
-    owner.tryAppend(List.of("{\"type\":\"call\",\"id\":\"cy\",\"name\":\"BEN\"}"));
+    owner.tryAppend(List.of(CALL_ABOUT_BEN));
     owner.backUp(store);
     if (!sealedBackup) {
       owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
@@ -295,10 +300,7 @@ class SinceTheBackupTest {
       heir.restore(store);
     }
     assignToBen(owner);
-    String amended =
-        QUARANTINING
-            + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n";
-    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, amended));
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_CALLS));
     owner.erase("ben", ErasureState.KEY_DESTROYED);
 
     heir.restore(store).sleep(Duration.ofSeconds(2));
@@ -306,7 +308,7 @@ class SinceTheBackupTest {
     owner.loseLogNodes();
     heir.restoreAndTakeOver(store);
     assertThat(heir.read()).noneMatch(SinceTheBackupTest::showsBen);
-    heir.migrate(amended, sealedBackup ? Step.READERS : Step.BACKFILL, Step.RETIRE);
+    heir.migrate(WITH_CALLS, sealedBackup ? Step.READERS : Step.BACKFILL, Step.RETIRE);
     assertThat(heir.read()).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
   }
@@ -391,6 +393,24 @@ class SinceTheBackupTest {
   private Set<String> recipientsAfterATakeover(Site owner) {
     owner.loseLogNodes();
     return Recipients.of(owner.attached().restoreAndTakeOver(store).node().metadata().image());
+  }
+
+  @Test
+  void aRunningDrillStopsAtAnAssignmentThatItsPolicyWouldNotWithhold() {
+    Site owner = Site.owner(23, null).visit("ada");
+    owner.tryAppend(List.of(CALL_ABOUT_BEN));
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_CALLS));
+    Site drill = owner.attached().restore(store);
+
+    assignToBen(owner);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    drill.sleep(Duration.ofSeconds(2));
+
+    assertThat(drill.fetch(drill.leader(), 0).batches()).isEmpty();
+    assertThat(drill.hasAlarm("drill-outdated")).isTrue();
+    assertThat(drill.restore(store).read()).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
   }
 
   private static boolean showsBen(Event event) {

@@ -33,7 +33,7 @@ final class DrillWatch implements RestoreGuard {
   private static final Alarm OUTDATED =
       Alarm.of(
           "drill-outdated",
-          "A stream has had a new policy since this drill was restored, so the drill serves nothing."
+          "A stream has had a new policy or an assignment since this drill was restored, so the drill serves nothing."
               + " Run `shredlog backup restore` on it again, or delete it.");
   private static final Alarm CUT_OFF =
       Alarm.of(
@@ -50,14 +50,21 @@ final class DrillWatch implements RestoreGuard {
       long askedAtNanos,
       Map<String, String> policies,
       Map<String, String> amendments,
-      Set<String> unassigned) {
-    static Look at(long nanos, Catalogue catalogue, String backup) {
+      Set<String> unassigned,
+      List<LaterAssignments.Note> assignments) {
+    static Look at(
+        long nanos, Catalogue catalogue, String backup, List<LaterAssignments.Note> assignments) {
       BackupFact.Begun begun = catalogue.require(backup);
       return new Look(
           nanos,
           catalogue.laterPolicies(begun),
           catalogue.amendedPolicies(begun),
-          QuarantineInBackups.unassignedSince(catalogue, backup));
+          QuarantineInBackups.unassignedSince(catalogue, backup),
+          assignments);
+    }
+
+    boolean outdates(Rows rows) {
+      return lacksAny(rows, policies) || LaterAssignments.areLacked(rows, assignments);
     }
   }
 
@@ -94,7 +101,7 @@ final class DrillWatch implements RestoreGuard {
         || look == null
         || nanos() - look.askedAtNanos > TRUSTED_FOR.toNanos()
         || !keys.leased()
-        || lacksAny(rows, look.policies);
+        || look.outdates(rows);
   }
 
   @Override
@@ -221,7 +228,9 @@ final class DrillWatch implements RestoreGuard {
       looking = true;
       loop.when(
           Catalogue.read(keys.tables().ledger())
-              .thenApply(catalogue -> Look.at(now, catalogue, drill.backup())),
+              .thenCombine(
+                  LaterAssignments.all(keys.tables().ledger()),
+                  (catalogue, notes) -> Look.at(now, catalogue, drill.backup(), notes)),
           this::saw,
           _ -> looking = false);
     }
@@ -232,7 +241,7 @@ final class DrillWatch implements RestoreGuard {
     last = look;
     calmAtNanos = nanos();
     Rows rows = node.metadata().image();
-    if (!Restoring.isLoading(rows) && lacksAny(rows, look.policies)) {
+    if (!Restoring.isLoading(rows) && look.outdates(rows)) {
       node.alarms().raise(OUTDATED, TRUSTED_FOR);
     }
   }

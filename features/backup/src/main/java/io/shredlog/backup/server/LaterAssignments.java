@@ -1,7 +1,9 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.Manifest.Assigned;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
@@ -10,8 +12,10 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Whose the assigned events of backed-up streams are, in the ledger. An older backup doesn't say,
@@ -22,8 +26,15 @@ final class LaterAssignments {
   private static final StoredFormat<Note> FORMAT =
       new StoredFormat<>("SLAS", 1, Codec.cbor(Note.class));
 
+  /** How many notes a restored partition has been given, by the start of their names. */
+  private static final Table<Integer> LOADED = new Table<>("loaded-assignments", Integer.class);
+
   /** One event's owners. No offset of a stream is ever used twice, so it holds for every backup. */
   record Note(String streamId, int partition, long offset, List<KeyId> owners) {
+    private String place() {
+      return SavedAssignment.prefixOf(streamId, partition);
+    }
+
     Assigned assigned() {
       return new Assigned(offset, owners.stream().map(KeyId::hex).toList());
     }
@@ -72,6 +83,27 @@ final class LaterAssignments {
                 notes.entrySet().stream()
                     .map(note -> FORMAT.decode("Note " + note.getKey(), note.getValue()))
                     .toList());
+  }
+
+  /** Records that a restored partition has all of these notes, which are its own. */
+  static void loaded(Transaction tx, List<Note> notes) {
+    tx.put(LOADED, notes.getFirst().place(), notes.size());
+  }
+
+  /** Whether a restored stream that is masked by a later policy has not been given them all. */
+  static boolean areLacked(Rows rows, List<Note> notes) {
+    return notes.stream()
+        .filter(note -> isMasked(rows, note))
+        .collect(Collectors.groupingBy(Note::place, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .anyMatch(
+            due -> Objects.requireNonNullElse(rows.get(LOADED, due.getKey()), 0) < due.getValue());
+  }
+
+  private static boolean isMasked(Rows rows, Note note) {
+    StreamInfo stream = StreamInfo.withId(rows, note.streamId);
+    return stream != null && stream.migrating() && note.partition < stream.partitions();
   }
 
   /**

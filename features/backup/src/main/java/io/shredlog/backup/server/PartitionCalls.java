@@ -242,12 +242,15 @@ final class PartitionCalls {
   CompletableFuture<Nothing> assignLater(Place place) {
     return LaterAssignments.of(
             keys.tables().ledger(), place.stream().info().id(), place.partition())
-        .thenApply(notes -> notes.stream().map(LaterAssignments.Note::assigned).toList())
-        .thenCompose(
-            assigned ->
-                assigned.isEmpty()
-                    ? CompletableFuture.completedFuture(Nothing.NOTHING)
-                    : assign(new LoadAssignments(place, assigned)));
+        .thenCompose(notes -> notes.isEmpty() ? Futures.done() : assignLater(place, notes))
+        .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  private CompletableFuture<Void> assignLater(Place place, List<LaterAssignments.Note> notes) {
+    return assign(
+            new LoadAssignments(
+                place, notes.stream().map(LaterAssignments.Note::assigned).toList()))
+        .thenCompose(_ -> node.metadata().update(tx -> LaterAssignments.loaded(tx, notes)));
   }
 
   /** The events are stored under their owners' keys, or will be, so none is read in their place. */

@@ -211,7 +211,8 @@ final class Takeover {
   /** The old cluster is fenced, so the ledger has all that it will ever say of the streams. */
   private CompletableFuture<Void> prepareStreams(Catalogue catalogue, Identity identity) {
     BackupFact.OffsetEra era = OffsetEras.forTakeover(catalogue, identity);
-    return Catalogue.write(ledger, era)
+    return requireLaterAssignments()
+        .thenCompose(_ -> Catalogue.write(ledger, era))
         .thenCompose(_ -> node.metadata().latest())
         .thenCompose(
             rows -> {
@@ -232,6 +233,17 @@ final class Takeover {
         streams.stream()
             .map(stream -> quarantines.declare(stream.id(), quarantines.currentKey(stream.id())))
             .toList());
+  }
+
+  private CompletableFuture<Void> requireLaterAssignments() {
+    return LaterAssignments.all(ledger)
+        .thenAcceptBoth(
+            node.metadata().latest(),
+            (notes, rows) -> {
+              if (LaterAssignments.areLacked(rows, notes)) {
+                throw Refusal.conflict("An event was assigned during the takeover. Run it again.");
+              }
+            });
   }
 
   /** Gives the streams that are masked by a later policy. */
