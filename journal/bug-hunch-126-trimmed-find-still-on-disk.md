@@ -12,5 +12,5 @@
 
 **Cost.** Retention no longer ends that wait by itself.
 
-**Still open.** An event that was trimmed before any search saw it stays in such a file too, and `AmendmentTest.soDoesWhatATrimLeftThereBeforeTheSearch` is expected to fail. By reading, so does one that was trimmed before a later amendment's search.
+**Still open.** An event that was trimmed before any search saw it stays in such a file too, and `AmendmentTest.soDoesWhatATrimLeftThereBeforeTheSearch` is expected to fail.
 No code was tried. A search reads only from the partition's start, and replicas cut their files at different places, so each would have to read its own.

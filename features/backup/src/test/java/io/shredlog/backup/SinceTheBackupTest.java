@@ -30,6 +30,7 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.partitions.quarantine.SavedEvent;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
@@ -475,6 +476,28 @@ class SinceTheBackupTest {
     assertThat(heir.read().getLast().valueText()).as("after the migration").isNull();
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
     assertThat(heir.kindsOfCopy()).contains(Quarantines.KIND);
+  }
+
+  @Test
+  void aTakeoverRetiresThoughTheOldClusterHadRetiredAssignedEventsOfThatGeneration() {
+    Site owner = Site.owner(31, null).visit("ada");
+    owner.tryAppend(List.of("about ben"));
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    assignToBen(owner);
+    String again = QUARANTINING + "# again\n";
+    owner.migrate(again, Step.READERS, Step.RETIRE);
+    Site heir = owner.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(3));
+    assertThat(heir.node().metadata().image().all(SavedEvent.TABLE)).as("a drill's").isEmpty();
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store).sleep(Duration.ofSeconds(3));
+
+    heir.migrate(again, Step.BACKFILL, Step.RETIRE);
+
+    assertThat(heir.node().metadata().image().all(SavedEvent.TABLE))
+        .singleElement()
+        .matches(SavedEvent::isKept);
   }
 
   @Test

@@ -401,13 +401,14 @@ entities:
     assertErasuresWaitFor("archive", quayside);
   }
 
-  @Test
-  void whatWasFoundHoldsErasuresWhileATrimLeavesItOnTheDisks() {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "# amended\n"})
+  void whatWasFoundHoldsErasuresWhileATrimLeavesItOnTheDisks(String amendment) {
     var quayside = archivedThoughSealedWrongly(138);
     quayside.append(0, List.of(delivered(5, 6)));
     inherit(quayside);
     quayside.call(EventDeletion.TRIM, TRIM_FIRST);
-    quayside.world.runFor(Duration.ofSeconds(70));
+    quayside.amend(COURIERS + amendment).world.runFor(Duration.ofSeconds(70));
 
     quayside.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
     quayside.erase(ErasureState.KEY_DESTROYED, "4");
@@ -415,7 +416,7 @@ entities:
 
     assertThat(quayside.disksShowing(Orders.secretOf(4))).isNotEmpty();
     assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
-    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    quayside.readers(COURIERS + amendment).writers().backfill().cutover().retire();
     assertThat(quayside.disksShowing(Orders.secretOf(4))).isEmpty();
     assertErasuresWaitFor("archive", quayside);
   }

@@ -8,15 +8,17 @@ import java.util.List;
  * An assigned event as a generation has it, in the metadata. Once the quarantine key is destroyed,
  * a disk from before the assignment has no copy that opens.
  *
+ * @param secret the name of the keepers' secret that it shares with its generation
  * @param size of its batch, or 0 if the partition no longer has the event
- * @param batch as its owners' keys seal it, and under its generation's {@link #secret} besides,
- *     since a later policy may make its clear parts personal. It is empty if it is not kept.
+ * @param batch as its owners' keys seal it, and under the secret besides, since a later policy may
+ *     make its clear parts personal. It is empty if it is not kept.
  */
 public record SavedEvent(
     String streamId,
     int partition,
     long offset,
     int generation,
+    String secret,
     int size,
     byte[] nonce,
     byte[] batch) {
@@ -26,9 +28,15 @@ public record SavedEvent(
   /** Every node holds them, so a cluster keeps about this much. */
   public static final long MOST_BYTES = 4 << 20;
 
-  /** One that says that there is nothing to keep. */
-  public static SavedEvent none(String streamId, int partition, long offset, int generation) {
-    return new SavedEvent(streamId, partition, offset, generation, 0, new byte[0], new byte[0]);
+  /**
+   * One that says that there is nothing to keep. A takeover numbers generations afresh, and the old
+   * cluster may have destroyed their secrets, so the name has the keepers' epoch.
+   */
+  public static SavedEvent none(
+      String streamId, int partition, long offset, int generation, int epoch) {
+    String secret = "assignments/" + streamId + "/" + generation + "/" + epoch;
+    return new SavedEvent(
+        streamId, partition, offset, generation, secret, 0, new byte[0], new byte[0]);
   }
 
   /** All of a stream's. */
@@ -54,11 +62,6 @@ public record SavedEvent(
     return prefixOf(streamId, partition, offset) + generation;
   }
 
-  /** The name of the keepers' secret for a generation's events. */
-  public String secret() {
-    return "assignments/" + streamId + "/" + generation;
-  }
-
   public boolean isKept() {
     return batch.length > 0;
   }
@@ -68,7 +71,8 @@ public record SavedEvent(
   }
 
   public SavedEvent keeping(int newSize, byte[] newNonce, byte[] newBatch) {
-    return new SavedEvent(streamId, partition, offset, generation, newSize, newNonce, newBatch);
+    return new SavedEvent(
+        streamId, partition, offset, generation, secret, newSize, newNonce, newBatch);
   }
 
   public SavedEvent withoutBatch() {

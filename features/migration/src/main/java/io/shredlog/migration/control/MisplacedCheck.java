@@ -189,10 +189,7 @@ public final class MisplacedCheck {
       return;
     }
     MisplacedValues before = tx.get(MisplacedValues.TABLE, stream.id());
-    boolean foundBefore =
-        before != null
-            && before.searchedVersion() == version
-            && MisplacedValues.copyOf(tx, stream.id()) != null;
+    boolean foundBefore = before != null && before.found();
     // A deleted event stays in its file for as long as any other there, and on a node that is down.
     boolean found = result.found || (foundBefore && !result.whole);
     boolean inherited = before != null && before.inherited();
@@ -201,9 +198,9 @@ public final class MisplacedCheck {
     tx.put(
         MisplacedValues.TABLE,
         stream.id(),
-        new MisplacedValues(version, found && inherited, coversBackups));
+        new MisplacedValues(version, found && inherited, coversBackups, found));
     MisplacedValues.endWait(tx, stream.id());
-    if (inherited && foundBefore && !found) {
+    if (inherited && !found && before != null && before.searchedVersion() == version) {
       // They are gone from the stream, but need not be from an archive.
       Recipients.awaitPurges(tx, stream.id(), stream.name());
     } else if (found || (inherited && !result.whole)) {

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  *     not been found sound
  * @param coversBackups whether the stream has every event that its backups have, sealed as they are
  *     there, so that they are sound if it is
+ * @param found whether the last search left the copy listed
  */
-public record MisplacedValues(int searchedVersion, boolean inherited, boolean coversBackups) {
+public record MisplacedValues(
+    int searchedVersion, boolean inherited, boolean coversBackups, boolean found) {
   /** By stream id. */
   public static final Table<MisplacedValues> TABLE =
       new Table<>("misplaced-values", MisplacedValues.class);
@@ -74,12 +76,12 @@ public record MisplacedValues(int searchedVersion, boolean inherited, boolean co
         }
       }
     }
-    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false));
+    tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false, false));
   }
 
   /** Has the whole stream searched, and erasures wait for that. */
   public static void inherit(Transaction tx, StreamInfo stream, boolean coversBackups) {
-    tx.put(TABLE, stream.id(), new MisplacedValues(0, true, coversBackups));
+    tx.put(TABLE, stream.id(), new MisplacedValues(0, true, coversBackups, false));
     String id = UNSEARCHED + "-" + stream.id();
     String description =
         "events of %s that an earlier release sealed, until the cluster has searched them"

@@ -10,6 +10,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.Partition;
 import java.util.List;
@@ -26,9 +27,9 @@ final class AssignmentKeeper {
   private final Function<Partition, QuarantinedEvents> eventsOf;
 
   AssignmentKeeper(
-      NodeContext node, Ledger ledger, Function<Partition, QuarantinedEvents> eventsOf) {
+      NodeContext node, Keys keys, Ledger ledger, Function<Partition, QuarantinedEvents> eventsOf) {
     this.node = node;
-    this.events = new EventKeeper(node, ledger, eventsOf);
+    this.events = new EventKeeper(node, keys, ledger, eventsOf);
     this.eventsOf = eventsOf;
   }
 

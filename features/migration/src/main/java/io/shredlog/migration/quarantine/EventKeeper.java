@@ -12,6 +12,8 @@ import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Crypto;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -38,12 +40,15 @@ final class EventKeeper {
   private static final int BYTES_AT_ONCE = 1 << 20;
 
   private final NodeContext node;
+  private final Keys keys;
   private final Ledger ledger;
   private final Workers bulk;
   private final Function<Partition, QuarantinedEvents> eventsOf;
 
-  EventKeeper(NodeContext node, Ledger ledger, Function<Partition, QuarantinedEvents> eventsOf) {
+  EventKeeper(
+      NodeContext node, Keys keys, Ledger ledger, Function<Partition, QuarantinedEvents> eventsOf) {
     this.node = node;
+    this.keys = keys;
     this.ledger = ledger;
     this.bulk = node.env().threads().bulk();
     this.eventsOf = eventsOf;
@@ -80,14 +85,25 @@ final class EventKeeper {
           || (row.lacksRoom() && row.size() <= room);
     }
 
+    /** A drill makes no secret: the keepers are another cluster's. */
     private boolean isCurrent(Rows now) {
       StreamInfo stream = StreamInfo.withId(now, partition.streamId());
-      return stream != null && stream.oldestGeneration() == state.oldestGeneration();
+      return stream != null
+          && Restoring.find(now) == null
+          && stream.oldestGeneration() == state.oldestGeneration();
     }
 
     private SavedEvent blankOf(SavedAssignment one) {
-      return SavedEvent.none(
-          one.streamId(), one.partition(), one.offset(), state.oldestGeneration());
+      SavedEvent fresh =
+          SavedEvent.none(
+              one.streamId(),
+              one.partition(),
+              one.offset(),
+              state.oldestGeneration(),
+              keys.epoch());
+      // A row keeps its secret, so that the secret is destroyed with it.
+      SavedEvent row = rows.get(SavedEvent.TABLE, fresh.key());
+      return row == null ? fresh : row.keeping(0, fresh.nonce(), fresh.batch());
     }
 
     CompletableFuture<Void> read(List<SavedAssignment> some) {
@@ -118,6 +134,10 @@ final class EventKeeper {
     void put(Transaction tx) {
       long left = roomIn(tx.unchecked());
       for (SavedEvent row : isCurrent(tx) ? read : List.<SavedEvent>of()) {
+        SavedEvent before = tx.get(SavedEvent.TABLE, row.key());
+        if (before != null && !before.secret().equals(row.secret())) {
+          continue;
+        }
         boolean fits = row.size() <= left || row.versions(tx).stream().anyMatch(SavedEvent::isKept);
         tx.put(SavedEvent.TABLE, row.key(), fits ? row : row.withoutBatch());
         left -= fits ? row.size() : 0;

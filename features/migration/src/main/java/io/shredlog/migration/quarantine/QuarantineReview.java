@@ -70,7 +70,7 @@ public final class QuarantineReview {
     this.keys = keys;
     this.schemas = new HeldSchemas(node.metadata());
     this.histories = histories;
-    this.keeper = new AssignmentKeeper(node, Ledger.connect(node), this::eventsOf);
+    this.keeper = new AssignmentKeeper(node, keys, Ledger.connect(node), this::eventsOf);
   }
 
   public void start() {
