@@ -26,8 +26,18 @@ All ran on one machine that was busy with other clusters.
 | 3639c2b0 | 300 `system` and 300 `recovery` seeds from 87,000,000 | The same | Two failed, on faults of the checks, which are mended. In 87000061 the takeover named a backup that had not finished, and was rightly refused. In 87000088 a sealed value was taken for a lost one, beside another's that was. |
 | 340373bb | `90417 --secure`, on twelve cores: 319,451 acknowledged appends | Its whole list | It ran to its end, and failed on one false alarm, history-9. |
 | 7f7c8d38 | `desk 90501`: 6,445 acknowledged events, 2,889 admin requests | The scenario's own | No rule was broken. |
+| 95d3fa22 | `testing/history/run 91701 --secure`, by the tester of the core (a model): 321,907 acknowledged appends, 201,693 people erased | 24 of 11 kinds | No rule was broken. |
+| 95d3fa22 | `91703 --nodes 5 --keepers 6`, by the same: 384,928 appends, 201,944 erased | 24 of 9 kinds | No rule was broken. |
+| 95d3fa22 | `91705 --snapshots`, by the same: 529,930 appends | 17 of 10 kinds | Stopped at the cutover, for time. No rule was broken until then. |
+| 95d3fa22 | `desk 91702`, and `desk 91704 --secure --nodes 5`, by the same: 8,109 events, 4,537 admin requests | 11 each | No rule was broken. |
+| 95d3fa22 | That tester's own load and checker: about 300,000 appends in eight runs | Power cuts, recoveries, restores from images, damaged votes, full disks, replaced keepers | No violation. The full disks showed tally-2, and two more runs failed on tally-3. |
+| 95d3fa22 | The 219 reproducers of the bugs of 0.2.0 that were run by name, together | Each one's own | See below. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
+
+Of those reproducers, 203 passed unchanged. operations-4 is open, and known-10's policy is now refused. Two are patches that no longer apply, and known-2's script needs a commit that its fix forbids.
+Nine more stop at a refusal, a wait or a line of output that a later fix added. Each passed once it took the step that the message names, or left its diagnostic out: migration-5, registry-3, registry-4, runbook-4, sealing-3, sealing-9, sealing-16, tools-5 and tools-9.
+The pages of connectors-12 and operations-8 say the same of theirs.
 
 Three changes made the simulation milder for a time, by the judgement of a checker (a model), and are undone: larger fetches for a reader that was far behind, no backup in half of the seeds, and retries on the same connection.
 Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
