@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,6 +86,37 @@ class RebalanceTest extends SharedCluster {
   /**
    * A consumer that is closing won't look for a coordinator that has moved, so it commits first.
    */
+  @Test
+  void staticMembersThatGoBackToTheClassicProtocolLeaveNoPartitionUnread() {
+    cluster.shredlog().run("stream", "create", "back", "--partitions", 3, "--no-personal-data");
+    Account account = Account.on(cluster, "back");
+    try (var newer = account.consumer("group.protocol=consumer", "group.instance.id=a")) {
+      newer.subscribe(List.of("back"));
+      Program.await(
+          () -> newer.poll(Polls.BRIEFLY).isEmpty() && newer.assignment().size() == 3,
+          () -> "every partition");
+    }
+
+    try (var b = account.consumer("group.protocol=classic", "group.instance.id=b");
+        var a = account.consumer("group.protocol=classic", "group.instance.id=a")) {
+      b.subscribe(List.of("back"));
+      Program.await(
+          () -> b.poll(Polls.BRIEFLY).isEmpty() && b.groupMetadata().generationId() > 0,
+          () -> "its joining");
+      b.poll(Duration.ofSeconds(1));
+      a.subscribe(List.of("back"));
+
+      Program.await(
+          () ->
+              a.poll(Polls.BRIEFLY).isEmpty()
+                  && b.poll(Polls.BRIEFLY).isEmpty()
+                  && !a.assignment().isEmpty()
+                  && a.assignment().size() + b.assignment().size() == 3,
+          () -> "a reader for each partition: " + a.assignment() + b.assignment());
+      assertThat(b.assignment()).doesNotContainAnyElementsOf(a.assignment());
+    }
+  }
+
   private static void leave(KafkaConsumer<String, String> member) {
     member.unsubscribe();
     member.close();
