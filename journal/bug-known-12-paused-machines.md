@@ -34,7 +34,7 @@ A large cluster's nodes space their rounds by 0.05 ms for each node, which bound
 
 That was one thread and a local cluster on four cores of an overloaded machine, where a bare HTTP request took 0.7 to 1.6 ms. Letting one answer stand for some milliseconds would give the deserializer its speed back, but those milliseconds are on the clock that may stop.
 
-**A witness on the same machine.** Appends, groups and keyless reads asked whichever witness was quickest. That is the keeper on the node's own machine, which every pause stops too. Now a witness in another zone must answer, if any has in the last 6 s. So the round trip crosses zones, and a node that loses all other zones waits for up to 6 s.
+**A witness on the same machine.** Appends, groups and keyless reads asked whichever witness was quickest. That is the keeper on the node's own machine, which every pause stops too. Now a witness in another zone must answer. See also [watches-1](bug-watches-1-own-zone-vouched.md). So the round trip crosses zones, and a node that loses all other zones waits for up to 6 s.
 The test is `PausedMachineTest.norByOneInItsOwnZone`.
 
 **A resumed follower's vote.** It refuses votes for 0.9 s, but reported only each second, which left it a tenth of a second to vote in. Now a node that has missed a leader for 0.4 s reports again, every 0.4 s until it has one.
@@ -42,6 +42,6 @@ The test is `ResumedSnapshotTest.itStopsBeforeItVotesIfItsWitnessIsInReach`.
 
 **Still open.** Both cases have a test that is expected to fail. In each test, the nodes that are in reach have the same state, and get the same messages, as in a case in which they must go on.
 
-- Two nodes in different zones are paused together. They vouch for each other about appends, groups and reads of no personal values, until they hear a third, which they ask each second. To them, the keepers and the third node have just stopped, and commits must survive that. A wait of 6 s after every such loss would close it, at the price of a second witness's answer for each append. About personal values a node is misled only if, before its pause, it had lost touch with every keeper that was not paused with it.
+- Two nodes in different zones are paused together. They vouch for each other about appends, groups and reads of no personal values, until they hear a third, which they ask each second. To them, the keepers and the third node have just stopped, and commits must survive that. A wait of 6 s after every such loss would close it, at the price of a second witness's answer for each append. About personal values a node is misled only if every keeper that was not paused with it has stopped or restarted, or was out of reach before the pause.
 - A resumed process votes while no witness that heard its later counts is in reach. Those counts are all that tells it from a sound follower whose leader has died. To meet one for certain, a vote would need half of the witnesses. Four of a node's six are keepers, so no group could elect without them. Comparing the candidate's clock tells nothing if that has restarted, which is the usual way to have fallen behind.
   With a witness in reach, a process that was leading, or had no leader, at its snapshot is believed for up to a second.

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,9 +34,9 @@ import org.slf4j.LoggerFactory;
  * {@link LeaseGate} lets no earlier lease hold.
  *
  * <p>A witness may have been paused too, above all if it shares this node's machine. So one of a
- * round's witnesses must be in another zone, if any such has lately been heard. And no erasure or
- * revocation outlasts a lease unless most of the keepers are awake, so for what those guard, half
- * of them must be among the witnesses, or all that this node has lately heard.
+ * round's witnesses must be in another zone, and only those keep the series of readings unbroken.
+ * And no erasure or revocation outlasts a lease unless most of the keepers are awake, so for what
+ * those guard, half of them must be among the witnesses, or all that this node has lately heard.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -191,7 +192,7 @@ public final class Wakefulness {
 
   /**
    * The keepers, the nearest by id in other zones, and one more that changes for as long as it is
-   * silent. Where any witness will do, the keepers are added only while all of the rest are silent.
+   * silent. Where any witness will do, the keepers are added only while none of the rest can vouch.
    */
   private void chooseAndAsk() {
     Image image = metadata.image();
@@ -218,9 +219,11 @@ public final class Wakefulness {
       chosen.add(rest.get(spare % rest.size()));
     }
     List<NodeId> hosts = vouchers == Vouchers.ANY_WITNESS ? List.of() : directory.hosts();
-    List<NodeId> more = chosen.stream().allMatch(this::isSilent) ? directory.hosts() : hosts;
+    Predicate<NodeId> isFar = farFrom(self.zone(), image);
+    boolean enough = chosen.stream().filter(isFar).anyMatch(this::canVouch);
+    List<NodeId> more = enough ? hosts : directory.hosts();
     witnesses = Stream.concat(chosen.stream(), more.stream()).distinct().toList();
-    List<NodeId> far = witnesses.stream().filter(node -> !isIn(self.zone(), node, image)).toList();
+    List<NodeId> far = witnesses.stream().filter(isFar).toList();
     synchronized (this) {
       keepers = hosts;
       inOtherZones = far;
@@ -229,6 +232,14 @@ public final class Wakefulness {
     ask(witnesses, beginRound());
     loop.after(ASK_AGAIN_AFTER, this::askIfQuiet);
     loop.after(ASK_AGAIN_AFTER.multipliedBy(2), this::askIfQuiet);
+  }
+
+  /** A zone with half of the keepers, which no layout has, could go on with no other. */
+  private Predicate<NodeId> farFrom(String zone, Image image) {
+    List<NodeId> all = directory.hosts();
+    boolean needsOthers =
+        2 * all.stream().filter(node -> isIn(zone, node, image)).count() < all.size();
+    return node -> !needsOthers || !isIn(zone, node, image);
   }
 
   private boolean isIn(String zone, NodeId witness, Image image) {
@@ -249,6 +260,10 @@ public final class Wakefulness {
   private synchronized boolean isSilent(NodeId witness) {
     Reading last = readings.get(witness);
     return last == null || env.clock().nanos() - last.askedNanos > QUIET_NANOS;
+  }
+
+  private synchronized boolean canVouch(NodeId witness) {
+    return !isSilent(witness) && isInTouch(readings.get(witness), env.clock().nanos());
   }
 
   private synchronized long beginRound() {
@@ -290,13 +305,16 @@ public final class Wakefulness {
       return List.of();
     }
     // No lease outlasts such a silence, so nothing from before it needs vouching for.
-    boolean afresh = series.isBroken(now);
+    boolean isFar = inOtherZones.contains(witness);
+    boolean afresh = isFar && series.isBroken(now);
     if (afresh) {
       freshNanos = now;
       readings.clear();
       series.begin(now);
     }
-    series.heard(now);
+    if (isFar) {
+      series.heard(now);
+    }
     if (afresh || last == null || theirs.run() != last.theirs.run()) {
       boolean believed = now - freshNanos < LeaseGate.GATHER_FOR.toNanos();
       readings.put(witness, new Reading(theirs, asked, round, believed ? -1 : rounds, now));
@@ -314,18 +332,18 @@ public final class Wakefulness {
     if (!isTrusted(last, now) || now - doubtedUntilNanos < 0 || round <= confirmed) {
       return List.of();
     }
-    List<NodeId> ofKeepers = vouchersAmong(keepers, Math.ceilDiv(keepers.size(), 2), round, now);
-    List<NodeId> far = vouchersAmong(inOtherZones, 1, round, now);
-    if (ofKeepers == null || far == null) {
+    List<NodeId> ofKeepers = vouchersAmong(keepers, round, now);
+    List<NodeId> far = vouchersAmong(inOtherZones, round, now);
+    long inTouch = keepers.stream().filter(one -> isInTouch(readings.get(one), now)).count();
+    if (far.isEmpty() || ofKeepers.size() < Math.min(inTouch, Math.ceilDiv(keepers.size(), 2))) {
       return List.of();
     }
     confirmed = round;
-    List<NodeId> vouching =
+    quickest =
         Stream.concat(
                 ofKeepers.stream(),
                 far.stream().limit(ofKeepers.stream().anyMatch(far::contains) ? 0 : 1))
             .toList();
-    quickest = vouching.isEmpty() ? List.of(witness) : vouching;
     List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
     if (round >= awaited) {
@@ -344,12 +362,10 @@ public final class Wakefulness {
     return leaseNanos + ASK_ALL_EVERY.toNanos();
   }
 
-  /** Those that were read in the round, or null while too few were and others may yet be. */
-  private @Nullable List<NodeId> vouchersAmong(
-      List<NodeId> some, int needed, long round, long now) {
-    List<NodeId> inTouch = some.stream().filter(one -> isInTouch(readings.get(one), now)).toList();
-    List<NodeId> read = inTouch.stream().filter(one -> wasReadIn(one, round)).toList();
-    return read.size() < Math.min(inTouch.size(), needed) ? null : read;
+  private List<NodeId> vouchersAmong(List<NodeId> some, long round, long now) {
+    return some.stream()
+        .filter(one -> isInTouch(readings.get(one), now) && wasReadIn(one, round))
+        .toList();
   }
 
   private boolean isInTouch(@Nullable Reading last, long now) {

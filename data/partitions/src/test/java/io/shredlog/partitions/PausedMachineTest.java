@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.env.NodeId;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** A leader sleeps through an erasure, and a fetch reaches it before any other node does. */
 class PausedMachineTest {
+  private static final List<NodeId> ONE_MACHINE = List.of(new NodeId(1), new NodeId(101));
+
   @Test
   void aLeaderWhoseClockWentOnServesNobodyErasedMeanwhile() {
     assertThat(servedOnWaking(1)).doesNotContain(order("ada"));
@@ -104,6 +107,56 @@ class PausedMachineTest {
   /** The keeper is on the node's machine, so it is the first to answer. */
   @Test
   void norByOneInItsOwnZone() {
+    var log = withKeeperBesideNodeOne();
+
+    expectPauseOfThatMachineNoticed(log, () -> {});
+  }
+
+  @Test
+  void notEvenIfAllOfTheOthersHaveStoppedMeanwhile() {
+    var log = withKeeperBesideNodeOne();
+
+    expectPauseOfThatMachineNoticed(log, () -> elsewhere(log).forEach(SimMachine::kill));
+  }
+
+  @Test
+  void orHaveRestarted() {
+    var log = withKeeperBesideNodeOne();
+
+    expectPauseOfThatMachineNoticed(
+        log,
+        () -> {
+          elsewhere(log).forEach(SimMachine::kill);
+          log.cluster.startAll();
+        });
+  }
+
+  @Test
+  void orItsZoneWasOnlyJustBackFromACut() {
+    var log = withKeeperBesideNodeOne();
+    List<NodeId> others = elsewhere(log).stream().map(SimMachine::id).toList();
+    Runnable cut = () -> log.world.network().partition(ONE_MACHINE, others);
+    cut.run();
+    log.world.runFor(Duration.ofSeconds(8));
+    log.world.network().heal();
+    long toldNanos = log.world.nanos() + Duration.ofSeconds(4).toNanos();
+    log.world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                from.value() == 1
+                        && others.contains(to)
+                        && method.equals("clock.steady")
+                        && log.world.nanos() < toldNanos
+                    ? null
+                    : Duration.ZERO);
+    log.world.runUntil("it has a lease", log.keys(1)::leased);
+    cut.run();
+
+    expectPauseOfThatMachineNoticed(log, () -> {});
+  }
+
+  private static LogWorld withKeeperBesideNodeOne() {
     var log = LogWorld.sealed(1);
     var metadata = log.cluster.context(1).metadata();
     NodeInfo keeper = log.cluster.context(101).self();
@@ -120,22 +173,37 @@ class PausedMachineTest {
             keeper.disk(),
             false);
     log.world.await(metadata.update(tx -> tx.put(NodeInfo.TABLE, keeper.id().toString(), beside)));
-    List<SimMachine> paused = Stream.of(1, 101).map(log.cluster::machine).toList();
     log.world
         .network()
-        .intercept(
-            (from, _, _, _) ->
-                Duration.ofMillis(paused.contains(log.cluster.machine(from.value())) ? 0 : 5));
+        .intercept((from, _, _, _) -> Duration.ofMillis(ONE_MACHINE.contains(from) ? 0 : 5));
     log.world.runFor(Duration.ofSeconds(3));
     log.world.await(log.partitions(1).confirmAwakeByAnyWitness());
+    return log;
+  }
+
+  private static List<SimMachine> elsewhere(LogWorld log) {
+    return log.cluster.ids().stream()
+        .map(log.cluster::machine)
+        .filter(machine -> !ONE_MACHINE.contains(machine.id()))
+        .toList();
+  }
+
+  private static void expectPauseOfThatMachineNoticed(LogWorld log, Runnable meanwhile) {
+    List<SimMachine> paused = ONE_MACHINE.stream().map(log.world::machine).toList();
     paused.forEach(SimMachine::pause);
     paused.forEach(machine -> machine.driftClock(1e-6));
-    log.world.runFor(Duration.ofSeconds(20));
+    log.world.runFor(Duration.ofSeconds(10));
+    meanwhile.run();
+    log.world.runFor(Duration.ofSeconds(10));
     paused.forEach(machine -> machine.driftClock(1));
     paused.forEach(SimMachine::resume);
 
-    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwakeByAnyWitness()))
-        .hasMessageContaining("paused");
+    for (int second = 0; second < 2; second++) {
+      var byAny = log.partitions(1).confirmAwakeByAnyWitness();
+      var byKeepers = log.partitions(1).confirmAwake();
+      assertThatThrownBy(() -> log.world.await(byAny)).hasMessageContaining("paused");
+      assertThatThrownBy(() -> log.world.await(byKeepers)).hasMessageContaining("paused");
+    }
   }
 
   @Test
