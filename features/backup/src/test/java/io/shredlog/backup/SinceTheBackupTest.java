@@ -500,6 +500,31 @@ class SinceTheBackupTest {
         .matches(SavedEvent::isKept);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAssignmentOutdatesABackupThatAnAmendmentHadSealTheEventAsAnothers(boolean earlyDrill) {
+    Site owner = Site.owner(32, QUARANTINING).visit("ada");
+    owner.tryAppend(List.of(CALL_ABOUT_BEN));
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_CALLS));
+    owner.backUp(store);
+    Site heir = owner.attached();
+    if (earlyDrill) {
+      heir.restore(store);
+    }
+    assertThat(owner.kindsOfCopy()).doesNotContain("backup");
+
+    assignToBen(owner);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+
+    heir.restore(store).sleep(Duration.ofSeconds(2));
+    assertThat(heir.read()).noneMatch(SinceTheBackupTest::showsBen);
+    assertThat(owner.kindsOfCopy()).contains("backup");
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store).migrate(WITH_CALLS, Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.read()).hasSize(2).noneMatch(SinceTheBackupTest::showsBen);
+    assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
+  }
+
   @Test
   void historyWhoseQuarantineKeyWasDestroyedIsNotBackedUpUnderANewOne() {
     Site owner = Site.owner(15, null).visit("ada");

@@ -107,9 +107,17 @@ sealed interface BackupFact {
    *     before 0.3.0 did not count.
    * @param misplaced whether the stream was listed for values that are sealed wrongly. The revision
    *     rises when it comes to be, since the backups until then have them too.
+   * @param assignments the stream's count of them, if its backups seal quarantined events as an
+   *     amendment attributes them. The revision rises with it, since they may have the event that
+   *     was assigned under someone else's key.
    */
   record PolicyAttached(
-      String streamId, int generation, String policy, @Nullable Integer revision, boolean misplaced)
+      String streamId,
+      int generation,
+      String policy,
+      @Nullable Integer revision,
+      boolean misplaced,
+      @Nullable Long assignments)
       implements BackupFact {
     /** Whether that copy has values which an erasure under this policy would not reach. */
     boolean outdates(Held held) {

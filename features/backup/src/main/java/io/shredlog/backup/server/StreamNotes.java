@@ -12,7 +12,9 @@ import io.shredlog.env.Refusal;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.GuessedKeys;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.Amendment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +120,12 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     return matters
         ? Optional.of(
             new PolicyAttached(
-                stream.id(), generation, text, revision(stream), isMisplaced(stream)))
+                stream.id(),
+                generation,
+                text,
+                revision(stream),
+                isMisplaced(stream),
+                assignments(stream)))
         : Optional.empty();
   }
 
@@ -128,10 +135,36 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     }
     PolicyAttached noted = noted(stream).orElse(null);
     Integer counted = noted == null ? null : noted.revision();
-    int found = isMisplaced(stream) && (noted == null || !noted.misplaced()) ? 1 : 0;
+    Long assigned = noted == null ? null : noted.assignments();
+    boolean assignedSince =
+        assigned != null && assigned < Quarantines.assignments(rows, stream.id());
+    int found =
+        assignedSince || (isMisplaced(stream) && (noted == null || !noted.misplaced())) ? 1 : 0;
     return noted == null || counted == null
         ? Math.max(found, step(beganWith(stream), stream))
         : counted + Math.max(found, step(noted.policy(), stream));
+  }
+
+  /** See {@link PolicyAttached#assignments}. */
+  private @Nullable Long assignments(StreamInfo stream) {
+    OrderedPolicy ordered = OrderedPolicy.inForce(rows, stream);
+    return ordered != null && ordered.quarantined() && attributesMore(stream)
+        ? Quarantines.assignments(rows, stream.id())
+        : null;
+  }
+
+  private boolean attributesMore(StreamInfo stream) {
+    String began = beganWith(stream);
+    if (began == null) {
+      return true;
+    }
+    try {
+      Amendment.Effect effect =
+          Policy.parse(Objects.requireNonNull(stream.policy())).effectOn(Policy.parse(began), true);
+      return effect.retypes() || effect.namesMore() || effect.reattribution() != null;
+    } catch (Refusal _) {
+      return true;
+    }
   }
 
   private boolean isMisplaced(StreamInfo stream) {

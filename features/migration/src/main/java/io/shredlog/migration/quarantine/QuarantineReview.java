@@ -215,6 +215,7 @@ public final class QuarantineReview {
               Quarantines.countAssignment(tx, stream.id());
             })
         .thenCompose(_ -> node.streams().restoreGuard().noteAssignments())
+        .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
         .thenCompose(_ -> node.metadata().awaitSpread())
         .handle(
             (_, error) -> {
