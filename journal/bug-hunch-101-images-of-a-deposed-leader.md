@@ -4,9 +4,12 @@
 
 **How it showed.** In the simulator, a shard's leader was cut off with a new key in its log, and every node was imaged at once. Its successor gave that person another key. After the images were put back, a kept event failed as altered, where it should have been marked as lost. If the successor had made no more keys than that, there was no alarm. By reading, an erasure can miss the real key, as in storm-1.
 
-**Cause.** The restored replicas hold an ordinary election, which the longest log wins and commits. Only a recovery reads the successors' notes, and the keepers compare only the number of rows.
+**Cause.** The restored replicas held an ordinary election, which the longest log won and committed. Only a recovery read the successors' notes, and the keepers compare only the number of rows.
 
-**Still open.** No fix has been built. A replica on a disk that is known to be old could read the notes before it campaigns, and wait for `key-shard recover` if they name any of its entries. That puts the keepers into a shard's election, and was found too late to be tested.
-A check after the election would not do, since the followers hand the keys out as soon as they are committed.
+**Fix.** A key shard's candidate that has uncommitted entries, and would win without a sound majority, first reads the notes and drops what was replaced (`ReplacedEntries`). The shard is then short of what the keepers recorded, and raises `keys-lost`.
 
-**Test.** `DeposedKeyShardTest.imagesOfEveryNodeFromThatMomentDoNotBringAReplacedKeyBack` is expected to fail.
+The first try did so only on a disk that was shown to be old. It failed, since nobody had heard the deposed leader's later counts, and its disk was trusted. A check after the election would not do, since the followers hand the keys out as soon as they are committed.
+
+**Tests.** `DeposedKeyShardTest.imagesOfEveryNodeFromThatMomentDoNotBringAReplacedKeyBack` and `butTheyKeepOneThatTheSuccessorCommitted`.
+
+**Cost.** Such an election needs the keepers, and takes one more round. A note outlives the history that a restore gave up. If the new history is at the same index in an earlier term when such an election comes, its last 2 s of keys are dropped, and `keys-lost` says so.

@@ -68,8 +68,13 @@ public interface StateMachine<R> {
     return 16 << 20;
   }
 
+  /** Whether the group has {@link #successions}. */
+  default boolean leavesSuccessions() {
+    return false;
+  }
+
   /**
-   * What the group's leaders have left outside it, by which a recovery from this replica drops the
+   * What the group's leaders have left outside it, by which a recovered or restored replica drops the
    * entries that they replaced. With none, it keeps them all. Called on any thread.
    */
   default CompletableFuture<List<Succession>> successions() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keyshards.Keys;
@@ -108,7 +107,6 @@ class DeposedKeyShardTest {
   }
 
   @Test
-  @KnownBug("hunch-101")
   void imagesOfEveryNodeFromThatMomentDoNotBringAReplacedKeyBack() {
     settle(Site.owner(1, POLICY));
     site.world.network().isolate(new NodeId(survivor));
@@ -122,11 +120,34 @@ class DeposedKeyShardTest {
     site.putBack(images);
     site.sleep(Duration.ofSeconds(20));
     site.recoverPartitions(2);
-    if (site.hasAlarm("keys-lost")) {
-      site.beginKeyRecovery(null).complete();
-    }
+    assertThat(site.hasAlarm("keys-lost")).isTrue();
+    site.beginKeyRecovery(null).complete();
 
     assertThat(site.open(kept).getLast().headerText("shredlog-lost")).isNotNull();
+  }
+
+  @Test
+  void butTheyKeepOneThatTheSuccessorCommitted() {
+    settle(Site.owner(1, POLICY));
+    site.world
+        .network()
+        .intercept(
+            (from, to, _, _) ->
+                to.value() == survivor && others.contains(from.value()) ? null : Duration.ZERO);
+    askSurvivorForKey();
+    site.world.network().isolate(new NodeId(survivor));
+    List<SimDisk> images = site.images();
+    site.sleep(Duration.ofSeconds(10));
+    List<Event> kept = site.visit(inFlight).visit(people.get(2)).readSealed();
+    site.sleep(Duration.ofSeconds(3));
+    site.world.network().heal();
+
+    site.putBack(images);
+    site.sleep(Duration.ofSeconds(20));
+    site.recoverPartitions(2);
+    site.beginKeyRecovery(null).complete();
+
+    assertThat(site.open(kept).stream().map(Site::nameIn)).endsWith(nameOf(inFlight), "null");
   }
 
   private void askSurvivorForKey() {

@@ -56,4 +56,9 @@ public interface Effects {
    * An operator recovered the group from another replica, which lacks what this one has committed.
    */
   void superseded();
+
+  /** Whether this replica's log may be elected by voters that could have forgotten a leader. */
+  default boolean mayWinWithoutSoundMajority() {
+    return true;
+  }
 }

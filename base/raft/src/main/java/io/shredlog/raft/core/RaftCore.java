@@ -298,10 +298,34 @@ public final class RaftCore {
     voteState.whenSaved(() -> log.whenIdle(() -> leadAlone(term, payload, successions)));
   }
 
+  /** Whether the log goes on past what is known to be committed. */
+  public boolean hasUncommittedEntries() {
+    return log.isBusy() || log.lastIndex() > committedEntries.lastIndex();
+  }
+
+  /** Drops the entries that these leaders replaced, unless one of this run will see to that. */
+  public void dropReplaced(List<Succession> successions, Runnable then) {
+    log.whenIdle(
+        () -> {
+          long standing = lastStanding(successions);
+          if (knownLeader() == null && standing < log.lastIndex()) {
+            // No leader of this term may go on counting on them.
+            enter(term() + 1);
+            log.truncateFrom(standing + 1, then);
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private long lastStanding(List<Succession> successions) {
+    return Math.min(
+        log.lastIndex(),
+        Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex()));
+  }
+
   private void leadAlone(long term, byte[] members, List<Succession> successions) {
-    long standing =
-        Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex());
-    long index = Math.min(standing, log.lastIndex()) + 1;
+    long index = lastStanding(successions) + 1;
     var first = new Entry(term, index, Entry.Kind.MEMBERSHIP, members);
     if (term() == term
         && log.makeRoomFor(List.of(first), () -> leadAlone(term, members, successions))) {
@@ -428,7 +452,9 @@ public final class RaftCore {
     if (!ballot.equals(role) || !ballot.won() || context.now() >= campaignAtNanos) {
       return;
     }
-    if (!ballot.isPoll()) {
+    if (!ballot.hasSoundMajority() && !context.effects().mayWinWithoutSoundMajority()) {
+      resign();
+    } else if (!ballot.isPoll()) {
       lead(Entry.Kind.TERM_START, new byte[0], ballot.unanimousVoters());
     } else if (recoveriesOwed() > 0 && ballot.hasSoundMajority()) {
       // They have forgotten nothing, and one of them will be elected in an ordinary term.

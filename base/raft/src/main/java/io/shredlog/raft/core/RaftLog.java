@@ -265,7 +265,7 @@ public final class RaftLog {
     sync();
   }
 
-  private void truncateFrom(long index, Runnable truncated) {
+  void truncateFrom(long index, Runnable truncated) {
     if (index <= commitIndex) {
       throw new IllegalStateException("a leader contradicts committed entry " + index);
     }

@@ -70,6 +70,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final Snapshots snapshots;
   private final LogReads reads;
   private final Upkeep upkeep;
+  private final ReplacedEntries replaced;
   private final boolean endedInDoubt;
   private final boolean begunAfterDisproof;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -114,6 +115,7 @@ final class HostedReplica<R> implements Replica<R> {
     applier = new Applier<>(machine, core, this::loadToApply, executor, this::publish);
     snapshots = new Snapshots(env, files, store, core, machine, applier, executor);
     reads = new LogReads(env, spec.id(), store, core, snapshots, executor);
+    replaced = new ReplacedEntries(env.clock(), machine, core, executor);
     upkeep = new Upkeep(env, this, files, store);
     publish();
   }
@@ -597,6 +599,11 @@ final class HostedReplica<R> implements Replica<R> {
             }
             executor.after(DISK_RETRY, () -> insist(what, write, done));
           });
+    }
+
+    @Override
+    public boolean mayWinWithoutSoundMajority() {
+      return replaced.areGone();
     }
 
     @Override

@@ -360,6 +360,11 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   }
 
   @Override
+  public boolean leavesSuccessions() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<List<Succession>> successions() {
     return successions.all();
   }
