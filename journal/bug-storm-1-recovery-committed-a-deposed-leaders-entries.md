@@ -22,7 +22,7 @@ If no later leader left a note, none had proposed anything, and the whole log is
 
 **Tests.** `DeposedKeyShardTest`, `DeposedSurvivorTest`, and the planted bug "a recovery commits what a deposed leader had abandoned".
 
-**Cost.** A leader's first new key or erasure waits for one more commit among the keepers. The ledger keeps a note of about 100 bytes for each such leader, and a shard's snapshot has 8 more bytes. A successor on an earlier release leaves no note, so its survivor's log is kept whole.
+**Cost.** A leader's first new key or erasure waits for one more commit among the keepers. The ledger keeps a note of about 100 bytes for each such leader, and a shard's snapshot has 8 more bytes. A successor on an earlier release leaves no note, so until the switch of an upgrade the marks are still used ([watches-2](bug-watches-2-successor-of-an-earlier-release.md)).
 
 **Still open, for partitions: no fix keeps the other promises.** Take two runs. In both, the leader logs an event at offset N and is cut off, the other two elect a leader and acknowledge an event at N, and their disks are lost.
 In the first they had received the leader's event, and in the second they had not. The survivor's disk is the same in both. Appends and elections must go on without the controller and the keepers, so those may have seen nothing either.

@@ -73,9 +73,14 @@ public interface StateMachine<R> {
     return false;
   }
 
+  /** Whether it has, but some replicas may still run a release that leaves none. */
+  default boolean someLeaveNoSuccession() {
+    return false;
+  }
+
   /**
-   * What the group's leaders have left outside it, by which a recovered or restored replica drops the
-   * entries that they replaced. With none, it keeps them all. Called on any thread.
+   * What the group's leaders have left outside it, by which a recovered or restored replica drops
+   * the entries that they replaced. With none, it keeps them all. Called on any thread.
    */
   default CompletableFuture<List<Succession>> successions() {
     return CompletableFuture.completedFuture(List.of());

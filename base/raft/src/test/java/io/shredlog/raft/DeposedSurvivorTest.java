@@ -65,6 +65,18 @@ class DeposedSurvivorTest {
   }
 
   @Test
+  void norIfTheSuccessorRanAReleaseThatLeavesNone() {
+    group.journal(survivor).upgrading = true;
+    logBehindCut();
+    successorCommits();
+    noted.clear();
+    group.machine(survivor).cutPower();
+    group.start(survivor, Origin.FOUNDER);
+
+    assertRecoveryKeepsOnly("old");
+  }
+
+  @Test
   void aNoteOfAHistoryThatWasRolledBackDropsNothing() {
     noted.add(new Succession(group.replica(survivor).status().term() + 1, oldIndex - 1, oldIndex));
     sendButHearNothing();

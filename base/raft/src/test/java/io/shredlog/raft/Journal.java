@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 final class Journal implements StateMachine<Integer> {
   final List<Succession> successions = new ArrayList<>();
   final List<String> lines = new ArrayList<>();
+  boolean upgrading;
   long keepFrom = Long.MAX_VALUE;
   int restores;
 
@@ -40,6 +41,11 @@ final class Journal implements StateMachine<Integer> {
   @Override
   public long keepFrom() {
     return keepFrom;
+  }
+
+  @Override
+  public boolean someLeaveNoSuccession() {
+    return upgrading;
   }
 
   @Override

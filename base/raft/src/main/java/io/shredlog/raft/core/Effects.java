@@ -61,4 +61,9 @@ public interface Effects {
   default boolean mayWinWithoutSoundMajority() {
     return true;
   }
+
+  /** See {@link AbandonedEntries}. */
+  default boolean successorMayLeaveNoSuccession() {
+    return false;
+  }
 }

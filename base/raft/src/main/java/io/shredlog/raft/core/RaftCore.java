@@ -40,6 +40,7 @@ public final class RaftCore {
   private final RaftLog log;
   private final VoteState voteState;
   private final CommittedEntries committedEntries;
+  private final AbandonedEntries abandonedEntries;
   private final RandomGenerator random;
   private @Nullable ReplicaRole role;
 
@@ -71,6 +72,7 @@ public final class RaftCore {
     voteState = new VoteState(effects, current, random.nextLong() | 1);
     context = new Context(self, clock, log, voteState, effects);
     committedEntries = new CommittedEntries(log);
+    abandonedEntries = new AbandonedEntries(log);
     log.onSynced(this::synced);
     tickNanos = clock.nanos();
     graceUntilNanos = tickNanos;
@@ -88,6 +90,10 @@ public final class RaftCore {
 
   public CommittedEntries committedEntries() {
     return committedEntries;
+  }
+
+  public AbandonedEntries abandonedEntries() {
+    return abandonedEntries;
   }
 
   public long term() {
@@ -263,6 +269,9 @@ public final class RaftCore {
   public void resign() {
     if (role instanceof Leader leader) {
       leader.stop();
+      if (context.effects().successorMayLeaveNoSuccession()) {
+        abandonedEntries.leftBy(leader);
+      }
       context.effects().leadershipEnded();
       postponeCampaign();
     }
@@ -325,7 +334,11 @@ public final class RaftCore {
   }
 
   private void leadAlone(long term, byte[] members, List<Succession> successions) {
-    long index = lastStanding(successions) + 1;
+    long index =
+        Math.min(
+                lastStanding(successions),
+                abandonedEntries.lastStanding(committedEntries.lastIndex()))
+            + 1;
     var first = new Entry(term, index, Entry.Kind.MEMBERSHIP, members);
     if (term() == term
         && log.makeRoomFor(List.of(first), () -> leadAlone(term, members, successions))) {

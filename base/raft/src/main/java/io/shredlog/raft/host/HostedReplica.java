@@ -120,13 +120,14 @@ final class HostedReplica<R> implements Replica<R> {
     publish();
   }
 
-  void start(Mark committed) {
+  void start(Mark committed, Mark abandoned) {
     executor.post(
         () -> {
           // One that is behind may have forgotten its term, and so may meet a deposed leader.
           if (core.standing() != Standing.BEHIND) {
             core.committedEntries().recall(committed);
           }
+          core.abandonedEntries().recall(abandoned);
           machine.attach(this);
           snapshots.restore();
           started = true;
@@ -190,7 +191,7 @@ final class HostedReplica<R> implements Replica<R> {
   /** Called on the loop. */
   void noteCommitted(CommitMarks marks) {
     if (started && !executor.isClosed()) {
-      marks.set(id().name(), core.committedEntries().latest());
+      marks.set(id().name(), core.committedEntries().latest(), core.abandonedEntries().first());
     }
   }
 
@@ -599,6 +600,11 @@ final class HostedReplica<R> implements Replica<R> {
             }
             executor.after(DISK_RETRY, () -> insist(what, write, done));
           });
+    }
+
+    @Override
+    public boolean successorMayLeaveNoSuccession() {
+      return machine.someLeaveNoSuccession();
     }
 
     @Override

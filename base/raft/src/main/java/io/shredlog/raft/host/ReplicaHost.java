@@ -145,7 +145,7 @@ public final class ReplicaHost implements GroupHost {
     requireNotOpen(spec.id());
     LogStore store = spec.log() == null ? logs.open(env, spec.id().logFolder()) : spec.log();
     var replica = new HostedReplica<>(env, resources, spec, store, counter);
-    replica.start(marks.of(name));
+    replica.start(marks.of(name), marks.abandonedBy(name));
     replicas.put(name, replica);
     replica.whenClosed().whenComplete((_, _) -> replicas.remove(name, replica));
     replica.whenClosed().thenRun(() -> marks.forget(name));
