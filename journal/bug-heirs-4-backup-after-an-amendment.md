@@ -14,4 +14,4 @@
 
 **Cost.** After an assignment in such a stream, the next backup is a full one, and erasures wait until the earlier ones are revoked.
 
-**Limits.** By reading, an event that was never assigned stays in such a backup after `quarantine destroy`, under the keys of the people that the amended policy finds in it.
+An event that was destroyed instead is [heirs-5](bug-heirs-5-destroyed-events-that-an-amendment-lists.md).

@@ -525,6 +525,32 @@ class SinceTheBackupTest {
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug("heirs-5")
+  void whatWasDestroyedStaysSoThoughAnAmendmentListsItsType(boolean sealedBackup) {
+    Site owner = Site.owner(33, sealedBackup ? QUARANTINING : null).visit("ada");
+    owner.tryAppend(List.of(CALL_ABOUT_BEN));
+    var amendment = new MigrationRoutes.Amend(STREAM, WITH_CALLS);
+    if (sealedBackup) {
+      owner.call(MigrationRoutes.AMEND, amendment);
+      owner.backUp(store);
+    } else {
+      owner.backUp(store);
+      owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    }
+    StreamInfo stream = StreamInfo.require(owner.node().metadata().image(), STREAM);
+    KeyId key = owner.hasher().quarantine(stream.id(), 0);
+    owner.world.await(
+        Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
+    owner.call(MigrationRoutes.AMEND, amendment);
+
+    Site drill = owner.attached().restore(store);
+    drill.sleep(Duration.ofSeconds(2));
+
+    assertThat(drill.read()).noneMatch(SinceTheBackupTest::showsBen);
+  }
+
   @Test
   void historyWhoseQuarantineKeyWasDestroyedIsNotBackedUpUnderANewOne() {
     Site owner = Site.owner(15, null).visit("ada");
