@@ -1,5 +1,6 @@
-// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | resume | seek) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
+const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
 const { Kafka, CompressionTypes, PartitionAssigners, Partitioners, logLevel } = require('kafkajs')
 
@@ -26,13 +27,14 @@ async function produce(codec, topic) {
   await producer.disconnect()
 }
 
-async function consume(topic, fromBeginning = true, { partitionAssigners, client = kafka, onJoin } = {}) {
-  const consumer = client.consumer({ groupId: NAME, maxWaitTimeInMs: 200, partitionAssigners })
+async function consume(topic, fromBeginning = true, { partitionAssigners, client = kafka, onJoin, groupId = NAME } = {}) {
+  const consumer = client.consumer({ groupId, maxWaitTimeInMs: 200, partitionAssigners })
   process.on('SIGTERM', () => consumer.disconnect())
   consumer.on(consumer.events.GROUP_JOIN, () => onJoin?.(consumer))
   await consumer.connect()
   await consumer.subscribe({ topic, fromBeginning })
   await consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) })
+  return consumer
 }
 
 function ownAssigner(context) {
@@ -84,6 +86,19 @@ function pauseAsItJoins(topic, beforeResuming) {
   return consume(topic, false, { onJoin })
 }
 
+// Three groups of one name. After the first event the last one starts, and the others seek to the end.
+async function seekBesideANewGroup(topic) {
+  const paused = await consume(topic, false, { groupId: 'paused', onJoin: one => one.pause([{ topic }]) })
+  const reading = await consume(topic, false)
+  await new Promise(resolve => reading.on(reading.events.COMMIT_OFFSETS, resolve))
+  await consume(topic, false, { groupId: 'newcomer' })
+  await sleep(2000)
+  for (const one of [reading, paused]) one.seek({ topic, partition: 0, offset: '-1' })
+  paused.resume([{ topic }])
+  await sleep(3000)
+  console.log('sought')
+}
+
 const [action, ...rest] = process.argv.slice(2)
 const actions = {
   produce,
@@ -91,6 +106,7 @@ const actions = {
   follow: topic => consume(topic, false),
   assign: topic => consume(topic, false, { partitionAssigners: [ownAssigner] }),
   reconnect: reconnectAsItJoins,
+  share: seekBesideANewGroup,
   retry: loseFirstCommitsReply,
   resume: topic => pauseAsItJoins(topic, () => {}),
   seek: topic => pauseAsItJoins(topic, consumer => consumer.seek({ topic, partition: 0, offset: '-1' })),

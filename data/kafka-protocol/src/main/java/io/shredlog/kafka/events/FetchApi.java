@@ -103,10 +103,10 @@ public final class FetchApi {
       for (var partition : topic.partitions()) {
         if (Topics.hasPartition(image, topic.topic(), partition.partition())) {
           var id = new PartitionId(topic.topic(), partition.partition());
-          if (partition.fetchOffset() == FirstPositions.NOWHERE
+          if (FirstPositions.isNowhere(partition.fetchOffset())
               && partitions.find(id).isPresent()) {
             nowhere.note(
-                request.consumer(), StreamInfo.require(image, id.stream()).group(id.index()));
+                partition.fetchOffset(), StreamInfo.require(image, id.stream()).group(id.index()));
             return completedFuture(Reply.of(outOfRange(topic.topic(), partition)));
           }
           wants.add(

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -36,8 +37,9 @@ import org.jspecify.annotations.Nullable;
  * kafkajs makes a new one without joining again. Thread-safe.
  */
 public final class FirstPositions {
-  /** A position that every replica calls out of range. kafkajs can hold it in a plain number. */
-  public static final long NOWHERE = (1L << 53) - 1;
+  // Positions that every replica calls out of range. kafkajs can hold them in a plain number.
+  private static final int NOWHERE_BITS = 32;
+  private static final long FIRST_NOWHERE = (1L << 53) - (1L << NOWHERE_BITS);
 
   // kafkajs gives no name. It joins as of Kafka 2.3 and asks as of Kafka 2.0, as no other does.
   private static final int ITS_JOIN_VERSION = 5;
@@ -54,8 +56,13 @@ public final class FirstPositions {
     }
   }
 
-  /** What a partition held when a member asked, and when that was or when it last answered. */
-  private record Bounds(long start, long end, boolean answered, long atNanos) {}
+  /**
+   * What a partition held when a member asked.
+   *
+   * @param nowhere the position that it was given, which tells its fetch from any other group's
+   * @param atNanos when it asked, or when it last answered
+   */
+  private record Bounds(long start, long end, long nowhere, boolean answered, long atNanos) {}
 
   private static final class Member {
     final Map<GroupId, Bounds> asked = new ConcurrentHashMap<>();
@@ -73,6 +80,11 @@ public final class FirstPositions {
   public FirstPositions(NodeContext node, NowhereFetches fetches) {
     this.node = node;
     this.fetches = fetches;
+  }
+
+  /** Whether an offset is one of those that are given out to be out of range. */
+  public static boolean isNowhere(long offset) {
+    return offset >> NOWHERE_BITS == FIRST_NOWHERE >> NOWHERE_BITS;
   }
 
   /** Notes a join that has succeeded. */
@@ -98,7 +110,7 @@ public final class FirstPositions {
     }
   }
 
-  /** Puts {@link #NOWHERE} in an answer where it is due, by the time that these steps are done. */
+  /** Puts such a position in an answer where it is due, by the time that these steps are done. */
   List<CompletableFuture<?>> ask(Request<?> request, OffsetFetchResponseGroup found) {
     var steps = new ArrayList<CompletableFuture<?>>();
     Image image = node.metadata().image();
@@ -119,15 +131,19 @@ public final class FirstPositions {
             && one.committedOffset() == OffsetFetchResponse.INVALID_OFFSET
             && Topics.hasPartition(image, stream.name(), one.partitionIndex())) {
           GroupId group = stream.group(one.partitionIndex());
+          long nowhere =
+              FIRST_NOWHERE + (node.env().entropy().nextLong() >>> (Long.SIZE - NOWHERE_BITS));
           steps.add(
               LogBounds.start(node, group)
                   .thenCombine(
                       LogBounds.end(node, group),
-                      (start, end) -> new Bounds(start, end, false, nanos()))
+                      (start, end) -> new Bounds(start, end, nowhere, false, nanos()))
                   .thenAccept(
                       bounds -> {
-                        member.asked.merge(group, bounds, (old, _) -> old.answered ? bounds : old);
-                        one.setCommittedOffset(NOWHERE);
+                        Bounds first =
+                            member.asked.merge(
+                                group, bounds, (old, _) -> old.answered ? bounds : old);
+                        one.setCommittedOffset(Objects.requireNonNull(first).nowhere);
                       }));
         }
       }
@@ -141,7 +157,7 @@ public final class FirstPositions {
   }
 
   /**
-   * Turns a commit's answers to {@link #NOWHERE} into offsets. One that is left as -1 has its group
+   * Turns a commit's answers to such positions into offsets. One that is left as -1 has its group
    * asked again.
    */
   CompletableFuture<?> resolve(Request<?> request, OffsetCommitRequestData commit) {
@@ -167,12 +183,13 @@ public final class FirstPositions {
         // An own commit would end the group's following of an import's source.
         boolean follows = node.streams().isMirror(image, stream.name());
         steps.add(
-            isReset(request.consumer(), group, bounds)
+            isReset(group, bounds)
                 .thenAccept(
                     reset -> {
                       if (reset) {
                         member.asked.put(
-                            group, new Bounds(bounds.start, bounds.end, true, nanos()));
+                            group,
+                            new Bounds(bounds.start, bounds.end, bounds.nowhere, true, nanos()));
                         one.setCommittedOffset(fromStart ? bounds.start : bounds.end)
                             .setCommittedLeaderEpoch(
                                 follows ? CommittedOffsets.COPIED : CommittedOffsets.OWN);
@@ -184,18 +201,18 @@ public final class FirstPositions {
   }
 
   /**
-   * Whether a commit follows a fetch at {@link #NOWHERE}, and so is not the program's own seek. It
+   * Whether a commit follows a fetch at that position, and so is not the program's own seek. It
    * comes again if its reply is lost. A first one in doubt counts, which may only repeat events.
    */
-  private CompletableFuture<Boolean> isReset(String consumer, GroupId partition, Bounds bounds) {
+  private CompletableFuture<Boolean> isReset(GroupId partition, Bounds bounds) {
     Duration age = Duration.ofNanos(nanos() - bounds.atNanos);
     if (bounds.answered) {
-      return fetches.cameWithin(age, consumer, partition).exceptionally(_ -> false);
+      return fetches.cameWithin(age, bounds.nowhere, partition).exceptionally(_ -> false);
     }
     return age.compareTo(NowhereFetches.LIMIT) < 0
         ? CompletableFuture.completedFuture(true)
         : fetches
-            .cameWithin(age.plus(NowhereFetches.LIMIT), consumer, partition)
+            .cameWithin(age.plus(NowhereFetches.LIMIT), bounds.nowhere, partition)
             .exceptionally(_ -> true);
   }
 

@@ -10,13 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Who has fetched at {@link FirstPositions#NOWHERE} from this node, and when. Groups' coordinators
- * ask, since the commit that follows looks just like a seek. Thread-safe.
+ * When this node was last asked to fetch at each of the {@link FirstPositions} that are out of
+ * range. Groups' coordinators ask, since the commit that follows looks just like a seek.
+ * Thread-safe.
  */
 public final class NowhereFetches {
-  record Fetcher(String consumer, GroupId partition) {}
+  record Place(long position, GroupId partition) {}
 
-  record Question(Fetcher fetcher, long withinNanos) {}
+  record Question(Place place, long withinNanos) {}
 
   private static final Method<Question, Boolean> ASK =
       Method.of("groups.fetched-nowhere", Method.Lane.CONTROL, Question.class, Boolean.class);
@@ -24,7 +25,7 @@ public final class NowhereFetches {
   private static final int MOST = 10_000;
 
   private final NodeContext node;
-  private final LinkedHashMap<Fetcher, Long> atNanos = new LinkedHashMap<>();
+  private final LinkedHashMap<Place, Long> atNanos = new LinkedHashMap<>();
 
   public NowhereFetches(NodeContext node) {
     this.node = node;
@@ -32,25 +33,25 @@ public final class NowhereFetches {
   }
 
   /** Call it only on a node that has a replica of the partition. */
-  public synchronized void note(String consumer, GroupId partition) {
-    atNanos.putLast(new Fetcher(consumer, partition), node.env().clock().nanos());
+  public synchronized void note(long position, GroupId partition) {
+    atNanos.putLast(new Place(position, partition), node.env().clock().nanos());
     if (atNanos.size() > MOST) {
       atNanos.pollFirstEntry();
     }
   }
 
   private synchronized boolean has(Question asked) {
-    Long nanos = atNanos.get(asked.fetcher);
+    Long nanos = atNanos.get(asked.place);
     return nanos != null && node.env().clock().nanos() - nanos <= asked.withinNanos;
   }
 
   /** Fails if no replica says yes, and one is silent for {@link #LIMIT}. */
-  CompletableFuture<Boolean> cameWithin(Duration age, String consumer, GroupId partition) {
+  CompletableFuture<Boolean> cameWithin(Duration age, long position, GroupId partition) {
     Placement placement = Placement.find(node.metadata().image(), partition);
     if (placement == null) {
       return CompletableFuture.completedFuture(false);
     }
-    var question = new Question(new Fetcher(consumer, partition), age.toNanos());
+    var question = new Question(new Place(position, partition), age.toNanos());
     var came = new CompletableFuture<Boolean>();
     var answers =
         placement.hosts().stream()

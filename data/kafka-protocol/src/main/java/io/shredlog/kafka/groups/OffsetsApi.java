@@ -189,7 +189,7 @@ public final class OffsetsApi {
               Uuid.ZERO_UUID, name, index, guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED));
         } else if (!Topics.hasPartition(image, name, index)) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.UNKNOWN_TOPIC_OR_PARTITION);
-        } else if (partition.committedOffset() == FirstPositions.NOWHERE) {
+        } else if (FirstPositions.isNowhere(partition.committedOffset())) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.NONE);
         } else {
           kept.partitions().add(partition.setCommittedLeaderEpoch(CommittedOffsets.OWN));
@@ -341,7 +341,7 @@ public final class OffsetsApi {
 
   /** On an import, a first position is stored as a copy too. */
   private static boolean isCopy(OffsetFetchResponsePartitions position) {
-    return position.committedOffset() == FirstPositions.NOWHERE
+    return FirstPositions.isNowhere(position.committedOffset())
         || (position.committedOffset() >= 0
             && position.committedLeaderEpoch() == CommittedOffsets.COPIED);
   }

@@ -202,6 +202,21 @@ class StockClientsTest extends SharedCluster {
     }
   }
 
+  @Test
+  void aSeekToTheEndRepeatsNothingThoughANewGroupOfTheSameNameHasBegun() throws Exception {
+    Account account = filteredOnItsOwnStream("share");
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "w").admin()) {
+      producer.send(new ProducerRecord<>("share", Orders.refund("w", 1))).get();
+      Program groups = track(StockClient.kafkajs(account, "share", "share"));
+      Program.await(() -> committed(admin, "share") == 1, groups::errors);
+      producer.send(new ProducerRecord<>("share", Orders.refund("w", 0))).get();
+
+      Program.await(() -> groups.lines().contains("sought"), groups::errors);
+      assertThat(groups.lines()).containsExactly(Orders.refund("w", 0), "sought");
+    }
+  }
+
   private void assertCommitsWhereItBegins(String action) throws Exception {
     Account account = filteredOnItsOwnStream(action);
     try (var producer = Account.on(cluster, "w").producer();
