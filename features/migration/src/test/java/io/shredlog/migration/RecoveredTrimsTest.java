@@ -9,6 +9,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -78,6 +79,22 @@ class RecoveredTrimsTest {
     List<Event> later = quayside.append(0, Orders.history(60, 5, 10));
     quayside.world.runFor(ofSeconds(5));
     assertThat(quayside.read("app", 0, later.getFirst().offset())).hasSize(5);
+  }
+
+  @Test
+  void itSparesThoseWhoAreHeldByThenUntilTheirRelease() {
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
+    takeImages();
+    trim(3);
+    quayside.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("1"), "CASE-1"));
+
+    putImagesBack();
+
+    assertThat(startWhenFirstServed()).isEqualTo(1);
+    assertThat(quayside.read("app", 0, 1)).map(Event::offset).startsWith(1L, 3L);
+    quayside.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("1"), null));
+    quayside.world.runFor(ofSeconds(15));
+    assertThat(startWhenFirstServed()).isEqualTo(3);
   }
 
   @ParameterizedTest
