@@ -8,7 +8,7 @@
 
 **Fix.** `destroy` first notes the key and the stream's generation. History up to that generation is sealed, audited and backed up under that key, which leaves its values out. That left three ways back.
 
-- Earlier releases noted nothing. A stream's plaintext always goes under its first key, so that needs no note. For later migrations, the controller reads at the switch whether the audit trail has `destroy` before or after them (`EarlierActions`). A repeated `migrate readers` counts as a migration, which errs toward keeping events.
+- Earlier releases noted nothing. A stream's plaintext goes under its first key, so that needs no note, [but for a takeover](bug-hunch-150-history-under-a-later-quarantine-key.md). For later migrations, the controller reads at the switch whether the audit trail has `destroy` before or after them (`EarlierActions`). A repeated `migrate readers` counts as a migration, which errs toward keeping events.
 - A drill or a takeover that seals a backup by a later policy now withholds what it quarantines, if any key of the stream has been destroyed, and erasures wait for another `destroy`. Destroying those events unasked could have taken some that were under a living key.
 - A trim is saved in the metadata before it is answered (`SavedOffset`). A partition that lacks it serves nobody, and begins no migration, until it has repeated it.
 

@@ -3,6 +3,7 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
@@ -210,6 +211,25 @@ class CatchUpTest {
     quayside.await(Step.RETIRE);
     assertThat(quayside.read("app", 0, 600).getFirst().valueText())
         .isEqualTo(afterIt ? null : "a note about secret-7-");
+  }
+
+  @Test
+  void whatATakeoverSealedUnderALaterKeyDoesNotGoWithTheFirst() {
+    String policy = Orders.POLICY + "version: 1\nunattributed: quarantine\n";
+    quayside.append(0, List.of(Orders.event(600, "a note")));
+    // As a takeover from a plaintext backup leaves it, if the old cluster had destroyed the key.
+    destroyQuarantineKey(false);
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(tx -> LostOffsets.mark(tx, StreamInfo.require(tx, STREAM).id())));
+    quayside.readers(policy).writers();
+
+    skipTo(Stage.RETIRED, policy);
+
+    assertThat(quayside.await(Step.RETIRE).mismatches()).isZero();
+    assertThat(quayside.read("app", 0, 600).getFirst().valueText()).isEqualTo("a note");
   }
 
   private void recordAsDone(String operation) {

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.quarantine;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -88,14 +89,14 @@ public final class Quarantines {
    * The key that a generation's history was sealed under, if it has been destroyed. A partition
    * that has gone back seals that history again, and must not bring those events back under a new
    * one. Earlier releases didn't note which key they destroyed, but the stream's first is among
-   * them, and its plaintext went under that.
+   * them, and its plaintext went under that, unless a takeover found it destroyed already.
    */
   public static @Nullable KeyId destroyedKeyOf(
       Rows rows, Keys keys, String streamId, int generation) {
     StreamInfo stream = StreamInfo.withId(rows, streamId);
     boolean plaintextIsRetired = generation == 1 && stream != null && stream.oldestGeneration() > 0;
     boolean byFirst =
-        plaintextIsRetired
+        (plaintextIsRetired && !LostOffsets.marked(rows, streamId))
             || generation <= Objects.requireNonNullElse(rows.get(DESTROYED_EARLIER, streamId), 0);
     return Stream.concat(
             rows.withPrefix(DOOMED, streamId + "/").stream()
