@@ -215,6 +215,23 @@ class EarlierBackupsTest {
   }
 
   @Test
+  void norForOneThatIsNewerThanTheBackupThatWasTakenOver() {
+    Site owner = Site.owner(24, Site.POLICY).visit("ada");
+    var older = new MemoryStore();
+    owner.backUp(older);
+    switchWithoutSearching(owner.visit("ben"));
+    String newer = owner.backUp(store).backup().id();
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(older).writeOffOldDisks();
+
+    switchWithoutSearching(heir);
+    awaitSearch(heir);
+
+    heir.eraseAndSeeHeld("ben");
+    assertThat(search(heir).due()).containsExactly(newer);
+  }
+
+  @Test
   void norIfTheClocksWereAheadWhenThatOneBegan() {
     Site owner = Site.owner(11, null).visit("ada");
     owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);

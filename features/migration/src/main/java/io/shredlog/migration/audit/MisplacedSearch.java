@@ -151,7 +151,11 @@ public final class MisplacedSearch {
 
   private boolean isWhole() {
     PartitionState now = partition.state();
-    return now.startOffset() == 0 && now.expiredOffset() == 0 && now.endOffset() < LostOffsets.SKIP;
+    // A takeover's loss shows in the offsets only from the next append.
+    return now.startOffset() == 0
+        && now.expiredOffset() == 0
+        && now.endOffset() < LostOffsets.SKIP
+        && !LostOffsets.marked(node.metadata().image(), partition.streamId());
   }
 
   private CompletableFuture<Void> step() {
