@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param refuted while in doubt, an outsider has shown it to be old, so nobody can vouch for it
  * @param everOld it was once shown to be old, though no new era may have begun
  * @param run the run that wrote it; 0 after a clean stop, and before release 0.3.0
- * @param doubtedRuns the runs that have begun since the doubt did, or null if those are not known
+ * @param runsInDoubt the runs that have begun since the doubt did, or null if those are not known
  */
 record StoredCount(
     long count,
@@ -27,8 +27,11 @@ record StoredCount(
     boolean everOld,
     Company company,
     long run,
-    @Nullable List<Long> doubtedRuns) {
+    @Nullable List<Start> runsInDoubt) {
   private static final int MOST_RUNS = 64;
+
+  /** A run, and the count at which the one before had left this disk. */
+  record Start(long run, long foundCount) {}
 
   /** Release 0.1.0 stored no company. */
   StoredCount {
@@ -56,29 +59,31 @@ record StoredCount(
         everOld,
         company,
         newRun,
-        runsWith(newRun));
+        runsWith(new Start(newRun, from)));
   }
 
-  private @Nullable List<Long> runsWith(long newRun) {
+  private @Nullable List<Start> runsWith(Start newRun) {
     if (!inDoubt) {
       return List.of(newRun);
     }
-    return doubtedRuns == null || doubtedRuns.size() >= MOST_RUNS
+    return runsInDoubt == null || runsInDoubt.size() >= MOST_RUNS
         ? null
-        : Stream.concat(doubtedRuns.stream(), Stream.of(newRun)).toList();
+        : Stream.concat(runsInDoubt.stream(), Stream.of(newRun)).toList();
   }
 
   /** Whether that count, from that run, is of a state that this disk has never been in. */
   boolean lacks(long otherRun, long otherCount) {
-    return otherRun != 0
-        && otherCount > trustedCount
-        && doubtedRuns != null
-        && !doubtedRuns.contains(otherRun);
+    if (otherRun == 0 || otherCount <= trustedCount || runsInDoubt == null) {
+      return false;
+    }
+    int index = runsInDoubt.stream().map(Start::run).toList().indexOf(otherRun);
+    return index < 0
+        || (index + 1 < runsInDoubt.size() && otherCount > runsInDoubt.get(index + 1).foundCount());
   }
 
   StoredCount stopped() {
     return new StoredCount(
-        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0, doubtedRuns);
+        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0, runsInDoubt);
   }
 
   StoredCount next(Company now) {
@@ -92,7 +97,7 @@ record StoredCount(
         everOld,
         now,
         run,
-        doubtedRuns);
+        runsInDoubt);
   }
 
   StoredCount atLeast(long least) {
@@ -106,7 +111,7 @@ record StoredCount(
         everOld,
         company,
         run,
-        doubtedRuns);
+        runsInDoubt);
   }
 
   StoredCount judged(long judgedEra) {
@@ -127,6 +132,6 @@ record StoredCount(
         true,
         company,
         run,
-        doubtedRuns);
+        runsInDoubt);
   }
 }

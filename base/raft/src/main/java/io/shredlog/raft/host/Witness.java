@@ -81,7 +81,8 @@ final class Witness {
   record Run(long id, long foundCount, boolean foundInDoubt, boolean mayBeImage) {}
 
   /**
-   * A disk that is still in doubt has taken part in no ordinary election.
+   * A disk that is still in doubt may be working for some of its groups. It alone can tell whether
+   * it has been through such a count: see {@link StoredCount#lacks}.
    *
    * @param trustedCount the count that it had when the doubt began
    * @param epochMillis the sender's wall clock; 0 before release 0.3.0
