@@ -158,6 +158,38 @@ class MembersTest {
   }
 
   @Test
+  void aNodeThatKeptRunningFindsALeaderWhoseTermHasGoneBack() {
+    world.runFor(ofSeconds(3));
+    Env env = world.machine(50).boot();
+    ClusterSettings settings = cluster.context(1).settings();
+    var cache = new ImageCache(env, "sim", false);
+    var finder =
+        new LeaderFinder(
+            env,
+            GroupHost.start(env, SegmentLog::open, List.of()),
+            settings,
+            cache,
+            new KeeperDirectory(env, settings, cache::image));
+    List<Integer> ids = cluster.ids();
+    List<SimDisk> images = ids.stream().map(id -> cluster.machine(id).disk().copy()).toList();
+    for (int restart = 0; restart < 4; restart++) {
+      ids.forEach(id -> cluster.machine(id).kill());
+      cluster.startAll();
+      world.runFor(ofSeconds(5));
+    }
+    long before = world.await(finder.locate(List.of(CONTROLLER))).get(CONTROLLER).term();
+
+    ids.forEach(id -> cluster.machine(id).replaceDisk(images.get(ids.indexOf(id))));
+    cluster.startAll();
+    world.runFor(ofSeconds(15));
+    world.await(finder.locate(List.of(CONTROLLER)));
+
+    var leaders = world.await(cluster.context(1).leaders().locate(List.of(CONTROLLER)));
+    assertThat(leaders.get(CONTROLLER).term()).isLessThan(before);
+    assertThat(world.await(finder.locate(List.of(CONTROLLER)))).isEqualTo(leaders);
+  }
+
+  @Test
   void aVouchIsRecordedOnceTheTrailIsBackThoughItsNodeRestarted() {
     world.runFor(ofSeconds(3));
     List.of(2, 3).forEach(id -> cluster.machine(id).cutPower());

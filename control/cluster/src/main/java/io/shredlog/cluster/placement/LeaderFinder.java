@@ -45,6 +45,9 @@ public final class LeaderFinder implements Leaders {
   private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
   private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
 
+  /** A term goes back when disks do, so one that nobody has confirmed for this long may be over. */
+  private static final long UNCONFIRMED_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
 
   /** When a leader dies every node is retrying, and must not drown the replicas that are voting. */
@@ -140,7 +143,16 @@ public final class LeaderFinder implements Leaders {
                         })));
     CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> settled.complete(null));
-    return settled.thenApply(_ -> freshLeaders(groups, start));
+    return settled.thenApply(
+        _ -> {
+          unsettled.forEach(group -> forgetIfUnconfirmed(group, start));
+          return freshLeaders(groups, start);
+        });
+  }
+
+  private void forgetIfUnconfirmed(GroupId group, long askedNanos) {
+    known.computeIfPresent(
+        group, (_, last) -> askedNanos - last.atNanos() > UNCONFIRMED_NANOS ? null : last);
   }
 
   /**
