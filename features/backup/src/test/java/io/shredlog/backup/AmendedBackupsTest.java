@@ -5,6 +5,10 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Recipients;
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.StreamInfo;
@@ -57,6 +61,27 @@ class AmendedBackupsTest {
         .noneMatch(stream -> stream.sharing() != null);
     owner.writeOff("drill").awaitErasure("cy", ERASED);
     assertThat(showsPhone(owner.attached().restore(store))).isFalse();
+  }
+
+  @Test
+  void onceTheStreamIsDeletedErasuresWaitOnlyForWhatStillHasItsEvents() {
+    Site owner = withCourier(7, Step.WRITERS);
+    String backup = owner.backUp(store).backup().id();
+    amend(owner, AMENDED);
+    owner.migrate(AMENDED, Step.BACKFILL, Step.RETIRE);
+    owner.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(
+            "archive", Site.STREAM, ConsumerInfo.Reads.SEALED, List.of(), null));
+    owner.eraseAndSeeHeld("cy");
+
+    owner.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(Site.STREAM, null));
+    owner.sleep(Duration.ofSeconds(10));
+
+    assertThat(owner.kindsOfCopy()).containsOnly("backup", Recipients.KEPT);
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup));
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    owner.awaitErasure("cy", ERASED);
   }
 
   @Test

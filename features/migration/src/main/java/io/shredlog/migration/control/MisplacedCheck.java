@@ -99,6 +99,9 @@ public final class MisplacedCheck {
         occupy(id, () -> node.metadata().update(tx -> MisplacedValues.endWait(tx, id)));
       }
     }
+    for (String id : MisplacedValues.ofDeletedStreams(image)) {
+      occupy(id, () -> node.metadata().update(tx -> MisplacedValues.unlistDeleted(tx, id)));
+    }
     for (String id : GuessedKeys.settled(image)) {
       occupy(id, () -> node.metadata().update(tx -> GuessedKeys.unlistIfSettled(tx, id)));
     }

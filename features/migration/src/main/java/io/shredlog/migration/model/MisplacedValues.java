@@ -9,6 +9,7 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.OldDisks;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,24 @@ public record MisplacedValues(
   public static void unlist(Transaction tx, String streamId) {
     if (copyOf(tx, streamId) != null) {
       tx.delete(PlaintextCopy.TABLE, ID_PREFIX + streamId);
+    }
+  }
+
+  /** The ids of the deleted streams whose copy is outstanding. A write-off stays for receipts. */
+  public static List<String> ofDeletedStreams(Rows rows) {
+    return rows.withPrefix(PlaintextCopy.TABLE, ID_PREFIX).stream()
+        .filter(copy -> copy.writtenOff() == null)
+        .flatMap(copy -> Stream.ofNullable(copy.streamId()))
+        .filter(id -> StreamInfo.withId(rows, id) == null)
+        .toList();
+  }
+
+  /** The deletion listed the stream's disks, and backups are listed by themselves. */
+  public static void unlistDeleted(Transaction tx, String streamId) {
+    PlaintextCopy copy = copyOf(tx, streamId);
+    if (copy != null && ofDeletedStreams(tx).contains(streamId)) {
+      unlist(tx, streamId);
+      Recipients.awaitPurges(tx, streamId, Objects.requireNonNull(copy.stream()));
     }
   }
 
