@@ -3,6 +3,7 @@ package io.shredlog.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * The cluster's alarms. They are soft state, held by the node that sees the cause: raise one again
@@ -26,12 +27,21 @@ public interface Alarms {
 
   /**
    * Watches one try of some background work that is repeated until it succeeds, and gives the try
-   * back. Work whose tries have all failed for a minute, or one of whose tries has gone on for an
-   * hour, raises {@code work-failing}.
+   * back. Work whose tries have all failed for a minute, or one of whose tries has stood still for
+   * an hour, raises {@code work-failing}.
    *
    * @param work the same for each try, and fit to follow "can't", such as "move audit records"
    */
-  <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt);
+  default <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt) {
+    return watch(work, attempt, () -> 0);
+  }
+
+  /**
+   * The same, for work that may rightly take longer. The hour begins again with each step.
+   *
+   * @param steps how many the try has finished; called from any thread
+   */
+  <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt, LongSupplier steps);
 
   /** While this node has only just begun to lead the controller, lists wait for that check. */
   void expect(CompletableFuture<?> firstCheck);

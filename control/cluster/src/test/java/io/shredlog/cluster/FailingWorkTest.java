@@ -11,6 +11,7 @@ import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FailingWorkTest {
@@ -68,6 +69,19 @@ class FailingWorkTest {
     cluster.machine(3).disk().setCapacity(1L << 40);
     world.runFor(ofSeconds(10));
     assertThat(messages()).isEmpty();
+  }
+
+  @Test
+  void aLongTryRaisesNoneUntilAnHourAfterItsLastStep() {
+    var steps = new AtomicLong();
+    alarms.watch("sweep", new CompletableFuture<Void>(), steps::get);
+    world.runFor(ofMinutes(3));
+    steps.incrementAndGet();
+    world.runFor(ofMinutes(59));
+    assertThat(messages()).isEmpty();
+
+    world.runFor(ofMinutes(2));
+    assertThat(messages()).singleElement().asString().contains("no progress");
   }
 
   @Test

@@ -5,13 +5,13 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.Recipients;
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.cluster.streams.ConsumerRoutes;
-import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;

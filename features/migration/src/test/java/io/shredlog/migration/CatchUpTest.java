@@ -3,8 +3,8 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.audit.AuditTrail;

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +30,13 @@ final class FailingWork {
   private static final long HUNG_NANOS = Duration.ofHours(1).toNanos();
   private static final Duration HANG_SHOWN_FOR = Duration.ofSeconds(3);
 
-  private record Try(String work, long beganNanos) {}
+  /** A try that is under way, and since when it has stood at that many steps. */
+  private record Try(String work, LongSupplier steps, long stepsSeen, long sinceNanos) {
+    Try asOf(long nowNanos) {
+      long taken = steps.getAsLong();
+      return taken == stepsSeen ? this : new Try(work, steps, taken, nowNanos);
+    }
+  }
 
   private record Streak(long firstNanos, long lastNanos) {}
 
@@ -51,9 +58,9 @@ final class FailingWork {
     sweptAtNanos = clock.nanos();
   }
 
-  void watch(String work, CompletableFuture<?> attempt) {
+  void watch(String work, CompletableFuture<?> attempt, LongSupplier steps) {
     long began = clock.nanos();
-    long number = note(new Try(work, began));
+    long number = note(new Try(work, steps, 0, began));
     attempt.whenComplete((_, error) -> tried(number, work, began, error));
   }
 
@@ -65,13 +72,14 @@ final class FailingWork {
   /** Must be called every second or so. */
   synchronized void lookForHangs() {
     long now = clock.nanos();
+    running.replaceAll((_, one) -> one.asOf(now));
     running.values().stream()
-        .takeWhile(one -> now - one.beganNanos() >= HUNG_NANOS)
+        .filter(one -> now - one.sinceNanos() >= HUNG_NANOS)
         .map(
             one ->
                 alarm(
                     one.work(),
-                    "One try has gone on for over an hour. Restart the node if it makes no progress."))
+                    "One try has shown no progress for over an hour. Restart the node if it makes none."))
         .forEach(alarm -> alarms.raise(alarm, HANG_SHOWN_FOR));
   }
 

@@ -120,8 +120,9 @@ public final class HealthReporter implements Alarms {
   }
 
   @Override
-  public <T> CompletableFuture<T> watch(String work, CompletableFuture<T> attempt) {
-    failing.watch(work, attempt);
+  public <T> CompletableFuture<T> watch(
+      String work, CompletableFuture<T> attempt, LongSupplier steps) {
+    failing.watch(work, attempt, steps);
     return attempt;
   }
 

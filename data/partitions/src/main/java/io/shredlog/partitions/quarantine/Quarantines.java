@@ -1,7 +1,7 @@
 package io.shredlog.partitions.quarantine;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;

@@ -20,10 +20,10 @@ import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.GuessedKeys;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -47,7 +47,10 @@ public final class MisplacedCheck {
 
   private final NodeContext node;
   private final Loop loop;
-  private final Set<String> busy = new HashSet<>();
+
+  /** By stream id, with the answers that its search has had. */
+  private final Map<String, AtomicLong> busy = new HashMap<>();
+
   private final Map<String, Long> restUntilNanos = new HashMap<>();
 
   public MisplacedCheck(NodeContext node, Loop loop) {
@@ -170,6 +173,7 @@ public final class MisplacedCheck {
         .call(query.group(), MisplacedSearch.ASK, query, PER_TRY, LIMIT)
         .thenComposeAsync(
             answer -> {
+              Objects.requireNonNull(busy.get(stream.id())).incrementAndGet();
               int following = answer.done() ? partition + 1 : partition;
               boolean whole = wholeSoFar && answer.whole();
               if (answer.found() || following == stream.partitions()) {
@@ -218,11 +222,13 @@ public final class MisplacedCheck {
 
   /** A failure is tried again at the next tick. */
   private void occupy(String streamId, Supplier<CompletableFuture<Void>> work) {
-    if (busy.add(streamId)) {
+    var answers = new AtomicLong();
+    if (busy.putIfAbsent(streamId, answers) == null) {
       node.alarms()
           .watch(
               "check the amendments of " + StreamInfo.describe(node.metadata().image(), streamId),
-              work.get())
+              work.get(),
+              answers::get)
           .whenCompleteAsync((_, _) -> busy.remove(streamId), loop);
     }
   }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -42,6 +43,7 @@ final class ScrubPass {
   private final RewriteTurns turns;
   private final AuditedSeals seals;
   private final Queue<Dirty> unstamped = new ConcurrentLinkedQueue<>();
+  private final AtomicLong filesDone = new AtomicLong();
   private volatile boolean clean = true;
 
   ScrubPass(
@@ -76,6 +78,10 @@ final class ScrubPass {
         .thenRunAsync(this::stamp, threads.bulk())
         .thenComposeAsync(_ -> clean ? report() : Futures.done(), threads.bulk())
         .thenApply(_ -> clean);
+  }
+
+  long filesDone() {
+    return filesDone.get();
   }
 
   private CompletableFuture<Void> announce() {
@@ -129,6 +135,7 @@ final class ScrubPass {
         .run(file.segment.bytes(), scrub::run)
         .thenAccept(
             result -> {
+              filesDone.incrementAndGet();
               switch (result) {
                 case NEEDS_STAMP -> unstamped.add(file);
                 case UNATTRIBUTED -> clean = false;

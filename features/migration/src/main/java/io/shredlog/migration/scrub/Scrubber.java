@@ -179,19 +179,11 @@ public final class Scrubber {
   private void run(Watch watch, LocalCopy copy, Held pass, ScrubStamp stamp) {
     long began = now();
     watch.busy = true;
+    var scrub =
+        new ScrubPass(
+            copy, keys, turns, watch.seals, stamp, pass.policyVersion, () -> watch.yielding);
     loop.when(
-        node.alarms()
-            .watch(
-                "scrub stream " + copy.stream().name(),
-                new ScrubPass(
-                        copy,
-                        keys,
-                        turns,
-                        watch.seals,
-                        stamp,
-                        pass.policyVersion,
-                        () -> watch.yielding)
-                    .run()),
+        node.alarms().watch("scrub stream " + copy.stream().name(), scrub.run(), scrub::filesDone),
         clean -> {
           watch.busy = false;
           watch.schedule.passed(began, now());
