@@ -28,6 +28,12 @@ public interface LogStore extends AutoCloseable {
   @FunctionalInterface
   interface Factory {
     LogStore open(Env env, String folder);
+
+    /**
+     * Durably deletes what is kept, outside their folders, of the logs that have been closed or
+     * reset. Call it before saying that their entries are gone from the disk. It may block.
+     */
+    default void purgeDropped() {}
   }
 
   /** The other replicas. */

@@ -47,6 +47,9 @@ public final class Journal {
   private final AtomicLong lastBegun = new AtomicLong();
   private volatile long lastCompleted;
 
+  /** How many checkpoints had begun when a log last closed, or dropped all of its entries. */
+  private final AtomicLong begunAtLastDrop = new AtomicLong(-1);
+
   private Journal(Env env, JournalFolder folder) {
     this.env = env;
     this.folder = folder;
@@ -186,6 +189,16 @@ public final class Journal {
   void checkpoint() {
     // Any checkpoint that begins after this call covers it, so those who queue up share one.
     checkpointAfter(checkpointsBegun());
+  }
+
+  /** A log has closed, or dropped all of its entries, and its patches may be here still. */
+  void noteDrop() {
+    begunAtLastDrop.accumulateAndGet(checkpointsBegun(), Math::max);
+  }
+
+  /** Durably deletes the patches of such logs, if any may be left. Blocks on the disk. */
+  void purgeDropped() {
+    checkpointAfter(begunAtLastDrop.get());
   }
 
   long checkpointsBegun() {

@@ -24,6 +24,17 @@ public final class JournaledLogs implements LogStore.Factory {
     journal(env);
   }
 
+  @Override
+  public void purgeDropped() {
+    Journal opened;
+    synchronized (this) {
+      opened = journal;
+    }
+    if (opened != null) {
+      opened.purgeDropped();
+    }
+  }
+
   private synchronized Journal journal(Env env) {
     if (journal == null) {
       var logs = GroupId.stored(env.disk()).stream().map(GroupId::logFolder).toList();

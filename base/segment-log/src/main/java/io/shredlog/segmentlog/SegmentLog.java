@@ -400,6 +400,7 @@ public final class SegmentLog implements LogStore {
           growing = null;
           endsInDamage = false;
           endsInDoubt = false;
+          noteDrop();
           deletedBefore = index + 1;
           noteCut();
         }
@@ -459,6 +460,12 @@ public final class SegmentLog implements LogStore {
   private void purgeJournal() {
     if (journal != null) {
       journal.checkpointAfter(checkpointsAtLastCut);
+    }
+  }
+
+  private void noteDrop() {
+    if (journal != null) {
+      journal.noteDrop();
     }
   }
 
@@ -628,6 +635,7 @@ public final class SegmentLog implements LogStore {
             shape = shape.with(shape.segments());
             shape.segments().forEach(Segment::close);
             folder.close();
+            noteDrop();
           }
         }
       }

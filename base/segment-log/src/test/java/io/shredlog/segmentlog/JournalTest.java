@@ -231,6 +231,24 @@ class JournalTest {
     assertThat(journalFilesWith("doomed")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatALogHasDroppedCanBePurgedFromTheJournal(boolean closes) {
+    Node node = started();
+    node.append(0, "doomed");
+    world.await(node.sync());
+    if (closes) {
+      node.logs.getFirst().close();
+    } else {
+      node.logs.getFirst().reset(9, 1);
+    }
+    assertThat(journalFilesWith("doomed")).isNotEmpty();
+
+    node.journal.purgeDropped();
+
+    assertThat(journalFilesWith("doomed")).isEmpty();
+  }
+
   @Test
   void aCheckpointThatHadAlreadyBegunDoesNotStandInForALaterOne() throws Exception {
     var committing = new CompletableFuture<Boolean>();

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.raft.LogStore;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.env.Env;
@@ -61,12 +62,17 @@ public final class SimCluster<S> {
 
   /** Boots a node that is down. It joins as the world runs. */
   public void start(int id) {
+    start(id, SegmentLog::open);
+  }
+
+  /** The same, with another kind of log. */
+  public void start(int id, LogStore.Factory logs) {
     var node = new NodeId(id);
     running.remove(node);
     Env env = machine(id).boot();
     var setup =
         new ClusterMember.Setup(
-            nodes.get(node), settings, NO_SECRETS, 64 << 20, SegmentLog::open, ANY_POLICY);
+            nodes.get(node), settings, NO_SECRETS, 64 << 20, logs, ANY_POLICY);
     var loop = env.threads().controlLoop();
     loop.execute(
         () ->

@@ -1,5 +1,9 @@
 package io.shredlog.migration;
 
+import io.shredlog.segmentlog.JournaledLogs;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.ORDERS;
 import static io.shredlog.migration.Quayside.STREAM;
@@ -112,6 +116,36 @@ class RetirementTest {
     quayside.cutover().retire();
     assertEquals(List.of(), quayside.disksShowing(Orders.SECRET));
     assertEquals(Orders.without(events, 7), Orders.without(quayside.read("app", 0, 0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aReplicaThatMovesAwayLeavesNothingInItsNodesJournal(int secondsLater) {
+    var quayside =
+        new Quayside(56, new Streams.NewStream(STREAM, 1, Contents.SEALED, Orders.POLICY, 0, 0));
+    var roles = List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+    var fourth =
+        new NodeInfo(
+            new NodeId(4), "node-4", roles, "node-4", "127.0.0.1", 4001, 4002, 4003, null, false);
+    quayside.cluster.add(quayside.call(NodeRoutes.ADD, fourth));
+    quayside.machine(3).kill();
+    quayside.cluster.start(3, new JournaledLogs());
+    quayside.cluster.awaitJoined();
+    quayside.world.runFor(Duration.ofSeconds(secondsLater));
+    quayside.readers(Orders.STRICTER).append(0, Orders.history(0, 5, 5));
+    assertTrue(quayside.disksShowing("city-").contains(3));
+
+    quayside.call(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-3", false));
+
+    for (int n = 5; !quayside.partitions(3).hosted().isEmpty(); n++) {
+      assertTrue(n < 10_000, "the replica never moves");
+      quayside.append(0, Orders.history(n, 1, 5));
+    }
+    quayside.eventually(
+        "the disk is struck off",
+        MINUTE,
+        () -> quayside.copies().stream().noneMatch(copy -> new NodeId(3).equals(copy.node())));
+    assertFalse(quayside.disksShowing("city-").contains(3));
   }
 
   @Test

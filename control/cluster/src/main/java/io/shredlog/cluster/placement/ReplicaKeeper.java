@@ -241,6 +241,7 @@ public final class ReplicaKeeper implements Hosting {
 
     List<String> gone = gone(image);
     return inTurns(strays(image, stored), this::deleteStray)
+        .thenCompose(_ -> env.threads().disk().run(host.logs()::purgeDropped))
         .thenCompose(
             _ ->
                 metadata.update(

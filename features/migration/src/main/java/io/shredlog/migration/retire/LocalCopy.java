@@ -30,11 +30,18 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
         && groups().containsAll(Hosts.groupsOn(rows, stream, node.env().self()));
   }
 
-  /** Whether the disk has no log of any other replica, such as one that has left. It blocks. */
+  /**
+   * Whether the disk has no log of any other replica, such as one that has left. If so, its journal
+   * has nothing of one either, or of a log that a snapshot has replaced. It blocks.
+   */
   public boolean coversDisk() {
     List<GroupId> known = groups();
-    return stream.groups().stream()
+    boolean covers = stream.groups().stream()
         .allMatch(group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
+    if (covers) {
+      node.groups().logs().purgeDropped();
+    }
+    return covers;
   }
 
   /**
