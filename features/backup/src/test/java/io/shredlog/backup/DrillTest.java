@@ -236,4 +236,17 @@ class DrillTest {
     drill.eventually("the alarm ends", () -> !drill.hasAlarm("drill-cut-off"));
     assertThat(drill.names()).containsExactly("ADA");
   }
+
+  @Test
+  void theKeepersCannotStandInForItsLeaseAsTheyHaveNoneOfItsMetadata() {
+    Site owner = Site.owner(31, Site.POLICY).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+
+    assertThatThrownBy(() -> drill.world.await(drill.node().metadata().hearKeepers()))
+        .hasMessageContaining("node of a drill");
+
+    owner.loseLogNodes();
+    assertThat(drill.world.await(drill.restoreAndTakeOver(store).node().metadata().hearKeepers())).isEmpty();
+  }
 }

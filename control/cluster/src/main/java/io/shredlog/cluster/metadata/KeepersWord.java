@@ -132,6 +132,11 @@ public record KeepersWord(Env env, String cluster) {
 
   /** Every image that this one doesn't cover, of half of the keepers or more. */
   CompletableFuture<List<StoredImage>> allBeyond(StoredImage image) {
+    if (keepersIn(image).isEmpty() && InheritedKeepers.unadopted(image) == null) {
+      return CompletableFuture.failedFuture(
+          Refusal.unavailable(
+              "This node of a drill reaches neither its controller nor the keepers' leader. Start either, or restore a new drill."));
+    }
     return stampsOfHalf(image)
         .thenCompose(
             stamps ->
