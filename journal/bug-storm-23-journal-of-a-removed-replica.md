@@ -10,6 +10,6 @@
 
 **Not taken.** Purging in the deletion itself needs room, and a deletion must work on a full disk.
 
-**Tests.** `RetirementTest.aReplicaThatMovesAwayLeavesNothingInItsNodesJournal` and `JournalTest.whatALogHasDroppedCanBePurgedFromTheJournal`. The first passed without the fix until it tried two moments, since a routine checkpoint had come in between.
+**Tests.** `RetirementTest.aReplicaThatMovesAwayLeavesNothingInItsNodesJournal` and `JournalTest.whatALogHasDroppedCanBePurgedFromTheJournal`. An early form of the first passed without the fix, probably since a routine checkpoint came in between.
 
 **Cost.** A checkpoint after replicas have left.

@@ -1,12 +1,12 @@
 package io.shredlog.cluster;
 
-import io.shredlog.raft.LogStore;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.raft.LogStore;
 import io.shredlog.segmentlog.SegmentLog;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +71,7 @@ public final class SimCluster<S> {
     running.remove(node);
     Env env = machine(id).boot();
     var setup =
-        new ClusterMember.Setup(
-            nodes.get(node), settings, NO_SECRETS, 64 << 20, logs, ANY_POLICY);
+        new ClusterMember.Setup(nodes.get(node), settings, NO_SECRETS, 64 << 20, logs, ANY_POLICY);
     var loop = env.threads().controlLoop();
     loop.execute(
         () ->

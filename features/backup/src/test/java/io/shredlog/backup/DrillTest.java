@@ -247,6 +247,7 @@ class DrillTest {
         .hasMessageContaining("node of a drill");
 
     owner.loseLogNodes();
-    assertThat(drill.world.await(drill.restoreAndTakeOver(store).node().metadata().hearKeepers())).isEmpty();
+    assertThat(drill.world.await(drill.restoreAndTakeOver(store).node().metadata().hearKeepers()))
+        .isEmpty();
   }
 }

@@ -1,13 +1,10 @@
 package io.shredlog.migration;
 
-import io.shredlog.segmentlog.JournaledLogs;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.ORDERS;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -24,11 +21,14 @@ import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
+import io.shredlog.segmentlog.JournaledLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must hold before the old stream goes, and how the new one lives afterwards. */
 class RetirementTest {

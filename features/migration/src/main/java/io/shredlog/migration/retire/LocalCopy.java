@@ -36,8 +36,10 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
    */
   public boolean coversDisk() {
     List<GroupId> known = groups();
-    boolean covers = stream.groups().stream()
-        .allMatch(group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
+    boolean covers =
+        stream.groups().stream()
+            .allMatch(
+                group -> known.contains(group) || !node.env().disk().exists(group.logFolder()));
     if (covers) {
       node.groups().logs().purgeDropped();
     }
