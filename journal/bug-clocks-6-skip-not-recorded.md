@@ -14,4 +14,4 @@ A first try kept that record only in memory, so a crash lost it. Now the first s
 **Tests.** `CommitRunTest`, and `GroupAuditTest.aSecondSkipIsRecordedThoughAnotherGroupOfTheSameNameHasReadThatFar`.
 
 **Cost.** Such a consumer adds up to one record an hour, once its pause has grown. The first commit after each record waits for a sync of its node's disk.
-A move that is replaced within the pause is not shown.
+A move that is overtaken by a further one within the pause is only counted.

@@ -7,13 +7,14 @@
 **Cause.** A group counted as moved only for the streams that its first heartbeat named, and only if the controller took the note.
 
 **Fix.** The first fix also counted every stream that a member is assigned, which left `assign()` and an absent controller.
-Every consumer asks for its position, so the asker's name is now recorded before a copied position is given (`ReadingGroups`). The group counts as reading once one of those names is a consumer of the stream: it has fetched or committed, or is declared.
-A position is withdrawn only by a node that has just heard from the controller.
+Now a client that is named after the group is recorded when it is given a copied position (`ReadingGroups`). The group counts as reading once that name is a consumer of the stream.
+Notes wait in memory while the controller is away, and a position is withdrawn only by a node that has just heard from it.
 
-**Not taken.** Counting every group whose position is asked for: a look by a tool would bring back [feeds-9](bug-feeds-9-deleted-position-stays.md). Keeping the askers in memory: a new coordinator wouldn't know them.
-A mark on the stored offsets needs no controller, but can't be written while the group rebalances.
+**Tried and undone.** Counting an asker of any name that had read the stream: [frames-3](bug-frames-3-look-kept-a-position.md). Making it wait for its note: [frames-2](bug-frames-2-import-waited-for-the-controller.md).
 
 **Tests.** `ImportFaultsTest.aGroupThatHasJoinedByAPatternKeepsItsPositionToo` and `soDoesOneWhoseConsumerAssignsItselfPartitions`.
 
-**Cost.** A new table. While the controller is away, a group that has yet to read an unpromoted import waits for its copied position. A tool that asks under a consumer's name counts as that consumer.
-A deletion in the moment between a new consumer's question and the record of its first fetch counts as having come before it started.
+**Cost.** A new table. A tool that asks under the group's own name counts as its consumer, if one of that name is declared or has read.
+
+**Still open.** A consumer that uses `assign()` under any other name sends just what a tool and an unrelated reader of that name would send together: a fetch names no group. `ImportFaultsTest.evenIfItsClientIdSaysNothingOfItsGroup` is expected to fail.
+By reading, a note is also lost if the group's coordinator stops while the controller is away.

@@ -79,6 +79,7 @@ final class GroupFollower implements ImportTask {
   private final CommittedOffsets book;
   private final MovedGroups moved;
   private final ReadingGroups reading;
+  private final UnsavedReaders unsaved;
   private final Semaphore demand = new Semaphore(0);
   private long allWrittenAtNanos = System.nanoTime();
 
@@ -87,7 +88,13 @@ final class GroupFollower implements ImportTask {
   private CompletableFuture<Pass> nextPass = new CompletableFuture<>();
   private @Nullable Pass failing;
 
-  GroupFollower(NodeContext node, SourceTopic source, Import row, CommittedOffsets book) {
+  GroupFollower(
+      NodeContext node,
+      SourceTopic source,
+      Import row,
+      CommittedOffsets book,
+      UnsavedReaders unsaved) {
+    this.unsaved = unsaved;
     this.node = node;
     this.moved = MovedGroups.committed(node.metadata(), row);
     this.reading = new ReadingGroups(node.metadata(), row);
@@ -149,13 +156,14 @@ final class GroupFollower implements ImportTask {
   }
 
   private Pass follow(Set<String> wanted) {
+    // If this fails, the next pass names the same groups.
     moved.note(source.await(book.movedHere(row.stream())));
     List<Committed> copies = source.await(book.copiedHere(row.stream()));
     Set<String> copied = copies.stream().map(Committed::group).collect(Collectors.toSet());
     // After promotion the topic may go, and its positions with it, so none is withdrawn.
     Set<String> withdrawable =
         row.finalOffsets() == null
-            ? copied.stream().filter(group -> !reading.has(group)).collect(Collectors.toSet())
+            ? copied.stream().filter(group -> !readsHere(group)).collect(Collectors.toSet())
             : Set.of();
     Set<String> groups = new HashSet<>(wanted);
     groups.addAll(withdrawable);
@@ -189,6 +197,11 @@ final class GroupFollower implements ImportTask {
         offsets);
   }
 
+  /** A sign is saved before it is forgotten here, so the order of the questions matters. */
+  private boolean readsHere(String group) {
+    return unsaved.has(row.keyOf(group)) || reading.has(group);
+  }
+
   /** Leaves out each withdrawal but those whose groups surely don't read here. */
   private List<Committed> sparingReaders(
       List<Committed> found, List<Committed> copies, Map<String, String> doubts) {
@@ -198,7 +211,7 @@ final class GroupFollower implements ImportTask {
       gone.forEach(at -> doubts.put(at.group(), UNSURE_OF_READERS));
       gone.clear();
     }
-    gone.removeIf(at -> reading.has(at.group()));
+    gone.removeIf(at -> readsHere(at.group()));
     return found.stream().filter(at -> at.offset() != Committed.NONE || gone.contains(at)).toList();
   }
 

@@ -102,6 +102,12 @@ public record Import(
     return finalOffsets == null ? offset : Math.min(offset, finalOffsets.get(partition));
   }
 
+  /** Whether the same import still has a row, however that has changed. */
+  boolean isStillIn(Rows rows) {
+    Import now = rows.get(TABLE, stream);
+    return now != null && Objects.equals(now.streamId, streamId);
+  }
+
   /** The key of a group's rows in the tables about this import. */
   String keyOf(String group) {
     return streamId + "/" + group;

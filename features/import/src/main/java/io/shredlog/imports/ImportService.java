@@ -29,6 +29,7 @@ public final class ImportService implements KafkaService.Imports {
   private final Credentials credentials;
   private final Loop loop;
   private final Map<String, ImportWork> running = new ConcurrentHashMap<>();
+  private final UnsavedReaders unsaved;
   private final Positions positions;
   private final Timer watch;
   private boolean closed;
@@ -40,7 +41,8 @@ public final class ImportService implements KafkaService.Imports {
     this.book = book;
     this.credentials = new Credentials(node);
     this.loop = node.env().threads().sharedLoop();
-    this.positions = new Positions(node, book, loop, this::workOn);
+    this.unsaved = new UnsavedReaders(loop);
+    this.positions = new Positions(node, book, loop, unsaved, this::workOn);
     node.streams().findMirrorsBy(Import::refusesAppends);
     ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
@@ -71,7 +73,8 @@ public final class ImportService implements KafkaService.Imports {
           && row.streamId() != null
           && !row.stoppedForGood()
           && Import.of(image, row.stream()) != null) {
-        running.computeIfAbsent(row.stream(), _ -> new ImportWork(node, partitions, book, row));
+        running.computeIfAbsent(
+            row.stream(), _ -> new ImportWork(node, partitions, book, unsaved, row));
       }
     }
   }

@@ -40,13 +40,20 @@ final class ImportWork {
 
   private final NodeContext node;
   private final Import row;
+  private final UnsavedReaders unsaved;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("import-", 1).factory());
   private final CompletableFuture<Void> triedToConnect = new CompletableFuture<>();
   private volatile @Nullable GroupFollower groups;
   private volatile boolean ended;
 
-  ImportWork(NodeContext node, Partitions partitions, CommittedOffsets book, Import row) {
+  ImportWork(
+      NodeContext node,
+      Partitions partitions,
+      CommittedOffsets book,
+      UnsavedReaders unsaved,
+      Import row) {
+    this.unsaved = unsaved;
     this.node = node;
     this.row = row;
     threads.execute(
@@ -77,7 +84,7 @@ final class ImportWork {
 
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
     try (var source = new Credentials(node).connect(row.source())) {
-      var follower = new GroupFollower(node, source, row, book);
+      var follower = new GroupFollower(node, source, row, book, unsaved);
       groups = follower;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));

@@ -3,8 +3,10 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.env.Futures;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The groups that have moved to an imported stream here, by one of two signs. */
 record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
@@ -32,17 +34,16 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
-  /** Returns at once. If it fails, the next call names the same groups. */
-  void note(Collection<String> groups) {
+  CompletableFuture<Void> note(Collection<String> groups) {
     List<String> news = groups.stream().filter(group -> !has(group)).toList();
-    if (!news.isEmpty()) {
-      metadata.update(
-          tx -> {
-            if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-              news.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
-            }
-          });
-    }
+    return news.isEmpty()
+        ? Futures.done()
+        : metadata.update(
+            tx -> {
+              if (row.isStillIn(tx)) {
+                news.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
+              }
+            });
   }
 
   static void forget(Transaction tx, Import row) {

@@ -45,16 +45,19 @@ final class Positions implements GroupGate.Voucher {
   private final NodeContext node;
   private final CommittedOffsets book;
   private final Loop loop;
+  private final UnsavedReaders unsaved;
   private final Function<String, @Nullable ImportWork> workOn;
 
   Positions(
       NodeContext node,
       CommittedOffsets book,
       Loop loop,
+      UnsavedReaders unsaved,
       Function<String, @Nullable ImportWork> workOn) {
     this.node = node;
     this.book = book;
     this.loop = loop;
+    this.unsaved = unsaved;
     this.workOn = workOn;
     node.env().rpc().serve(SETTLE, (_, shard) -> settleHere(shard));
   }
@@ -88,19 +91,19 @@ final class Positions implements GroupGate.Voucher {
   public void joins(String group, String stream) {
     Import row = Import.of(node.metadata().image(), stream);
     if (row != null && row.finalOffsets() == null) {
-      MovedGroups.joined(node.metadata(), row).note(List.of(group));
+      var joined = MovedGroups.joined(node.metadata(), row);
+      unsaved.save(row.keyOf(group), "joined", () -> joined.note(List.of(group)));
     }
   }
 
   @Override
-  public CompletableFuture<Void> gives(String group, String stream, String consumer) {
+  public void gives(String group, String stream, String consumer) {
     Import row = Import.of(node.metadata().image(), stream);
-    return row == null
-            || row.finalOffsets() != null
-            || MovedGroups.committed(node.metadata(), row).has(group)
-        ? Futures.done()
-        : new ReadingGroups(node.metadata(), row)
-            .noteAsker(group, node.consumers().recordedName(consumer));
+    if (row != null && row.finalOffsets() == null && ReadingGroups.isNamedAfter(group, consumer)) {
+      var reading = new ReadingGroups(node.metadata(), row);
+      String name = node.consumers().recordedName(consumer);
+      unsaved.save(row.keyOf(group), "given to " + name, () -> reading.noteAsker(group, name));
+    }
   }
 
   private boolean judge(Import row, String group, Pass pass) {

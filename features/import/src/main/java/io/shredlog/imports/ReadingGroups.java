@@ -8,24 +8,30 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The groups that read an imported stream here, and so keep positions that the source forgets.
  *
  * <p>A consumer that assigns itself partitions joins nothing, and asks for its position just as a
- * tool does. So whoever is given a position is recorded first, and the group counts as reading once
- * one of those is known as a consumer of the stream.
+ * tool does. So an asker that is named after the group is recorded, and the group counts as reading
+ * once that name is a consumer of the stream. Any other name may be a reader's for another group.
  */
 record ReadingGroups(Metadata metadata, Import row) {
-  /** Tools may come under a new client id each time, so only the latest are kept. */
+  /** Java numbers its consumers, so only the latest are kept. */
   static final int MOST_ASKERS = 16;
 
   record Askers(String group, List<String> names) {}
 
   /** By stream id and group. */
   private static final Table<Askers> ASKERS = new Table<>("import-askers", Askers.class);
+
+  /** Whether it is the group's own name, or the id that Java gives the group's consumers. */
+  static boolean isNamedAfter(String group, String consumer) {
+    String javas = "consumer-" + group + "-";
+    return consumer.equals(group)
+        || (consumer.startsWith(javas) && consumer.substring(javas.length()).matches("[0-9]+"));
+  }
 
   boolean has(String group) {
     return MovedGroups.joined(metadata, row).has(group)
@@ -39,12 +45,8 @@ record ReadingGroups(Metadata metadata, Import row) {
     }
     return metadata.update(
         tx -> {
-          Import now = tx.get(Import.TABLE, row.stream());
           var names = new ArrayList<>(askers(tx, group));
-          if (now != null
-              && Objects.equals(now.streamId(), row.streamId())
-              && !names.contains(name)
-              && !anyReads(tx, names)) {
+          if (row.isStillIn(tx) && !names.contains(name) && !anyReads(tx, names)) {
             names.addFirst(name);
             var latest = names.stream().limit(MOST_ASKERS).toList();
             tx.put(ASKERS, row.keyOf(group), new Askers(group, latest));

@@ -63,14 +63,24 @@ final class CommitRun {
     skips++;
   }
 
-  /** Notes a commit that has a record of its own. */
-  synchronized void recorded(Map<PartitionId, Long> offsets) {
-    unrecorded.keySet().removeAll(offsets.keySet());
-    dropStandInIfDone();
+  /** Makes the shared record at once, as before a commit that has its own and may undo these. */
+  synchronized void recordNow() {
+    if (unrecorded.isEmpty()) {
+      return;
+    }
+    var offsets = new LinkedHashMap<>(unrecorded);
+    long count = commits;
+    var details = details(offsets, Long.toString(count));
+    unrecorded.clear();
+    commits = 0;
+    underWay++;
+    Errand.regardless(
+            () -> AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> true))
+        .whenComplete((_, error) -> add(error == null ? Map.of() : offsets, count, false));
   }
 
   /**
-   * Makes a commit that has none.
+   * Makes a commit that has no record of its own.
    *
    * @param taken those of the offsets that a reply says are stored
    */
@@ -88,14 +98,16 @@ final class CommitRun {
     turn = CompletableFuture.allOf(begun.exceptionally(_ -> null), standIn.kept());
     return begun
         .thenCompose(reply -> reply)
-        .whenComplete((reply, error) -> add(error == null ? taken.apply(reply) : Map.of()));
+        .whenComplete(
+            (reply, error) -> add(error == null ? taken.apply(reply) : Map.of(), 1, true));
   }
 
-  private synchronized void add(Map<PartitionId, Long> offsets) {
+  /** Ends a commit, or a record that leaves these offsets unrecorded since it failed. */
+  private synchronized void add(Map<PartitionId, Long> offsets, long count, boolean latest) {
     underWay--;
     if (!offsets.isEmpty()) {
-      unrecorded.putAll(offsets);
-      commits++;
+      offsets.forEach(latest ? unrecorded::put : unrecorded::putIfAbsent);
+      commits += count;
       lastAtNanos = node.env().clock().nanos();
       if (!waiting) {
         lookAfter(pauseNanos);
@@ -108,7 +120,6 @@ final class CommitRun {
     if (standIn != null && underWay == 0 && unrecorded.isEmpty()) {
       standIn.drop().run();
       standIn = null;
-      commits = 0;
     }
   }
 
@@ -124,26 +135,15 @@ final class CommitRun {
 
   private synchronized void look() {
     long leftNanos = lastAtNanos + pauseNanos - node.env().clock().nanos();
+    waiting = false;
     if (unrecorded.isEmpty()) {
-      waiting = false;
-    } else if (leftNanos > 0) {
+      return;
+    }
+    if (leftNanos > 0) {
       lookAfter(leftNanos);
     } else {
-      var offsets = new LinkedHashMap<>(unrecorded);
-      long count = commits;
-      var details = details(offsets, Long.toString(count));
-      AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> true)
-          .whenComplete((_, error) -> settle(offsets, count, error == null));
-    }
-  }
-
-  private synchronized void settle(Map<PartitionId, Long> offsets, long count, boolean kept) {
-    if (kept) {
-      offsets.forEach(unrecorded::remove);
-      commits = Math.max(0, commits - count);
       pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos());
-      dropStandInIfDone();
+      recordNow();
     }
-    lookAfter(pauseNanos);
   }
 }

@@ -143,6 +143,10 @@ final class GroupAudit {
       Request<?> request,
       OffsetCommitRequestData data,
       Supplier<CompletableFuture<OffsetCommitResponseData>> commit) {
+    CommitRun run = runs.get(Sender.of(request, data));
+    if (run != null) {
+      run.recordNow();
+    }
     Map<PartitionId, Long> offsets = offsetsIn(data);
     return AuditedCall.owing(
             node,
@@ -153,10 +157,10 @@ final class GroupAudit {
             GroupAudit::succeeded)
         .thenApply(
             reply -> {
-              Sender sender = Sender.of(request, data);
-              if (succeeded(reply) && (runs.size() < MOST_REMEMBERED || runs.containsKey(sender))) {
-                runs.computeIfAbsent(sender, _ -> new CommitRun(node, sender.user, sender.group))
-                    .recorded(offsets);
+              if (succeeded(reply) && runs.size() < MOST_REMEMBERED) {
+                runs.computeIfAbsent(
+                    Sender.of(request, data),
+                    sender -> new CommitRun(node, sender.user, sender.group));
               }
               return reply;
             });

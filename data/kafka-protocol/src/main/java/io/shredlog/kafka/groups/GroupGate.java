@@ -27,10 +27,8 @@ public record GroupGate(
     /** Notes that the group now reads the stream here, so the source may forget its position. */
     void joins(String group, String stream);
 
-    /**
-     * Notes that a consumer is about to be given a copied position. If that fails, it must wait.
-     */
-    CompletableFuture<Void> gives(String group, String stream, String consumer);
+    /** Notes that a client is given the group's copied position. */
+    void gives(String group, String stream, String consumer);
 
     /** Does what it can for every group and stream, and never fails. */
     CompletableFuture<?> refreshAll();

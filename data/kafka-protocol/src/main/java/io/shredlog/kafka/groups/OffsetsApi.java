@@ -243,7 +243,7 @@ public final class OffsetsApi {
                                 .thenCompose(this::fromFirstNotice)
                                 .thenCompose(found -> awaitImport(request, found))
                                 .thenCompose(found -> askForFirstPositions(request, found))
-                                .thenCompose(found -> noteCopiesGiven(request, found)))
+                                .thenApply(found -> noteCopiesGiven(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -327,16 +327,15 @@ public final class OffsetsApi {
     return after(gate.coordinator().isFull() ? List.of() : first.ask(request, found), found);
   }
 
-  private CompletableFuture<OffsetFetchResponseGroup> noteCopiesGiven(
+  private OffsetFetchResponseGroup noteCopiesGiven(
       Request<?> request, OffsetFetchResponseGroup found) {
-    var notes = new ArrayList<CompletableFuture<?>>();
     for (var topic : found.topics()) {
       if (topic.partitions().stream().anyMatch(OffsetsApi::isCopy)
           && guard.maySee(request, topic.name())) {
-        notes.add(gate.voucher().gives(found.groupId(), topic.name(), request.consumer()));
+        gate.voucher().gives(found.groupId(), topic.name(), request.consumer());
       }
     }
-    return after(notes, found);
+    return found;
   }
 
   /** On an import, a first position is stored as a copy too. */

@@ -37,6 +37,15 @@ class CommitRunTest {
     assertThat(trail()).containsExactly("s/0@97, 1 or more");
   }
 
+  @Test
+  void aSkipIsRecordedBeforeTheMoveThatUndoesIt() {
+    commit(900);
+    run.recordNow();
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(trail()).containsExactly("s/0@900, 1");
+  }
+
   private void commit(long offset) {
     var offsets = Map.of(new PartitionId("s", 0), offset);
     world.await(run.commit(offsets, Futures::done, _ -> offsets));

@@ -68,7 +68,11 @@ class GroupAuditTest extends SharedCluster {
         GroupAuditTest::trail);
     assertThat(trail())
         .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1", "s/1@4", "s/1@60")
-        .doesNotContain("s/1@2", "s/1@3", "s/1@5");
+        .doesNotContain("s/1@2", "s/1@3");
+    assertThat(trail().lines().filter(line -> line.contains("s/1@5")))
+        .as("the one record of its progress, made before it went back")
+        .isNotEmpty()
+        .allMatch(line -> line.contains("commits=3"));
   }
 
   @Test

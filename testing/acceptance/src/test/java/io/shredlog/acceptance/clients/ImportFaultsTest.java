@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -642,6 +643,43 @@ class ImportFaultsTest extends Importing {
     Program.await(
         () -> !offsetsForAnUnnamedClient("bystander", "picked").contains(5L), () -> "a withdrawal");
     assertThat(offsetsForAnUnnamedClient("picker", "picked")).as("its position").contains(10L);
+  }
+
+  @Test
+  @KnownBug("pipes-4")
+  void evenIfItsClientIdSaysNothingOfItsGroup() throws Exception {
+    assertThat(positionOnceDeletedAtTheSource("unnamed", true)).contains(10L);
+  }
+
+  @Test
+  void aLookByAToolThatSharesAConsumersNameKeepsNothing() throws Exception {
+    assertThat(positionOnceDeletedAtTheSource("looked", false)).doesNotContain(10L);
+  }
+
+  /** A client under a default id reads the topic, and asks for a group of the topic's name. */
+  private static List<Long> positionOnceDeletedAtTheSource(String name, boolean readsForIt)
+      throws Exception {
+    TopicPartition partition = create(name, 1);
+    String witness = name + "-witness";
+    write(kafka.account("w"), name, 0, 12);
+    commitAtSource(name, partition, 10);
+    commitAtSource(witness, partition, 5);
+    importTopic(name);
+    awaitCaughtUp(name);
+    Account shared = Account.on(cluster, "rdkafka");
+    try (var reader = shared.consumer("group.id=" + (readsForIt ? name : "another"));
+        var tool = shared.consumer("group.id=" + name)) {
+      reader.assign(List.of(partition));
+      Polls.records(reader, 1);
+      assertThat(tool.committed(Set.of(partition)).get(partition).offset()).isEqualTo(10);
+    }
+    assertThat(committedHere(witness, partition)).isEqualTo(5);
+
+    source.deleteConsumerGroups(List.of(name, witness)).all().get();
+
+    Program.await(
+        () -> !offsetsForAnUnnamedClient(witness, name).contains(5L), () -> "a withdrawal");
+    return offsetsForAnUnnamedClient(name, name);
   }
 
   @Test
