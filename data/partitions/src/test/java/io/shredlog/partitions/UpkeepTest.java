@@ -210,6 +210,16 @@ class UpkeepTest {
   }
 
   @Test
+  void aLeaderWhoseClockIsBehindRefusesNoEventThatIsStampedRightly() {
+    var log = LogWorld.retaining(5000, 0);
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    log.cluster.machine(log.leader()).jumpWallClock(Duration.ofHours(-2));
+    log.world.runFor(Duration.ofSeconds(6));
+
+    assertThat(log.offer(batchOf(at(0, now, order("ada")))).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
   void anEventStampedInMicrosecondsIsRefusedAndOneThatIsStoredStopsNoExpiry() {
     var log = LogWorld.retaining(5000, 0);
     long now = log.cluster.context(1).env().clock().epochMillis();

@@ -33,6 +33,11 @@ class FullDiskStartTest {
     assertThat(registry.create(1, "ben")).hasSize(64);
     registry.erase(1, "ada");
     assertThat(alarms()).filteredOn("disk-full"::equals).hasSize(full.size());
+    registry.advance(20);
+    assertThat(registry.world.await(registry.cluster.context(1).alarms().list()))
+        .filteredOn(alarm -> alarm.kind().equals("disk-unvouched"))
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.message().contains("Make room"));
   }
 
   @Test

@@ -65,7 +65,7 @@ public final class DiskWatch {
     if (unprovenRounds >= PATIENT_ROUNDS) {
       raise(
           "disk-unvouched",
-          "Nobody can vouch that %s's disk is as it was when it stopped, so %d of its replicas count only when all of their group votes. Start the nodes that are down. If one is lost, and this disk was not restored from a copy, run `shredlog node vouch %s`, or `shredlog node vouch --all` for every node that is up."
+          "Nobody can vouch that %s's disk is as it was when it stopped, so %d of its replicas count only when all of their group votes. Make room on its disk if that is full, and start the nodes that are down. If one is lost, and this disk was not restored from a copy, run `shredlog node vouch %s`, or `shredlog node vouch --all` for every node that is up."
               .formatted(name, unproven, name));
     }
     long rolledBack = wasOld.isDone() ? leaderlessPartitionsBehind() : 0;

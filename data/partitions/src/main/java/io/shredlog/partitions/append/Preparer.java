@@ -1,5 +1,6 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -87,6 +88,7 @@ final class Preparer {
   private record Checked(Submission batch, Draft draft, @Nullable AttachedPolicy policy) {}
 
   private final Env env;
+  private final AgreedTime time;
   private final Keys keys;
   private final Sealing sealing;
   private final Pool<Draft> drafts;
@@ -100,7 +102,8 @@ final class Preparer {
   private long weightBytes;
   private int roomBytes;
 
-  Preparer(Env env, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
+  Preparer(Env env, AgreedTime time, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
+    this.time = time;
     this.sealing = new Sealing(env, keys, quarantines);
     this.env = env;
     this.keys = keys;
@@ -330,9 +333,11 @@ final class Preparer {
     return true;
   }
 
+  /** One clock that is behind must not refuse an event for good, so the others have a say. */
   private boolean hasFuture(EventBatch events) {
-    long latest = env.clock().epochMillis() + Appender.FURTHEST_AHEAD.toMillis();
-    return IntStream.range(0, events.count()).anyMatch(event -> events.timestamp(event) > latest);
+    long latest = IntStream.range(0, events.count()).mapToLong(events::timestamp).max().orElse(0);
+    long ahead = Appender.FURTHEST_AHEAD.toMillis();
+    return latest > env.clock().epochMillis() + ahead && latest > time.bestGuess() + ahead;
   }
 
   /** Counts a window at a time, since planning the whole batch is what could use up the memory. */
