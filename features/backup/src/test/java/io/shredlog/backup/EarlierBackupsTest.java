@@ -452,7 +452,7 @@ class EarlierBackupsTest {
     appendGuessedKey(owner).backUp(store);
 
     assertThat(new Repository(store).newest().manifest().outline().streams())
-        .noneMatch(SavedStream::continued);
+        .noneMatch(stream -> stream.sharing() != null);
   }
 
   private static Site withGuessedKey(long seed) {

@@ -40,7 +40,8 @@ public final class AppendPath {
     var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
-    preparers = new Pool<>(32, 2 << 20, () -> new Preparer(env, node.time(), keys, quarantines, drafts));
+    preparers =
+        new Pool<>(32, 2 << 20, () -> new Preparer(env, node.time(), keys, quarantines, drafts));
   }
 
   public Appender appender() {
