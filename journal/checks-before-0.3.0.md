@@ -32,6 +32,8 @@ All ran on one machine that was busy with other clusters.
 | 95d3fa22 | `desk 91702`, and `desk 91704 --secure --nodes 5`, by the same: 8,109 events, 4,537 admin requests | 11 each | No rule was broken. |
 | 95d3fa22 | That tester's own load and checker: about 300,000 appends in eight runs | Power cuts, recoveries, restores from images, damaged votes, full disks, replaced keepers | No violation. The full disks showed tally-2, and two more runs failed on tally-3. |
 | 95d3fa22 | The 219 reproducers of the bugs of 0.2.0 that were run by name, together | Each one's own | See below. |
+| 9eeb06aa | The 12 `system` seeds of the tests | The simulation's own | One failed, on storm-24. |
+| f69a10c8 | 200 `system` and 200 `recovery` seeds from 98,000,000 | The same | One failed, on storm-23. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 
@@ -67,14 +69,10 @@ Testers and fixers (models) suspect these from reading the code.
 
 | part | suspicion |
 |---|---|
-| Disks | A witness whose machine was paused, with its clock stopped, vouches as if it had been awake. A disk that an operator vouched for votes on after a peer has shown it to be old. |
-| Disks | A snapshot that can't be put in place halts its node, and may do so at each start. |
-| Migration | A partition that a consumer never fetches is not watched for it. Ranges are cut by offsets, not bytes. A type can't be renamed under a filtered consumer. |
-| Sealing | Masked events with sealed map keys, or a Protobuf id given twice, attributed otherwise than their originals in one fuzz run, which could lose a value. |
-| Audit | With the controller away, a committer whose client id differs from its fetcher's may be refused after about 1,000 commits. |
-| Migration | If a proof of keys takes over 30 s, partitions' proofs may never all be fresh, which would stall retirement. Saved assignments are not dropped when their events expire. |
-| Sealing | One JSON event of 500 KB got a `shredlog-erased` header of 72 MB in the simulator. Memory and real clients were not tried. |
-| Sealing | A JSON schema with `additionalProperties: true` may have events refused for an id that it doesn't list. Before a cutover, a damaged Protobuf event shows an erased person whose id lies after the damage. |
-| Clients | A producer that heard of the deletion of a stream that never had an event is refused by its namesake until its delivery timeout. A later kafkajs `seek(-1)` on a paused partition may get the end from when it joined. |
-| Upgrades | An erasure may finish too soon if a node is down when a stream with guessed keys is deleted, or a backup is under way at its first such key. A `sealed` consumer that 0.2.0 removed is not waited for after a later find. |
-| Upgrades | Backups that 0.1.0 or 0.2.0 chained share one key. While keepers that were taken over run an earlier release, a restore from images forgets a later migration. |
+| Keys | While a zone of keepers is lost, a recovered shard can reload its keyring before the slots are destroyed, and so keep given-up keys in memory. A longer-lived proof may vouch for keys that were lost since. |
+| Groups | Once, with two of five nodes down, a group shard with a running majority had no leader after two restarts. Thirty more did not repeat it. |
+| Groups | A classic member that joined with a hidden stream may be assigned it once its group becomes the newer kind. A shared commit that times out but is stored gets no audit record. |
+| Imports | Refused promotions in a row raise a false `import-stalled`. `promote --source-lost` ignores a partition that didn't answer its barrier. A controller of 0.2.0 may never lift an abandoned promotion's mark. |
+| Quarantine | During a migration, the metadata's copy of an old generation's assigned event may outlive `erased`. A takeover may record an assignment with no event for an offset that a resumed import copies later. |
+| Takeovers | A plaintext stream that was deleted and made again as sealed since the backup comes back as plaintext. |
+| Upgrades | Before the switch, a backfill of joined Protobuf messages may raise a false `mismatch`, a node of 0.2.0 may garble a shortened list of erased paths, and a removed administrator may run `node vouch`. A borrowed keeper of 0.2.0 that is down at the switch has not been tried. |

@@ -124,6 +124,21 @@ class RecoveredAssignmentsTest {
   }
 
   @Test
+  void oneWhoseEventWasNotKeptIsSealedAfreshFromTheQuarantineKey() {
+    SavedEvent kept = events().getFirst();
+    SavedEvent none = SavedEvent.none(kept.streamId(), 0, kept.offset(), kept.generation(), 0);
+    quayside.world.await(
+        quayside.anyNode().metadata().update(tx -> tx.put(SavedEvent.TABLE, kept.key(), none)));
+
+    putImagesBack();
+
+    assertThat(served()).isEqualTo(JUNK);
+    assertThat(events()).noneMatch(SavedEvent::isKept);
+    quayside.erase(KEY_DESTROYED, "7");
+    assertThat(served()).isNull();
+  }
+
+  @Test
   void itIsStillTheirsAfterBothALaterMigrationAndTheDestructionOfTheKey() {
     quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover().retire();
     destroyQuarantineKey();
