@@ -52,6 +52,7 @@ final class Copier implements ImportTask {
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final Set<Integer> emptyLogs = new HashSet<>();
+  private long barriersMet;
   private long flightBytes;
   private int batchBytes = BATCH_BYTES;
   private int loadsAtThisSize;
@@ -206,6 +207,11 @@ final class Copier implements ImportTask {
       }
       if (result.outcome() == Outcome.INVALID_RECORD || result.outcome() == Outcome.TOO_LARGE) {
         throw refused(flight.load(), result);
+      }
+      long barriers = LoadBarrier.changesIn(metadata.image());
+      if (result.outcome() == Outcome.TRY_AGAIN && barriers != barriersMet) {
+        barriersMet = barriers;
+        throw new LoadBarrier.Met();
       }
       if (result.outcome() != Outcome.OK) {
         throw Refusal.unavailable("The log takes no events for now: " + result.message());

@@ -153,7 +153,9 @@ final class ImportWork {
 
         } catch (RuntimeException e) {
           if (!ended) {
-            report(e, streak.lastsAfterAnother());
+            if (!(e instanceof LoadBarrier.Met)) {
+              report(e, streak.lastsAfterAnother());
+            }
             reset.run();
             Thread.sleep(RETRY);
           }

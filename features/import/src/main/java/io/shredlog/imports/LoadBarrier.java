@@ -1,6 +1,7 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
@@ -17,6 +18,9 @@ import java.util.Objects;
  * log ends just where it is promoted. Its calls block.
  */
 final class LoadBarrier implements AutoCloseable {
+  /** A copier has been turned away by one that it had not met before, which is no failure. */
+  static final class Met extends RuntimeException {}
+
   private final NodeContext node;
   private final Import row;
   private final Closing mark;
@@ -25,6 +29,11 @@ final class LoadBarrier implements AutoCloseable {
     this.node = node;
     this.row = row;
     mark = new Closing(Objects.requireNonNull(row.streamId()), node.env().entropy().hex(16));
+  }
+
+  /** Differs once any has been raised or lifted. */
+  static long changesIn(Image image) {
+    return image.versionOf(Closing.TABLE);
   }
 
   /** Give it one image, since promotion lifts the mark as it changes the row. */

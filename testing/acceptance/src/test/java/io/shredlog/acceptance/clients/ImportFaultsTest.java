@@ -729,6 +729,30 @@ class ImportFaultsTest extends Importing {
     }
   }
 
+  @Test
+  void promotionsThatAreRefusedOneAfterAnotherAreNoStall() throws Exception {
+    create("impatient", 1);
+    importTopic("impatient");
+    try (var producer = kafka.account("w").producer("linger.ms=0")) {
+      long end = System.nanoTime() + Duration.ofSeconds(25).toNanos();
+      var promotions =
+          CompletableFuture.runAsync(
+              () -> {
+                boolean refused = true;
+                while (refused && System.nanoTime() - end < 0) {
+                  refused =
+                      shredlog.attempt("stream", "promote", "impatient", "--yes").exitCode() != 0;
+                }
+              });
+      while (!promotions.isDone()) {
+        producer.send(order("impatient", 0, 0)).get();
+      }
+      promotions.get();
+    }
+
+    assertThat(alarmsOn("impatient").toString()).doesNotContain("import-stalled");
+  }
+
   private static String importAsUser(String topic) {
     return shredlog
         .run(
