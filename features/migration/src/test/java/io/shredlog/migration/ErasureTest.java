@@ -1,5 +1,8 @@
 package io.shredlog.migration;
 
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Disk;
+import io.shredlog.envsim.KnownBug;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -431,5 +434,24 @@ class ErasureTest {
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
     assertEquals(1, quayside.backfill().cutover().retire().eventsVerified());
     assertEquals(2, quayside.read("app", 0, 2).getFirst().offset());
+  }
+
+  @Test
+  @KnownBug("storm-25")
+  void anErasureWaitsForAFileThatAStoppedTaskLeftUnaudited() {
+    var quayside = new Quayside(77, 1).declare("app", Reads.OPEN);
+    quayside.append(0, Orders.history(0, 1500, 50));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(1);
+    quayside.call(MigrationRoutes.PAUSE, ORDERS);
+    StreamInfo stream = StreamInfo.require(quayside.anyNode().metadata().image(), Quayside.STREAM);
+    // As a faulty sealer would have left it.
+    Disk disk = quayside.cluster.context(1).env().disk();
+    disk.replace(
+        stream.group(0).folder() + "/ranges/1-0-0-0123456789abcdef.range",
+        Orders.secretOf(7).getBytes(UTF_8));
+
+    quayside.erase(ErasureState.ERASED, "7");
+
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
   }
 }

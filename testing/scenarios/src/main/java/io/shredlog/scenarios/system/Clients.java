@@ -1,5 +1,7 @@
 package io.shredlog.scenarios.system;
 
+import java.util.function.IntPredicate;
+import java.time.Duration;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.streams.ConsumerRoutes;
@@ -93,8 +95,21 @@ final class Clients {
             readers.stream()
                 .filter(reader -> !reader.hasReached(ends[reader.partition()]))
                 .toList();
+    long began = site.world().nanos();
+    List<Reader> waited = behind.get();
+    long[] rested = waited.stream().mapToLong(Reader::restedNanos).toArray();
+    // Each reader is given the usual time, beside its own rests between fetches that got events.
+    IntPredicate overdue =
+        n ->
+            !waited.get(n).hasReached(ends[waited.get(n).partition()])
+                && site.world().nanos() - began - (waited.get(n).restedNanos() - rested[n])
+                    > Site.PATIENCE.toNanos();
+    site.within(
+        Site.PATIENCE.multipliedBy(3),
+        () -> behind.get().isEmpty() || IntStream.range(0, rested.length).anyMatch(overdue));
     site.demand(
         "readers catch up",
+        Duration.ZERO,
         () -> behind.get().isEmpty(),
         () -> behind.get() + " of " + Arrays.toString(ends) + " " + circumstances.get());
   }

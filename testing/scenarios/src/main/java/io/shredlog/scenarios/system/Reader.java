@@ -1,5 +1,6 @@
 package io.shredlog.scenarios.system;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.node.Node;
@@ -66,6 +67,8 @@ final class Reader {
   private boolean jumps;
   private boolean rewinding;
   private boolean answered;
+  private @Nullable Long advancedAtNanos;
+  private long restedNanos;
 
   Reader(Site site, Truth truth, Kind kind, int partition, BooleanSupplier cutOver) {
     this.site = site;
@@ -121,6 +124,11 @@ final class Reader {
     return jumps || (!rewinding && position >= offset);
   }
 
+  /** How long it has rested after fetches that took it further, which is no fault of the log. */
+  long restedNanos() {
+    return restedNanos;
+  }
+
   int partition() {
     return partition.index();
   }
@@ -148,6 +156,10 @@ final class Reader {
     if (left) {
       return new CompletableFuture<>();
     }
+    if (advancedAtNanos != null) {
+      restedNanos += site.world().nanos() - advancedAtNanos;
+      advancedAtNanos = null;
+    }
     if (rewinding) {
       rewinding = false;
       answered = false;
@@ -166,7 +178,12 @@ final class Reader {
                 Site.partitions(node)
                     .fetch(fetch)
                     .thenCompose(answer -> release(node, answer, view)))
-        .thenAccept(part -> received(part, knownEnd));
+        .thenAccept(
+            part -> {
+              long before = position;
+              received(part, knownEnd);
+              advancedAtNanos = position > before ? site.world().nanos() : null;
+            });
   }
 
   // Checked at the moment of release, since that is the last at which a node can withhold it.

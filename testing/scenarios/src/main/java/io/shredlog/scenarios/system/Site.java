@@ -53,7 +53,7 @@ final class Site {
 
   private static final long SEGMENT_BYTES = 8 << 10;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Secrets.Scram NO_LOGIN = new Secrets.Scram(new byte[0], new byte[0]);
   private static final Secrets.Verifiers NOBODY =
       new Secrets.Verifiers(new byte[0], 1, NO_LOGIN, NO_LOGIN, "");
