@@ -34,6 +34,7 @@ All ran on one machine that was busy with other clusters.
 | 95d3fa22 | The 219 reproducers of the bugs of 0.2.0 that were run by name, together | Each one's own | See below. |
 | 9eeb06aa | The 12 `system` seeds of the tests | The simulation's own | One failed, on storm-24. |
 | f69a10c8 | 200 `system` and 200 `recovery` seeds from 98,000,000 | The same | One failed, on storm-23. |
+| 98af1132 | 700 `system` seeds from 99,000,000 | The same | One failed, on storm-25. In five more, the replaying reader's own rests used up its minute. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 
@@ -42,7 +43,7 @@ Nine more stop at a refusal, a wait or a line of output that a later fix added. 
 The pages of connectors-12 and operations-8 say the same of theirs.
 
 Three changes made the simulation milder for a time, by the judgement of a checker (a model), and are undone: larger fetches for a reader that was far behind, no backup in half of the seeds, and retries on the same connection.
-Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
+A reader's rests after fetches that got events no longer count towards its minute. Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
 
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing. The test now starts the node first in just that case, which a tester judged slightly weaker.

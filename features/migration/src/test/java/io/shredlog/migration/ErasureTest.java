@@ -1,8 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.env.Disk;
-import io.shredlog.envsim.KnownBug;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.LOG_NODES;
@@ -16,6 +13,9 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Disk;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;

@@ -1,6 +1,5 @@
 package io.shredlog.scenarios.system;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.node.Node;
@@ -18,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One consumer's reading of one partition. */
 final class Reader {
