@@ -43,7 +43,7 @@ Nine more stop at a refusal, a wait or a line of output that a later fix added. 
 The pages of connectors-12 and operations-8 say the same of theirs.
 
 Three changes made the simulation milder for a time, by the judgement of a checker (a model), and are undone: larger fetches for a reader that was far behind, no backup in half of the seeds, and retries on the same connection.
-A reader's rests after fetches that got events no longer count towards its minute. Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
+In the last pass over the whole log, the reader's own rests after fetches that were over half full no longer count towards its minute. Only `recovery` keeps those retries. A partition needs them there, and stock clients make them.
 
 At 78bdf460, the first seed of `UnknownSchemaTest.newVersionsAnErasureAndPowerCutsDuringABackfillCostOnlyTime` failed. By its log, one node lost power moments after another had returned, whose disk was still in doubt.
 The controller then waited for both, as [documented](../base/raft/README.md#witnesses), while the test waited for the controller before it started the node. Later commits shifted the timing. The test now starts the node first in just that case, which a tester judged slightly weaker.

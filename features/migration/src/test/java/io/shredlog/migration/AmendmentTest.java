@@ -396,6 +396,7 @@ entities:
     quayside.awaitAlarm("erasure-held-by-amendment");
     quayside.call(EventDeletion.TRIM, TRIM_FIRST);
     quayside.world.runFor(Duration.ofSeconds(70));
+    assertThat(quayside.hasAlarm("erasure-held-by-amendment")).isTrue();
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
 
     assertErasuresWaitFor("archive", quayside);

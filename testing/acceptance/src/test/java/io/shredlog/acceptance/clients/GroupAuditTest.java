@@ -64,15 +64,15 @@ class GroupAuditTest extends SharedCluster {
     Program.await(
         () ->
             trail().lines().filter(line -> line.matches(".*done.*group=(own|billing).*")).count()
-                >= 7,
+                >= 8,
         GroupAuditTest::trail);
     assertThat(trail())
         .contains("s/0@7", "s/0@9", "offsets delete", "group delete", "s/1@1", "s/1@4", "s/1@60")
         .doesNotContain("s/1@2", "s/1@3");
-    assertThat(trail().lines().filter(line -> line.contains("s/1@5")))
+    assertThat(trail().lines().filter(line -> line.matches(".*done.*s/1@5.*")))
         .as("the one record of its progress, made before it went back")
-        .isNotEmpty()
-        .allMatch(line -> line.contains("commits=3"));
+        .singleElement()
+        .matches(line -> line.matches(".*commits=3\\b.*"));
   }
 
   @Test

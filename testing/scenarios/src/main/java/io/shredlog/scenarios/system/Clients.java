@@ -98,7 +98,7 @@ final class Clients {
     long began = site.world().nanos();
     List<Reader> waited = behind.get();
     long[] rested = waited.stream().mapToLong(Reader::restedNanos).toArray();
-    // Each reader is given the usual time, beside its own rests between fetches that got events.
+    // Each reader is given the usual time, beside the rests of a last pass.
     IntPredicate overdue =
         n ->
             !waited.get(n).hasReached(ends[waited.get(n).partition()])

@@ -124,7 +124,10 @@ final class Reader {
     return jumps || (!rewinding && position >= offset);
   }
 
-  /** How long it has rested after fetches that took it further, which is no fault of the log. */
+  /**
+   * How long its last pass over the whole log has rested after well-filled fetches, which is no
+   * fault of the log.
+   */
   long restedNanos() {
     return restedNanos;
   }
@@ -180,9 +183,11 @@ final class Reader {
                     .thenCompose(answer -> release(node, answer, view)))
         .thenAccept(
             part -> {
-              long before = position;
+              boolean full =
+                  part.batches().stream().mapToInt(ByteBuffer::remaining).sum() > MAX_BYTES / 2;
               received(part, knownEnd);
-              advancedAtNanos = position > before ? site.world().nanos() : null;
+              boolean lastPass = kind == Kind.REPLAY && !jumps;
+              advancedAtNanos = full && lastPass ? site.world().nanos() : null;
             });
   }
 
