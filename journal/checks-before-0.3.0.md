@@ -34,7 +34,7 @@ All ran on one machine that was busy with other clusters.
 | 95d3fa22 | The 219 reproducers of the bugs of 0.2.0 that were run by name, together | Each one's own | See below. |
 | 9eeb06aa | The 12 `system` seeds of the tests | The simulation's own | One failed, on storm-24. |
 | f69a10c8 | 200 `system` and 200 `recovery` seeds from 98,000,000 | The same | One failed, on storm-23. |
-| 98af1132 | 700 `system` seeds from 99,000,000 | The same | One failed, on storm-25. In five more, the replaying reader's own rests used up its minute. |
+| 98af1132 | 700 `system` and 500 `recovery` seeds from 99,000,000 | The same | One failed, on storm-25. In five more, the replaying reader's own rests used up its minute. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 
