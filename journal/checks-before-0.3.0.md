@@ -60,9 +60,12 @@ At a425dc78, `RollingUpgradeTest` once failed to parse a line of its reader's ou
 | a425dc78 | 8,512; 10,648; 10,644 | 6.55; 1.45; 1.02 | The lag, in all three. The first also had an append refused, whose cause was not looked into. |
 | 0.2.0, again | 11,306; 11,748; 10,805 | 1.22; 1.37; 0.61 | The lag, in the first two |
 | ef8dc3ac | 6,630; 8,327; 7,573 | 3.70; 2.11; 1.68 | The lag, in all three |
+| 0.2.0, a third time | 11,653; 11,331; 11,531 | 3.82; 0.59; 1.29 | The lag, in the first and the last |
+| a63078f3 | 9,326; 9,024; 6,358 | 1.50; 1.27; 1.65 | The lag, in all three |
 
 In the second comparison the median append took 53 to 57 ms on 0.2.0, and 86 to 133 ms on ef8dc3ac, where every append also waits for the clock to be confirmed. No append was refused.
-Every check of answers passed. Two to four of each later run's five erasures in an idle cluster took a second longer, which fits the wait for a change on a long-silent connection. No fix was timed alone.
+In the third it took 55 to 57 ms, and 65 to 107 ms on a63078f3, again with none refused and with no slower erasure in an idle cluster.
+Every check of answers passed. Before that build, two to four of each later run's five erasures in an idle cluster took a second longer, which fits the wait for a change on a long-silent connection. No fix was timed alone.
 
 ## Leads that nobody has tried
 
@@ -71,6 +74,8 @@ Testers and fixers (models) suspect these from reading the code.
 | part | suspicion |
 |---|---|
 | Keys | While a zone of keepers is lost, a recovered shard can reload its keyring before the slots are destroyed, and so keep given-up keys in memory. A longer-lived proof may vouch for keys that were lost since. |
+| Keys | A note of succession from a run on old images may truncate the keys of the newest disks, once those are put back. |
+| Groups | A static member is removed before its new join is checked, so a refused join may evict it. Once, on overloaded cores, no partition acknowledged anything for 4 s of a zone's freeze. |
 | Groups | Once, with two of five nodes down, a group shard with a running majority had no leader after two restarts. Thirty more did not repeat it. |
 | Groups | A classic member that joined with a hidden stream may be assigned it once its group becomes the newer kind. A shared commit that times out but is stored gets no audit record. |
 | Imports | Refused promotions in a row raise a false `import-stalled`. `promote --source-lost` ignores a partition that didn't answer its barrier. A controller of 0.2.0 may never lift an abandoned promotion's mark. |
