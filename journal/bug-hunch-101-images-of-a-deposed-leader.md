@@ -12,4 +12,4 @@ The first try did so only on a disk that was shown to be old. It failed, since n
 
 **Tests.** `DeposedKeyShardTest.imagesOfEveryNodeFromThatMomentDoNotBringAReplacedKeyBack` and `butTheyKeepOneThatTheSuccessorCommitted`.
 
-**Cost.** Such an election needs the keepers, and takes one more round. A note outlives the history that a restore gave up. If the new history is at the same index in an earlier term when such an election comes, its last 2 s of keys are dropped, and `keys-lost` says so.
+**Cost.** Such an election needs the keepers, and takes one more round. Notes from another history dropped keys that were right: see [hunch-180](bug-hunch-180-a-recovery-on-images-disowned-newer-keys.md) and [hunch-181](bug-hunch-181-notes-outlived-their-history.md).

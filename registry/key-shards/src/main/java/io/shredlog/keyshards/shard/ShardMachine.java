@@ -217,7 +217,17 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     Successions.Proposer<Optional<long[]>> leader = proposer;
     return leader == null
         ? notLeader()
-        : leader.propose(command).thenApply(slots -> slots.orElseThrow(this::foreignRefusal));
+        : leader.propose(command).thenApply(this::slotsOf);
+  }
+
+  /** Commits a command of a restore or a recovery, which makes no key and erases nobody. */
+  CompletableFuture<?> proposeCopy(byte[] command) {
+    Successions.Proposer<Optional<long[]>> leader = proposer;
+    return leader == null ? notLeader() : leader.proposeWithoutNote(command).thenApply(this::slotsOf);
+  }
+
+  private long[] slotsOf(Optional<long[]> applied) {
+    return applied.orElseThrow(this::foreignRefusal);
   }
 
   private <T> CompletableFuture<T> notLeader() {

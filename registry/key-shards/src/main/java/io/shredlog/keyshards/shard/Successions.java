@@ -11,6 +11,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.raft.Succession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,26 +65,41 @@ final class Successions {
     }
 
     CompletableFuture<R> propose(byte[] command) {
-      // A drill only loads rows, which are the same under any leader.
-      CompletableFuture<Void> ready = view.readOnly() ? Futures.done() : noted();
-      return ready.thenCompose(_ -> replica.propose(term, command));
+      return noted().thenCompose(_ -> replica.propose(term, command));
     }
 
+    /**
+     * For a restore or a recovery, whose rows are the same under any leader. It may be at work on
+     * old images, where a note would disown the keys on the newest disks.
+     */
+    CompletableFuture<R> proposeWithoutNote(byte[] command) {
+      return replica.propose(term, command);
+    }
+
+    // The notes are read before the leadership is confirmed, so none of them is a successor's.
     private synchronized CompletableFuture<Void> noted() {
       if (noted == null || noted.isCompletedExceptionally()) {
-        noted = replica.confirmLeadership().thenCompose(this::note);
+        noted =
+            node.alarms()
+                .watch("learn of key shard " + shard + "'s earlier leaders from the keepers", all())
+                .thenCompose(
+                    earlier ->
+                        replica.confirmLeadership().thenCompose(committed -> note(committed, earlier)));
       }
       return noted;
     }
 
-    private CompletableFuture<Void> note(long committed) {
-      CompletableFuture<Void> written =
-          view.ledger()
-              .note(prefix() + term, NOTE.encode(new Succession(term, lastCommand, committed)));
-      node.alarms()
+    /** Earlier notes of later terms are of a history that a restore gave up, and must go. */
+    private CompletableFuture<Void> note(long committed, List<Succession> earlier) {
+      Stream<CompletableFuture<Void>> deleted =
+          earlier.stream()
+              .filter(other -> other.term() > term)
+              .map(other -> view.ledger().note(prefix() + other.term(), new byte[0]));
+      byte[] own = NOTE.encode(new Succession(term, lastCommand, committed));
+      return node.alarms()
           .watch(
-              "register key shard " + shard + "'s leader for new keys with the keepers", written);
-      return written;
+              "register key shard " + shard + "'s leader for new keys with the keepers",
+              Futures.all(deleted.toList()).thenCompose(_ -> view.ledger().note(prefix() + term, own)));
     }
   }
 }

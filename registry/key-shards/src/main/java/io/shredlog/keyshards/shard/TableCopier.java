@@ -170,7 +170,7 @@ public final class TableCopier implements KeyTables {
   }
 
   private static CompletableFuture<Rows> commit(ShardMachine shard, byte[] command) {
-    return shard.propose(command).thenApply(_ -> rowsOf(shard, 0, 0));
+    return shard.proposeCopy(command).thenApply(_ -> rowsOf(shard, 0, 0));
   }
 
   private CompletableFuture<Optional<Rows>> tryRead(NodeId host, Read read) {
