@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +51,9 @@ public final class Keyring implements AutoCloseable {
   /** A page, for a key shard. Ask for a page before any that lies below it. */
   public OpenPage export(Address address) {
     Branch branch = descend(address);
-    KeyringPage page = branch == null ? KeyringPage.of(new Cover()) : branch.page;
-    int[] children = page.children().keySet().stream().mapToInt(Integer::intValue).toArray();
-    return new OpenPage(address, page.cover().toBytes(), children);
+    return branch == null
+        ? new OpenPage(address, new Cover().toBytes(), new int[0])
+        : new OpenPage(address, branch.page.cover().toBytes(), branch.children());
   }
 
   /** Punctures the leaves from {@code from} up to but not including {@code to}. */
@@ -91,6 +92,13 @@ public final class Keyring implements AutoCloseable {
 
     @Nullable Branch child(int branch) {
       return reached.computeIfAbsent(branch, this::load);
+    }
+
+    /** The branches that have a page, whether or not it has been sealed yet. */
+    int[] children() {
+      var all = new TreeSet<>(page.children().keySet());
+      all.addAll(reached.keySet());
+      return all.stream().mapToInt(Integer::intValue).toArray();
     }
 
     private @Nullable Branch load(int branch) {

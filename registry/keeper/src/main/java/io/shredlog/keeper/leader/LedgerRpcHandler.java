@@ -22,6 +22,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -144,10 +145,14 @@ final class LedgerRpcHandler {
               }
               Root root = leadership.master.root();
               long through = root == null ? 0 : root.puncturedThrough();
+              // A shard may go on before a root lacks its lost slots, and no tombstone names them.
+              List<LedgerState.Cut> due = root == null ? List.of() : state.cutsAfter(root.cuts());
               return leadership.master.use(
-                  keyring ->
-                      new LedgerCalls.Pages(
-                          through, wanted.addresses().stream().map(keyring::export).toList()));
+                  keyring -> {
+                    due.forEach(cut -> keyring.puncture(cut.from(), cut.to()));
+                    return new LedgerCalls.Pages(
+                          through, wanted.addresses().stream().map(keyring::export).toList());
+                  });
             });
   }
 

@@ -91,6 +91,35 @@ class KeyringTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 1000})
+  void aRangeThatIsNotYetSealedTakesExactlyItsLeavesFromAShard(int pagesPerOpening) {
+    puncture(300, 301);
+    ShardKeyring original = load();
+    long from = 70_001;
+    long to = 1L << 32;
+    var wanted = new ArrayList<>(List.of(Address.TOP.child(0)));
+    var open = new ArrayList<OpenPage>();
+    while (open.size() < wanted.size()) {
+      try (var keyring = Keyring.open(pages::get, top)) {
+        keyring.puncture(from, to);
+        int end = Math.min(wanted.size(), open.size() + pagesPerOpening);
+        while (open.size() < end) {
+          OpenPage page = keyring.export(wanted.get(open.size()));
+          open.add(page);
+          Arrays.stream(page.children()).mapToObj(page.address()::child).forEach(wanted::add);
+        }
+      }
+    }
+
+    var loaded = new ShardKeyring(0, 0, open);
+
+    for (long slot : List.of(0L, 300L, 301L, 65_536L, from - 1, from, 1L << 20, to - 1, to)) {
+      boolean gone = from <= slot && slot < to;
+      assertThat(leafOf(loaded, slot)).isEqualTo(gone ? null : leafOf(original, slot));
+    }
+  }
+
   @Test
   void aShardsOwnPunctureAndWipeAreFinal() {
     ShardKeyring keyring = load();
