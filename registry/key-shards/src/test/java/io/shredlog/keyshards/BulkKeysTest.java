@@ -151,6 +151,24 @@ class BulkKeysTest {
     assertThat(registry.world.await(registry.keys(1).prove("a", List.of())).holds()).isTrue();
   }
 
+  @Test
+  void butNotOnceTheKeepersAreLost() {
+    var registry = opened(8);
+    var network = registry.world.network();
+    network.intercept((_, _, method, _) -> method.equals("ledger.keyring") ? null : Duration.ZERO);
+    var first = registry.keys(1).prove("a", List.of());
+    registry.advance(6);
+    network.heal();
+    assertThat(registry.world.await(first).holds()).isTrue();
+
+    registry.keepers().forEach(keeper -> registry.world.machine(keeper).cutPower());
+    registry.advance(30);
+    var later = registry.keys(1).prove("a", List.of());
+    registry.advance(30);
+
+    assertThat(later).isCompletedExceptionally();
+  }
+
   /** Twelve nodes, of which the last has no replica of any shard. */
   private static Registry wide(long seed, long memoryBytes) {
     var registry = new Registry(seed, memoryBytes, 12);

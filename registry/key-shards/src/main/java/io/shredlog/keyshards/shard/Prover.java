@@ -85,6 +85,8 @@ public final class Prover {
         .thenCompose(_ -> checkFor(new Occasion(request.shard, request.occasion), shard))
         .thenApplyAsync(
             check -> {
+              // A check that was kept says nothing of keepers that have been lost since.
+              view.requireLease();
               if (!check.isOf(shard.table())) {
                 throw changed(shard);
               }
