@@ -4,6 +4,12 @@
 
 **How it showed.** Every log node was started on an old image by mistake, and then on its newest disk again. The partition stayed without a leader, and `disk-rolled-back` called those disks old. `partition recover-all` brought all events back, and skipped offsets.
 
-**Cause.** Not traced. Probably the run on the images leaves later counts with the witnesses, so the newest disks are judged old in their turn.
+**Cause.** An image that is found old raises its count past the highest that a witness has heard (`StoredCount.atLeast`), and goes on reporting. A witness keeps one count for each disk id, which an image shares with its original.
+So the newest disk starts below the count that the keepers have, like any image. Its partitions' replicas are then behind, and a majority of those elects nobody.
 
-**Still open.** No fix has been tried. `testing/bugs/dusk/dusk-1.py` shows it.
+**Still open.** No fix was built, since none that is small is safe. The verdict is right whenever the run on the images acknowledged anything: after `partition recover-all` there, the newest disks lack its events, and must not serve.
+The keepers can't tell the two cases apart. That run can't be kept out of their count either, since its controller, consumer groups and key shards do go on. It would take a second count for partitions, in every report and in the witnesses' file.
+`testing/bugs/dusk/dusk-1.py` shows it.
+
+**What changed.** The manual and the alarm said that the newest disks make the command needless. They now say to put those back first, that the alarm stays, and that `partition recover-all` then loses none of their events.
+`RestoredTogetherTest.theNewestDisksLoseNoEventIfTheyArePutBackBeforeTheRecovery` follows that advice.

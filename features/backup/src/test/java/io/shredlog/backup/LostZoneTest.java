@@ -76,7 +76,8 @@ class LostZoneTest {
     site.loseLogNodes();
     site.cluster.startAll();
     site.sleep(Duration.ofSeconds(10));
-    assertThat(site.open(site.readSealed()).stream().map(Site::nameIn)).containsExactly("ADA", "CAT");
+    assertThat(site.open(site.readSealed()).stream().map(Site::nameIn))
+        .containsExactly("ADA", "CAT");
   }
 
   private void eraseBenOnceTheZoneReturns(Site owner) {

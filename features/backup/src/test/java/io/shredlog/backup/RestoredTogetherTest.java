@@ -68,6 +68,23 @@ class RestoredTogetherTest {
   }
 
   @Test
+  void theNewestDisksLoseNoEventIfTheyArePutBackBeforeTheRecovery() {
+    site.visit("ben", "cat").sleep(Duration.ofSeconds(3));
+    List<SimDisk> newest = site.images();
+    site.putBack(images);
+    expectStop();
+
+    site.putBack(newest);
+    expectStop();
+
+    assertThat(site.world.await(site.node().alarms().list()))
+        .filteredOn(alarm -> alarm.kind().equals("disk-rolled-back"))
+        .allSatisfy(alarm -> assertThat(alarm.message()).contains("even on the newest disks"));
+    site.recoverPartitions(3);
+    assertThat(site.visit("dan").names()).containsExactly("ADA", "BEN", "CAT", "DAN");
+  }
+
+  @Test
   void aCutOfAllPowerNeedsNoOperator() {
     site.visit("ben");
     site.world.machines().forEach(SimMachine::cutPower);

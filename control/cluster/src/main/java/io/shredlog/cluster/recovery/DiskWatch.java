@@ -73,7 +73,7 @@ public final class DiskWatch {
     if (rolledBackRounds >= PATIENT_ROUNDS) {
       raise(
           "disk-rolled-back",
-          "%s's disk was put back to an old copy, and %d of its partitions have stopped because no newer replica leads them. Start the nodes that are down, on their newest disks. If there are none, the events acknowledged since the copy are lost: run `shredlog partition recover-all` to go on at offsets that were never used."
+          "%s has run on an old copy of its disk, and %d of its partitions have stopped because no replica that is known to be current leads them. First start the nodes that are down, and put back any newer disks that you have. If every replica's node has run on a copy, this alarm stays, even on the newest disks. Then run `shredlog partition recover-all` to go on at offsets that were never used. It loses the events that none of the running nodes has."
               .formatted(name, rolledBack));
     }
     List<GroupId> contradicted = listContradicted();

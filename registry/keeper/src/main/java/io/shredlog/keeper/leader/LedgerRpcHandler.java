@@ -151,7 +151,7 @@ final class LedgerRpcHandler {
                   keyring -> {
                     due.forEach(cut -> keyring.puncture(cut.from(), cut.to()));
                     return new LedgerCalls.Pages(
-                          through, wanted.addresses().stream().map(keyring::export).toList());
+                        through, wanted.addresses().stream().map(keyring::export).toList());
                   });
             });
   }

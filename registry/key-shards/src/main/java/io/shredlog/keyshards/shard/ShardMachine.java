@@ -215,15 +215,15 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   /** Commits a command, and gives the slots that it erased. */
   CompletableFuture<long[]> propose(byte[] command) {
     Successions.Proposer<Optional<long[]>> leader = proposer;
-    return leader == null
-        ? notLeader()
-        : leader.propose(command).thenApply(this::slotsOf);
+    return leader == null ? notLeader() : leader.propose(command).thenApply(this::slotsOf);
   }
 
   /** Commits a command of a restore or a recovery, which makes no key and erases nobody. */
   CompletableFuture<?> proposeCopy(byte[] command) {
     Successions.Proposer<Optional<long[]>> leader = proposer;
-    return leader == null ? notLeader() : leader.proposeWithoutNote(command).thenApply(this::slotsOf);
+    return leader == null
+        ? notLeader()
+        : leader.proposeWithoutNote(command).thenApply(this::slotsOf);
   }
 
   private long[] slotsOf(Optional<long[]> applied) {

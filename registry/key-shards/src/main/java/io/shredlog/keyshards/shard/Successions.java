@@ -84,7 +84,9 @@ final class Successions {
                 .watch("learn of key shard " + shard + "'s earlier leaders from the keepers", all())
                 .thenCompose(
                     earlier ->
-                        replica.confirmLeadership().thenCompose(committed -> note(committed, earlier)));
+                        replica
+                            .confirmLeadership()
+                            .thenCompose(committed -> note(committed, earlier)));
       }
       return noted;
     }
@@ -99,7 +101,8 @@ final class Successions {
       return node.alarms()
           .watch(
               "register key shard " + shard + "'s leader for new keys with the keepers",
-              Futures.all(deleted.toList()).thenCompose(_ -> view.ledger().note(prefix() + term, own)));
+              Futures.all(deleted.toList())
+                  .thenCompose(_ -> view.ledger().note(prefix() + term, own)));
     }
   }
 }
