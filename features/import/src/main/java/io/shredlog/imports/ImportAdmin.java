@@ -254,7 +254,11 @@ final class ImportAdmin {
       Import.Groups all = row.groups().accepting(true, List.of());
       try (var barrier = new LoadBarrier(node, row)) {
         barrier.raise();
-        return commit(barrier, row.promotedAt(copied(row), all), promotion, List.of());
+        Map<Integer, Long> here = logEnds(row);
+        if (here.size() < row.startOffsets().size()) {
+          throw LoadBarrier.leaderless();
+        }
+        return commit(barrier, row.promotedAt(copied(row, here), all), promotion, List.of());
       }
     }
     if (row.stopped() != null) {
@@ -296,9 +300,7 @@ final class ImportAdmin {
       Import.Groups groups = settleGroups(source, row, ends);
       history.require(checks(row));
       source.requireUnchanged(row);
-      if (!barrier.raise()) {
-        throw Refusal.conflict("A partition has no leader here. Try again once it has.");
-      }
+      barrier.raise();
       if (!source.ends(ends.size()).equals(ends)) {
         throw Refusal.conflict("A producer is still writing to the source. Stop it first.");
       }
@@ -373,14 +375,16 @@ final class ImportAdmin {
         .toList();
   }
 
+  private List<Long> copied(Import row) {
+    return copied(row, logEnds(row));
+  }
+
   /**
    * Where each partition ends here or, if its leader is silent, how far it has been compared. A log
    * that has yet to be moved to the source's start counts as one offset short of it.
    */
-  private List<Long> copied(Import row) {
-    List<CheckProgress> checks = checks(row);
-    Map<Integer, Long> here = logEnds(row);
-    return checks.stream()
+  private List<Long> copied(Import row, Map<Integer, Long> here) {
+    return checks(row).stream()
         .map(
             c ->
                 Math.max(

@@ -42,8 +42,8 @@ final class LoadBarrier implements AutoCloseable {
         && Import.refusesAppends(rows, row.stream());
   }
 
-  /** Returns whether every partition has answered, and so has committed its last load. */
-  boolean raise() {
+  /** Refuses unless every partition answers, and so has committed its last load. */
+  void raise() {
     node.metadata()
         .update(
             tx -> {
@@ -55,8 +55,15 @@ final class LoadBarrier implements AutoCloseable {
         .thenCompose(_ -> node.metadata().awaitEnforced().exceptionally(LoadBarrier::notBegun))
         .join();
     Rows rows = node.metadata().image();
-    return !Releases.allows(rows, Release.V0_3)
-        || FinalOffsets.settle(node, StreamInfo.require(rows, row.stream())).join();
+    if (Releases.allows(rows, Release.V0_3)
+        && !FinalOffsets.settle(node, StreamInfo.require(rows, row.stream())).join()) {
+      throw leaderless();
+    }
+  }
+
+  static Refusal leaderless() {
+    return Refusal.conflict(
+        "A partition has no leader here. Try again once it has. If its nodes are lost, run `shredlog partition recover`.");
   }
 
   /** That failure would say that the change is made, which only the mark is. */

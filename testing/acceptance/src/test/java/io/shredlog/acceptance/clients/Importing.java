@@ -36,7 +36,11 @@ abstract class Importing {
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = Clusters.start();
+    startWith(Clusters.start());
+  }
+
+  static void startWith(LocalCluster started) throws Exception {
+    cluster = started;
     shredlog = cluster.shredlog();
     policy = Orders.policyIn(cluster.scratch());
     kafka = new ApacheKafka(cluster.scratch(), 1);
