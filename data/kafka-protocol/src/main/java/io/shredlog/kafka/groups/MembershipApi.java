@@ -192,9 +192,25 @@ public final class MembershipApi {
               var leave = new LeaveGroupRequestData().setGroupId(join.groupId()).setMembers(former);
               return former.isEmpty()
                   ? Futures.done()
-                  : kafka
-                      .leaveGroup(request, leave)
+                  : requireWelcome(request)
+                      .thenCompose(_ -> kafka.leaveGroup(request, leave))
                       .thenAccept(left -> Errors.forCode(left.errorCode()).maybeThrow());
+            });
+  }
+
+  /**
+   * Fails as the join would. Without its instance's name, a join to a group of the newer kind is
+   * checked, asked to come again with an id, and forgotten.
+   */
+  private CompletableFuture<Void> requireWelcome(Request<JoinGroupRequest> request) {
+    var nameless = request.body().data().duplicate().setGroupInstanceId(null);
+    return kafka
+        .joinGroup(request, nameless, NO_CACHING)
+        .thenAccept(
+            reply -> {
+              if (reply.errorCode() != Errors.MEMBER_ID_REQUIRED.code()) {
+                Errors.forCode(reply.errorCode()).maybeThrow();
+              }
             });
   }
 

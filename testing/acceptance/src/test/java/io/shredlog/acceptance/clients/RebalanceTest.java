@@ -1,6 +1,7 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -83,9 +84,6 @@ class RebalanceTest extends SharedCluster {
     assertThat(nextOffsets.values()).hasSize(PARTITIONS).containsOnly((long) written / PARTITIONS);
   }
 
-  /**
-   * A consumer that is closing won't look for a coordinator that has moved, so it commits first.
-   */
   @Test
   void staticMembersThatGoBackToTheClassicProtocolLeaveNoPartitionUnread() {
     cluster.shredlog().run("stream", "create", "back", "--partitions", 3, "--no-personal-data");
@@ -117,6 +115,29 @@ class RebalanceTest extends SharedCluster {
     }
   }
 
+  @Test
+  void aJoinThatIsRefusedLeavesTheStaticMemberOfItsNameInPlace() throws Exception {
+    cluster.shredlog().run("stream", "create", "twin", "--partitions", 1, "--no-personal-data");
+    Account account = Account.on(cluster, "twin");
+    try (var running = account.consumer("group.protocol=consumer", "group.instance.id=a");
+        var twin = account.consumer("group.instance.id=a", "session.timeout.ms=4000");
+        var admin = account.admin()) {
+      running.subscribe(List.of("twin"));
+      Program.await(
+          () -> running.poll(Polls.BRIEFLY).isEmpty() && !running.assignment().isEmpty(),
+          () -> "its partition");
+      var before = admin.describeConsumerGroups(List.of("twin")).all().get();
+
+      twin.subscribe(List.of("twin"));
+      assertThatThrownBy(() -> twin.poll(PATIENCE)).hasMessageContaining("session timeout");
+
+      assertThat(admin.describeConsumerGroups(List.of("twin")).all().get()).isEqualTo(before);
+    }
+  }
+
+  /**
+   * A consumer that is closing won't look for a coordinator that has moved, so it commits first.
+   */
   private static void leave(KafkaConsumer<String, String> member) {
     member.unsubscribe();
     member.close();
