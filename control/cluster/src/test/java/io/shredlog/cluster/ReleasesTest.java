@@ -130,6 +130,25 @@ class ReleasesTest {
     assertThat(switched()).isTrue();
   }
 
+  /** Here no controller leads for long enough to lift it. One of 0.2.0 never would. */
+  @Test
+  void anAbandonedMarkIsLiftedWithoutTheControllersHelpBeforeTheSwitch() {
+    leaveBehind(KEEPER);
+    var mark = new Closing("stream", "token");
+    world.await(
+        cluster.context(1).metadata().update(tx -> tx.put(Closing.TABLE, mark.streamId(), mark)));
+
+    for (int round = 0; round < 12; round++) {
+      cluster.machine(1 + round % 3).kill();
+      world.runFor(ofSeconds(3));
+      cluster.startAll();
+      world.runFor(ofSeconds(2));
+    }
+
+    assertThat(switched()).isFalse();
+    assertThat(mark.stands(world.await(cluster.context(1).metadata().latest()))).isFalse();
+  }
+
   @Test
   void anOldDiskIsFoundBeforeTheSwitch() {
     leaveBehind(KEEPER);

@@ -21,10 +21,12 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,23 +40,27 @@ record StreamDeletion(
     Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(20);
 
-  /** Has the controller lift the marks that a node left when it stopped. */
+  /**
+   * Has the controller lift the marks that a node left when it stopped. Until the switch every node
+   * does, since a controller of 0.2.0 knows of none.
+   */
   static void reopenAbandoned(Env env, Metadata metadata) {
     Loop loop = env.threads().controlLoop();
-    metadata.whileLeading(
-        loop,
+    metadata.whileLeading(loop, () -> liftOldMarks(loop, metadata, () -> true));
+    liftOldMarks(loop, metadata, () -> !Releases.allows(metadata.image(), Release.V0_3));
+  }
+
+  private static Timer liftOldMarks(Loop loop, Metadata metadata, BooleanSupplier onDuty) {
+    var seen = new ArrayList<Closing>();
+    return loop.every(
+        LONGEST_CLOSING,
         () -> {
-          var seen = new ArrayList<Closing>();
-          return loop.every(
-              LONGEST_CLOSING,
-              () -> {
-                List<Closing> old = seen.stream().filter(c -> c.stands(metadata.image())).toList();
-                seen.clear();
-                seen.addAll(metadata.image().all(Closing.TABLE));
-                if (!old.isEmpty()) {
-                  metadata.update(tx -> old.forEach(closing -> closing.lift(tx)));
-                }
-              });
+          List<Closing> old = seen.stream().filter(c -> c.stands(metadata.image())).toList();
+          seen.clear();
+          seen.addAll(metadata.image().all(Closing.TABLE));
+          if (!old.isEmpty() && onDuty.getAsBoolean()) {
+            metadata.update(tx -> old.forEach(closing -> closing.lift(tx)));
+          }
         });
   }
 
