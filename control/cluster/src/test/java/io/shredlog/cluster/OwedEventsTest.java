@@ -50,6 +50,6 @@ class OwedEventsTest {
             "offsets set",
             Map.of("group", "g"),
             () -> Futures.done().thenApply(_ -> made.incrementAndGet()),
-            _ -> true));
+            _ -> AuditedCall.Outcome.DONE));
   }
 }

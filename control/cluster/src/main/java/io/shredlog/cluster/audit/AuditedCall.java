@@ -23,7 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -118,11 +118,17 @@ public final class AuditedCall {
     return end < text.length() && Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end;
   }
 
+  /** What a reply says of a change. */
+  public enum Outcome {
+    DONE,
+    REFUSED,
+    /** It may or may not have been made. */
+    TIMED_OUT
+  }
+
   /**
    * Makes a change that must not wait for the trail. It is on this node's disk before it is made,
    * and goes to the trail as soon as that answers. It is refused, retriably, if too many wait.
-   *
-   * @param succeeded whether a reply says that the change was made
    */
   public static <R> CompletableFuture<R> owing(
       NodeContext node,
@@ -130,13 +136,13 @@ public final class AuditedCall {
       String operation,
       Map<String, String> details,
       Supplier<CompletableFuture<R>> change,
-      Predicate<R> succeeded) {
+      Function<R, Outcome> outcomeOf) {
     var call = new AuditedCall(node, principal, operation);
     details.forEach(call::show);
     long bytes = OwedEvents.bytesOf(details);
     return Futures.done()
         .thenRun(() -> node.admin().owed().reserve(principal, bytes))
-        .thenCompose(_ -> call.owing(bytes, change, succeeded));
+        .thenCompose(_ -> call.owing(bytes, change, outcomeOf));
   }
 
   /**
@@ -157,14 +163,14 @@ public final class AuditedCall {
   }
 
   private <R> CompletableFuture<R> owing(
-      long reserved, Supplier<CompletableFuture<R>> change, Predicate<R> succeeded) {
+      long reserved, Supplier<CompletableFuture<R>> change, Function<R, Outcome> outcomeOf) {
     AuditTrail.Event asked = event("asked");
     return OwedEvents.keep(node, asked)
         .thenRun(Errand::requireWanted)
         .thenCompose(_ -> change.get())
         .whenComplete(
             (reply, error) -> {
-              String outcome = error == null && !succeeded.test(reply) ? "refused" : outcome(error);
+              String outcome = error == null ? Words.of(outcomeOf.apply(reply)) : outcome(error);
               node.admin()
                   .owed()
                   .pay(node, asked, reserved)
@@ -200,7 +206,7 @@ public final class AuditedCall {
     var call = new AuditedCall(node, principal, route, request);
     if (route.equals(PartitionRecovery.RECOVER_CONTROLLER) || route.equals(Vouching.VOUCH)) {
       // It is what makes the trail writable again, so it can only be recorded afterwards.
-      return call.owing(0, () -> node.admin().call(principal, route, request), _ -> true);
+      return call.owing(0, () -> node.admin().call(principal, route, request), _ -> Outcome.DONE);
     }
     if (node.admin().recordsItself(route)) {
       return call.recordedWithChange(route, request);

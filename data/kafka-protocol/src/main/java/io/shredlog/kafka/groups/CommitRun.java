@@ -2,6 +2,7 @@ package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.audit.AuditedCall.Outcome;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.PartitionId;
@@ -28,11 +29,17 @@ final class CommitRun {
   /** After so many skips, the sender is a program that commits for others. */
   private static final int MOST_SKIPS = 16;
 
+  /** The offsets that are stored or, if in doubt, may be. */
+  record Taken(Map<PartitionId, Long> offsets, boolean inDoubt) {
+    static final Taken NONE = new Taken(Map.of(), false);
+  }
+
   private final NodeContext node;
   private final String user;
   private final String group;
   private final Map<PartitionId, Long> unrecorded = new LinkedHashMap<>();
   private long commits;
+  private boolean inDoubt;
   private long lastAtNanos;
   private long pauseNanos = FIRST_PAUSE.toNanos();
   private boolean waiting;
@@ -68,26 +75,24 @@ final class CommitRun {
     if (unrecorded.isEmpty()) {
       return;
     }
-    var offsets = new LinkedHashMap<>(unrecorded);
+    var taken = new Taken(new LinkedHashMap<>(unrecorded), inDoubt);
     long count = commits;
-    var details = details(offsets, Long.toString(count));
+    var details = details(taken.offsets(), Long.toString(count));
+    Outcome outcome = inDoubt ? Outcome.TIMED_OUT : Outcome.DONE;
     unrecorded.clear();
     commits = 0;
+    inDoubt = false;
     underWay++;
     Errand.regardless(
-            () -> AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> true))
-        .whenComplete((_, error) -> add(error == null ? Map.of() : offsets, count, false));
+            () -> AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> outcome))
+        .whenComplete((_, error) -> add(error == null ? Taken.NONE : taken, count, false));
   }
 
-  /**
-   * Makes a commit that has no record of its own.
-   *
-   * @param taken those of the offsets that a reply says are stored
-   */
+  /** Makes a commit that has no record of its own. */
   synchronized <R> CompletableFuture<R> commit(
       Map<PartitionId, Long> offsets,
       Supplier<CompletableFuture<R>> commit,
-      Function<R, Map<PartitionId, Long>> taken) {
+      Function<R, Taken> taken) {
     if (standIn == null) {
       standIn = AuditedCall.standIn(node, user, OPERATION, details(offsets, "1 or more"));
       turn = standIn.kept();
@@ -99,14 +104,15 @@ final class CommitRun {
     return begun
         .thenCompose(reply -> reply)
         .whenComplete(
-            (reply, error) -> add(error == null ? taken.apply(reply) : Map.of(), 1, true));
+            (reply, error) -> add(error == null ? taken.apply(reply) : Taken.NONE, 1, true));
   }
 
   /** Ends a commit, or a record that leaves these offsets unrecorded since it failed. */
-  private synchronized void add(Map<PartitionId, Long> offsets, long count, boolean latest) {
+  private synchronized void add(Taken taken, long count, boolean latest) {
     underWay--;
-    if (!offsets.isEmpty()) {
-      offsets.forEach(latest ? unrecorded::put : unrecorded::putIfAbsent);
+    if (!taken.offsets().isEmpty()) {
+      inDoubt |= taken.inDoubt();
+      taken.offsets().forEach(latest ? unrecorded::put : unrecorded::putIfAbsent);
       commits += count;
       lastAtNanos = node.env().clock().nanos();
       if (!waiting) {

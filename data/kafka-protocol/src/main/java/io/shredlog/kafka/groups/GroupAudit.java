@@ -3,15 +3,18 @@ package io.shredlog.kafka.groups;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.audit.AuditedCall.Outcome;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.ReadSoFar;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -30,6 +33,10 @@ import org.apache.kafka.common.requests.OffsetDeleteResponse;
 final class GroupAudit {
   private static final String JAVA_ADMIN_CLIENT = "adminclient-";
   private static final int MOST_REMEMBERED = 1000;
+
+  /** The coordinator gives these for a write that it gave up waiting for, which may yet commit. */
+  private static final Set<Errors> DOUBTS =
+      Set.of(Errors.COORDINATOR_NOT_AVAILABLE, Errors.NOT_COORDINATOR, Errors.REQUEST_TIMED_OUT);
 
   private record Sender(String user, String group) {
     static Sender of(Request<?> request, OffsetCommitRequestData commit) {
@@ -108,15 +115,15 @@ final class GroupAudit {
             });
   }
 
-  private static Map<PartitionId, Long> taken(
+  private static CommitRun.Taken taken(
       Map<PartitionId, Long> moved, OffsetCommitResponseData reply) {
     var taken = new LinkedHashMap<>(moved);
     for (var topic : reply.topics()) {
       topic.partitions().stream()
-          .filter(one -> one.errorCode() != Errors.NONE.code())
+          .filter(one -> outcomeOf(Set.of(Errors.forCode(one.errorCode()))) == Outcome.REFUSED)
           .forEach(one -> taken.remove(new PartitionId(topic.name(), one.partitionIndex())));
     }
-    return taken;
+    return new CommitRun.Taken(taken, outcomeOf(reply) == Outcome.TIMED_OUT);
   }
 
   private static Map<PartitionId, Long> offsetsIn(OffsetFetchResponseGroup stored) {
@@ -154,10 +161,10 @@ final class GroupAudit {
             CommitRun.OPERATION,
             Map.of("group", data.groupId(), "offsets", CommitRun.describe(offsets)),
             commit,
-            GroupAudit::succeeded)
+            GroupAudit::outcomeOf)
         .thenApply(
             reply -> {
-              if (succeeded(reply) && runs.size() < MOST_REMEMBERED) {
+              if (outcomeOf(reply) == Outcome.DONE && runs.size() < MOST_REMEMBERED) {
                 runs.computeIfAbsent(
                     Sender.of(request, data),
                     sender -> new CommitRun(node, sender.user, sender.group));
@@ -182,7 +189,7 @@ final class GroupAudit {
         "offsets delete",
         Map.of("group", data.groupId(), "partitions", partitions),
         delete,
-        reply -> hasNoError(new OffsetDeleteResponse(reply).errorCounts()));
+        reply -> outcomeOf(new OffsetDeleteResponse(reply).errorCounts().keySet()));
   }
 
   CompletableFuture<DeletableGroupResultCollection> deleteGroups(
@@ -195,14 +202,18 @@ final class GroupAudit {
         "group delete",
         Map.of("group", String.join(" ", groups)),
         delete,
-        results -> results.stream().allMatch(one -> one.errorCode() == Errors.NONE.code()));
+        results ->
+            outcomeOf(results.stream().map(one -> Errors.forCode(one.errorCode())).toList()));
   }
 
-  private static boolean succeeded(OffsetCommitResponseData reply) {
-    return hasNoError(new OffsetCommitResponse(reply).errorCounts());
+  private static Outcome outcomeOf(OffsetCommitResponseData reply) {
+    return outcomeOf(new OffsetCommitResponse(reply).errorCounts().keySet());
   }
 
-  private static boolean hasNoError(Map<Errors, Integer> counts) {
-    return counts.keySet().stream().allMatch(Errors.NONE::equals);
+  private static Outcome outcomeOf(Collection<Errors> errors) {
+    if (errors.stream().anyMatch(DOUBTS::contains)) {
+      return Outcome.TIMED_OUT;
+    }
+    return errors.stream().allMatch(Errors.NONE::equals) ? Outcome.DONE : Outcome.REFUSED;
   }
 }

@@ -48,7 +48,7 @@ class CommitRunTest {
 
   private void commit(long offset) {
     var offsets = Map.of(new PartitionId("s", 0), offset);
-    world.await(run.commit(offsets, Futures::done, _ -> offsets));
+    world.await(run.commit(offsets, Futures::done, _ -> new CommitRun.Taken(offsets, false)));
   }
 
   private void restart() {

@@ -43,7 +43,8 @@ class LeaderlessPromotionTest extends Importing {
     var early = shredlog.attempt("stream", "promote", STREAM, "--source-lost", "--yes");
     cluster.restart();
     Program.await(
-        () -> shredlog.attempt("stream", "promote", STREAM, "--source-lost", "--yes").exitCode() == 0,
+        () ->
+            shredlog.attempt("stream", "promote", STREAM, "--source-lost", "--yes").exitCode() == 0,
         () -> "its promotion");
     write(kafka.account("w"), STREAM, index, 7);
 
