@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import io.shredlog.cluster.PlaintextCopy;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -81,6 +82,28 @@ class AmendedBackupsTest {
     assertThat(owner.kindsOfCopy()).containsOnly("backup", Recipients.KEPT);
     owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup));
     owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    owner.awaitErasure("cy", ERASED);
+  }
+
+  @Test
+  void aNodeThatIsDownAtTheDeletionHoldsErasuresThoughItHadScrubbedItsHistory() {
+    Site owner = withCourier(8, Step.WRITERS);
+    amend(owner, AMENDED);
+    owner.eraseAndSeeHeld("cy");
+    owner.eventually(
+        "each disk is scrubbed",
+        () ->
+            owner.node().metadata().image().all(PlaintextCopy.TABLE).stream()
+                .filter(copy -> copy.kind().equals(PlaintextCopy.DISK))
+                .allMatch(copy -> copy.cleanThrough() >= 2));
+    owner.cluster.machine(3).kill();
+    owner.sleep(Duration.ofSeconds(10));
+
+    owner.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(Site.STREAM, null));
+    owner.sleep(Duration.ofSeconds(20));
+
+    assertThat(owner.erasure("cy")).isEqualTo(KEY_DESTROYED);
+    owner.cluster.startAll();
     owner.awaitErasure("cy", ERASED);
   }
 

@@ -22,11 +22,18 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
    */
   public static void forget(Transaction tx, StreamInfo stream) {
     boolean outOfReach = PlaintextCopy.hasEventsOf(tx, stream.id());
-    for (StreamOnDisk holding : tx.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id()))) {
+    String prefix = PlaintextCopy.prefixOf(stream.id());
+    for (StreamOnDisk holding : tx.withPrefix(TABLE, prefix)) {
       if (outOfReach) {
         holding.listAsCopyOf(tx, stream);
       }
       tx.delete(TABLE, holding.id());
+    }
+    if (outOfReach) {
+      // A scrub cleans only the plaintext history.
+      for (PlaintextCopy disk : tx.withPrefix(PlaintextCopy.TABLE, prefix)) {
+        tx.put(PlaintextCopy.TABLE, disk.id(), disk.cleanedThrough(0));
+      }
     }
   }
 

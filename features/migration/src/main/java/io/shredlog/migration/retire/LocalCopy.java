@@ -24,9 +24,13 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
     return rows.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(stream.id(), node.diskId()));
   }
 
-  /** Whether the placements put no other replica here, and none of these has been swapped. */
+  /**
+   * Whether the stream still exists, its placements put no other replica here, and none of these
+   * has been swapped.
+   */
   public boolean coversPlacements(Rows rows) {
-    return replicas.stream().noneMatch(History::isClosed)
+    return StreamInfo.withId(rows, stream.id()) != null
+        && replicas.stream().noneMatch(History::isClosed)
         && groups().containsAll(Hosts.groupsOn(rows, stream, node.env().self()));
   }
 
