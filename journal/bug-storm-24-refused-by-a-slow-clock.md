@@ -6,7 +6,7 @@
 
 **Cause.** The refusal of events that are stamped over an hour ahead went by the leader's own clock. The first guess was that the check's timestamp was wrong, but the nodes' agreed time was right.
 
-**Fix.** An event must be that far ahead of the agreed time too. A node that has heard no other's clock, as in its first second, has only its own.
+**Fix.** An event must be that far ahead of the agreed time too. A node that heard no other's clock still had only its own, which was [embers-1](bug-embers-1-slow-clock-after-a-cut.md).
 
 **Test.** `UpkeepTest.aLeaderWhoseClockIsBehindRefusesNoEventThatIsStampedRightly`.
 

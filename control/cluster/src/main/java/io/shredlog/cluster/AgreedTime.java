@@ -5,6 +5,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Comparator;
@@ -14,27 +15,39 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which things expire: one that most of this node and a few others have reached, so
  * that no one wrong clock destroys anything. Thread-safe.
  */
 public final class AgreedTime {
+  /** Why a request must be sent again while no time is {@link #known}. */
+  public static final String UNKNOWN =
+      "This node has yet to hear another's clock that agrees with its own. Try again.";
+
   private static final Method<Nothing, Long> NOW =
       Method.of("clock.now", Method.Lane.CONTROL, Nothing.class, Long.class);
   private static final int WITNESSES = 4;
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
   private static final Duration FIRST_ASKED_AFTER = Duration.ofSeconds(1);
+  private static final Duration URGENTLY_ASK_EVERY = Duration.ofMillis(100);
+  private static final int URGENT_TRIES = 20;
   private static final long TRUSTED_NANOS = Duration.ofSeconds(30).toNanos();
   private static final Duration MOST_SKEW = Duration.ofMinutes(5);
 
   /** Another node's clock, and this one's steady time when that was heard. */
-  private record Reading(long epochMillis, long atNanos) {}
+  private record Reading(long epochMillis, long atNanos) {
+    long at(long nanos) {
+      return epochMillis + Duration.ofNanos(nanos - atNanos).toMillis();
+    }
+  }
 
   private final Env env;
   private final Metadata metadata;
   private final Alarms alarms;
   private final Map<NodeId, Reading> readings = new ConcurrentHashMap<>();
+  private volatile @Nullable Reading lastSound;
   private int turn;
 
   AgreedTime(Env env, Metadata metadata, Alarms alarms) {
@@ -52,26 +65,78 @@ public final class AgreedTime {
    * release 0.3.0, or if there is no other, this node's clock may be all that there is to go by.
    */
   public OptionalLong reached() {
-    long now = env.clock().nanos();
-    long[] times =
-        LongStream.concat(
-                LongStream.of(env.clock().epochMillis()),
-                readings.values().stream()
-                    .filter(reading -> now - reading.atNanos < TRUSTED_NANOS)
-                    .mapToLong(r -> r.epochMillis + Duration.ofNanos(now - r.atNanos).toMillis()))
-            .sorted()
-            .toArray();
+    long[] times = times();
     Image image = metadata.image();
     return times.length == 1
             && image.sizeOf(NodeInfo.TABLE) > 1
             && Releases.allows(image, Release.V0_3)
         ? OptionalLong.empty()
-        : OptionalLong.of(times[(times.length - 1) / 2]);
+        : OptionalLong.of(median(times));
   }
 
-  /** For dating something: the agreed time, or else this node's own. */
+  /**
+   * For dating what will expire. While too few clocks are heard to outvote a wrong one, it runs on
+   * from the last time that enough were. Before that there is none, unless this is the only log
+   * node or some node lacks release 0.3.0.
+   */
+  public OptionalLong known() {
+    long[] times = times();
+    Reading last = lastSound;
+    if (isSound(times)) {
+      return OptionalLong.of(median(times));
+    } else if (last != null) {
+      return OptionalLong.of(last.at(env.clock().nanos()));
+    }
+    Image image = metadata.image();
+    return NodeInfo.withRole(image, Role.LOG).size() > 1 && Releases.allows(image, Release.V0_3)
+        ? OptionalLong.empty()
+        : OptionalLong.of(env.clock().epochMillis());
+  }
+
+  /**
+   * The {@link #known} time. If there is none, or this node's clock is far from it, the others are
+   * asked first: they may have been set too.
+   */
+  public CompletableFuture<Long> awaitKnown() {
+    return awaitKnown(URGENT_TRIES);
+  }
+
+  private CompletableFuture<Long> awaitKnown(int tries) {
+    OptionalLong known = known();
+    if (known.isPresent() && (tries < URGENT_TRIES || !isSkewed(known.getAsLong()))) {
+      return CompletableFuture.completedFuture(known.getAsLong());
+    } else if (tries == 0) {
+      return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
+    }
+    Loop loop = env.threads().controlLoop();
+    loop.execute(this::ask);
+    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitKnown(tries - 1));
+  }
+
+  /** Where a wrong time does no harm: the {@link #known} time, or else this node's own. */
   public long bestGuess() {
-    return reached().orElseGet(env.clock()::epochMillis);
+    return known().orElseGet(env.clock()::epochMillis);
+  }
+
+  /** This node's clock and those lately heard, in order. */
+  private long[] times() {
+    long now = env.clock().nanos();
+    return LongStream.concat(
+            LongStream.of(env.clock().epochMillis()),
+            readings.values().stream()
+                .filter(reading -> now - reading.atNanos < TRUSTED_NANOS)
+                .mapToLong(reading -> reading.at(now)))
+        .sorted()
+        .toArray();
+  }
+
+  private static long median(long[] times) {
+    return times[(times.length - 1) / 2];
+  }
+
+  /** Whether their median is right even if one of them is wrong. */
+  private static boolean isSound(long[] times) {
+    return times.length > 2 || (times.length == 2 && times[1] - times[0] <= MOST_SKEW.toMillis());
   }
 
   /** Asks those who answered last time and, in place of the silent, the next nodes in turn. */
@@ -99,12 +164,25 @@ public final class AgreedTime {
   private void ask(NodeId other) {
     env.rpc()
         .call(other, NOW, Nothing.NOTHING, ASK_EVERY)
-        .thenAccept(millis -> readings.put(other, new Reading(millis, env.clock().nanos())));
+        .thenAccept(millis -> heard(other, new Reading(millis, env.clock().nanos())));
+  }
+
+  private void heard(NodeId other, Reading reading) {
+    readings.put(other, reading);
+    long[] times = times();
+    if (isSound(times)) {
+      lastSound = new Reading(median(times), env.clock().nanos());
+    }
+  }
+
+  private boolean isSkewed(long agreed) {
+    return Math.abs(env.clock().epochMillis() - agreed) > MOST_SKEW.toMillis();
   }
 
   private void checkOwnClock() {
-    Duration skew = Duration.ofMillis(env.clock().epochMillis() - bestGuess());
-    if (skew.abs().compareTo(MOST_SKEW) > 0) {
+    long agreed = median(times());
+    if (isSkewed(agreed)) {
+      Duration skew = Duration.ofMillis(env.clock().epochMillis() - agreed);
       String name = NodeInfo.nameOf(metadata.image(), env.self());
       String message =
           "The clock of %s is %,d minutes %s the other nodes'. Set it."

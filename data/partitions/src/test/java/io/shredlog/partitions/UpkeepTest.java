@@ -10,6 +10,7 @@ import static io.shredlog.partitions.LogWorld.order;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.StreamInfo;
@@ -217,6 +218,40 @@ class UpkeepTest {
     log.world.runFor(Duration.ofSeconds(6));
 
     assertThat(log.offer(batchOf(at(0, now, order("ada")))).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void norDoesItOnceTheOtherClocksHaveFallenSilent() {
+    var log = LogWorld.retaining(5000, 0);
+    log.world.runFor(Duration.ofSeconds(6));
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    log.cluster.machine(log.leader()).jumpWallClock(Duration.ofHours(-2));
+    silenceClocks(log);
+    log.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(log.offer(batchOf(at(0, now, order("ada")))).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void oneThatHasHeardNoneSinceItsStartHasSuchAnEventSentAgain() {
+    var log = LogWorld.retaining(5000, 0);
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    silenceClocks(log);
+    for (int node = 1; node <= 3; node++) {
+      log.cluster.machine(node).kill();
+    }
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(10));
+    log.cluster.machine(log.leader()).jumpWallClock(Duration.ofHours(-2));
+
+    assertThat(log.offer(batchOf(at(0, now, order("ada")))).message())
+        .isEqualTo(AgreedTime.UNKNOWN);
+  }
+
+  private static void silenceClocks(LogWorld log) {
+    log.world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("clock.now") ? null : Duration.ZERO);
   }
 
   @Test

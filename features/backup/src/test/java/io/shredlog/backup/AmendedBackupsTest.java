@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.cluster.PlaintextCopy;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;

@@ -11,6 +11,7 @@ import io.shredlog.records.Event;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,6 +59,8 @@ final class Topic {
             .put("accepted_at", Words.time(run.atMillis()))
             .put("day", Notices.dayOf(secret).toString());
     byte[] json = JsonMapper.shared().writeValueAsBytes(value);
-    return new Event(position - 1, run.atMillis(), null, json, List.of());
+    // Retention goes by this. The request was dated by one keeper's clock, and its day by several.
+    long dawn = Notices.dayOf(secret).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+    return new Event(position - 1, Math.max(run.atMillis(), dawn), null, json, List.of());
   }
 }

@@ -103,8 +103,10 @@ public final class Notices {
   }
 
   CompletableFuture<Context> contextFor(People.Named people) {
-    Instant now = Instant.ofEpochMilli(node.time().bestGuess());
-    return contextFor(people, LocalDate.ofInstant(now, ZoneOffset.UTC));
+    return node.time()
+        .awaitKnown()
+        .thenApply(now -> LocalDate.ofInstant(Instant.ofEpochMilli(now), ZoneOffset.UTC))
+        .thenCompose(today -> contextFor(people, today));
   }
 
   // Clocks that were ahead may have expired today already. The ids then go with a later day's.

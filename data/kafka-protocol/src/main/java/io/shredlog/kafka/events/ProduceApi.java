@@ -1,5 +1,6 @@
 package io.shredlog.kafka.events;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RetriableException;
@@ -74,6 +76,7 @@ public final class ProduceApi {
   private final Streams streams;
   private final Guard guard;
   private final Env env;
+  private final AgreedTime time;
   private final LeaderHints hints;
 
   public ProduceApi(Appender appender, NodeContext node, Guard guard) {
@@ -82,6 +85,7 @@ public final class ProduceApi {
     this.streams = node.streams();
     this.guard = guard;
     this.env = node.env();
+    this.time = node.time();
     this.hints = new LeaderHints(node);
   }
 
@@ -110,7 +114,6 @@ public final class ProduceApi {
     List<Appender.Batch> checked = new ArrayList<>();
     List<Line> lines = new ArrayList<>();
     Set<PartitionId> named = new HashSet<>();
-    long now = env.clock().epochMillis();
     for (var topic : data.topicData()) {
       Errors denial = check(request, topic.name());
       for (var partition : topic.partitionData()) {
@@ -127,7 +130,7 @@ public final class ProduceApi {
                   : ByteBuffer.allocate(0);
           Result refusal = refusalOf(image, id, bytes);
           if (refusal == null && hasAppendTime(image, id)) {
-            AppendTime.stamp(bytes, now);
+            refusal = stamp(bytes);
           }
           checked.add(new Appender.Batch(id, bytes, refusal));
         }
@@ -163,6 +166,16 @@ public final class ProduceApi {
                   ? hints.addTo(response, image).thenApply(_ -> reply)
                   : CompletableFuture.completedFuture(reply);
             });
+  }
+
+  /** Retention goes by the stamp, so one slow clock must not set it. Gives any refusal. */
+  private @Nullable Result stamp(ByteBuffer bytes) {
+    OptionalLong agreed = time.known();
+    if (agreed.isEmpty()) {
+      return Result.failed(Outcome.TRY_AGAIN, AgreedTime.UNKNOWN);
+    }
+    AppendTime.stamp(bytes, Math.max(env.clock().epochMillis(), agreed.getAsLong()));
+    return null;
   }
 
   private static boolean hasAppendTime(Image image, PartitionId id) {

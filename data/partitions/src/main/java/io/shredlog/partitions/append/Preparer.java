@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -275,8 +276,16 @@ final class Preparer {
       batch.reject(UNTIMED);
     } else if (partition.expiresByTime()
         && batch.offer().origin() instanceof Sequence
-        && hasFuture(draft.events)) {
-      batch.reject(FUTURE);
+        && hasFuture(draft.events, env.clock().epochMillis())) {
+      // One clock that is behind must not refuse an event for good, so the others have a say.
+      OptionalLong now = time.known();
+      if (now.isEmpty()) {
+        batch.postpone(AgreedTime.UNKNOWN);
+        drafts.giveBack(draft, draft.heldBytes());
+        return true;
+      } else if (hasFuture(draft.events, now.getAsLong())) {
+        batch.reject(FUTURE);
+      }
     }
     AttachedPolicy policy = partition.sealingPolicy();
     if (policy != null) {
@@ -333,11 +342,9 @@ final class Preparer {
     return true;
   }
 
-  /** One clock that is behind must not refuse an event for good, so the others have a say. */
-  private boolean hasFuture(EventBatch events) {
+  private static boolean hasFuture(EventBatch events, long now) {
     long latest = IntStream.range(0, events.count()).mapToLong(events::timestamp).max().orElse(0);
-    long ahead = Appender.FURTHEST_AHEAD.toMillis();
-    return latest > env.clock().epochMillis() + ahead && latest > time.bestGuess() + ahead;
+    return latest > now + Appender.FURTHEST_AHEAD.toMillis();
   }
 
   /** Counts a window at a time, since planning the whole batch is what could use up the memory. */
