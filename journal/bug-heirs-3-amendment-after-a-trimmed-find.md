@@ -6,7 +6,7 @@
 
 **Cause.** [hunch-126's fix](bug-hunch-126-trimmed-find-still-on-disk.md) kept a find only under the version of the policy that had made it.
 
-**Fix.** The stream's row records the find, and it stands through amendments once the stream has deleted events. A trim before any search is still open, under hunch-126.
+**Fix.** The stream's row records the find, and it stands through amendments once the stream has deleted events. A trim before any search is covered under hunch-126.
 
 **Test.** `AmendmentTest.whatWasFoundHoldsErasuresWhileATrimLeavesItOnTheDisks`.
 

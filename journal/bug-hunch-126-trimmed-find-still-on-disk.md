@@ -12,5 +12,17 @@
 
 **Cost.** Retention no longer ends that wait by itself.
 
-**Still open.** An event that was trimmed before any search saw it stays in such a file too, and `AmendmentTest.soDoesWhatATrimLeftThereBeforeTheSearch` is expected to fail.
-No code was tried. A search reads only from the partition's start, and replicas cut their files at different places, so each would have to read its own.
+## Events that were deleted before any search
+
+**How it showed.** The same, for an event that was trimmed before the upgrade. The search never saw it.
+
+**Cause.** Only the leader searched, and only from the partition's start. Replicas cut their files at different places, and one that is down has deleted nothing.
+
+**Fix.** If the leader finds nothing in a partition that has deleted events, every replica searches the deleted events in its own files (`RemainsSearch`): the head of its log, the head of a range file, copies that a hold once kept, and assigned events. They are judged as an earlier release's backup is, since the partition has forgotten their assignments. A find is treated as any other.
+
+**Rejected.** Holding erasures for every stream that has deleted events would have every stream with retention migrated again, sound or not. Dropping the heads would mean rewriting range files, which are the same on every replica and never change.
+
+**Test.** `AmendmentTest.soDoesWhatATrimLeftThereBeforeTheSearch`, and `RemainsTest`. `EarlierBackupsTest.noLaterBackupTakesOverTheKeyOrTheChunksOfOneThatIsUnsearched` relied on the bug, and now has the trim delete the file.
+
+**Cost.** Each replica of such a partition reads its log once more, since a hold's copy may be anywhere in it. It opens only the deleted events. The search, and so erasures, wait for a replica's node that is down, until it returns or is removed. The disk of a removed node is not searched.
+A deleted event that was assigned only to people whom it names may count as a find, as in a backup. There is one more message between nodes, `migration.remains`, which is sent only after the switch.

@@ -16,7 +16,7 @@ A backup dropped assignments, so after a takeover an export missed the event, an
 
 **Cost.** Such a stream grows under any hold, and its retention needs the keepers. Manifests have an optional field.
 
-**Backups of earlier releases** have an assigned event under its owners' keys, so an erasure reaches it, but have no list. A restore now opens such a backup's events as it loads them. One that is sealed as a whole under someone whom it does not name is assigned to them (`ChunkInspection`). One that was assigned only to people whom it names looks like a damaged event that 0.1.0 sealed, so it is found by the search, and quarantined again by the migration that follows.
+**Backups of earlier releases** have an assigned event under its owners' keys, so an erasure reaches it, but have no list. A restore now opens such a backup's events as it loads them. One that is sealed as a whole under someone whom it does not name is assigned to them (`PageInspection`). One that was assigned only to people whom it names looks like a damaged event that 0.1.0 sealed, so it is found by the search, and quarantined again by the migration that follows.
 The test is `EarlierBackupsTest.anAssignedEventIsItsOwnersStillAfterATakeoverAndAMigration`. It costs such a restore a decryption of every event.
 
 **The refusal went too far.** It also refused a stream's present policy, which is what the alarm about misplaced values asks for. That is allowed again (`aPresentPolicyThatWouldBeRefusedAsANewOneMigratesItsStreamAgain`). What is left is the least that closes the trap: a new policy, with no `version`, that quarantines and can name several people, and one line mends it.

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.partitions.Partition.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,18 @@ public interface PartitionFiles {
    * @throws io.shredlog.env.Refusal unavailable, while the log is catching up with a snapshot
    */
   List<Segment> segmentsBelow(long offset);
+
+  /** What some entries of the log have of the events asked for, and the entry after them. */
+  record Remains(List<StoredPage> pages, long nextIndex) {}
+
+  /**
+   * Reads the log's next entries from an index on, for a generation's events below an offset,
+   * deleted or not: as they were appended, kept for a hold, or assigned. Blocks on the disk.
+   *
+   * @param largestEventBytes the limit that {@link LargeEvents} gave the work
+   * @return null at the end of what is committed
+   */
+  @Nullable Remains remains(long index, int generation, long offset, int largestEventBytes);
 
   /**
    * Rewrites a segment below the newest marker on this disk alone, atomically and durably, on the

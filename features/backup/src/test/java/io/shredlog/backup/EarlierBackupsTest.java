@@ -3,6 +3,7 @@ package io.shredlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.envsim.SimWorld;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.Manifest;
@@ -266,9 +267,14 @@ class EarlierBackupsTest {
 
   @Test
   void noLaterBackupTakesOverTheKeyOrTheChunksOfOneThatIsUnsearched() {
-    Site owner = Site.owner(12, Site.POLICY);
+    // With a file for each append, the trim takes Ben's event off the disks.
+    Site owner = Site.owner(new SimWorld(12), 1).withStream(Site.POLICY);
     loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
-    String id = backUpBeforeTheSearch(owner.visit("ada"), true);
+    switchWithoutSearching(owner.visit("ada"));
+    String id = owner.backUp(store).backup().id();
+    owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    owner.sleep(Duration.ofSeconds(3));
+    awaitSearch(owner);
     var repository = new Repository(store);
     Manifest first = repository.newest().manifest();
     owner.backUp(store);

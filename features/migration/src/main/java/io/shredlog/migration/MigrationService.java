@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
@@ -96,6 +97,7 @@ public final class MigrationService {
     new QuarantineReview(node, keys, partitions, histories).start();
     DiskForecast.serve(node, histories);
     MisplacedSearch.serve(node, keys, histories);
+    RemainsSearch.serve(node, keys, histories);
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);

@@ -13,7 +13,6 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -46,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was sealed or scrubbed under a policy is trusted only for that version of it. */
 class AmendmentTest {
-  private static final String BUYERS =
+  static final String BUYERS =
 """
 type: $.type
 entities:
@@ -55,11 +54,11 @@ entities:
     people:
       - {id: $.buyer, owns: [$.name]}
 """;
-  private static final String COURIERS = BUYERS + "      - {id: $.courier, owns: [$.phone]}\n";
+  static final String COURIERS = BUYERS + "      - {id: $.courier, owns: [$.phone]}\n";
 
   private static final EventDeletion.Trim TRIM_FIRST = new EventDeletion.Trim(STREAM, 0, 1, null);
 
-  private static Event delivered(int buyer, int courier) {
+  static Event delivered(int buyer, int courier) {
     return Orders.event(
         0,
         "{\"type\":\"order\",\"buyer\":%d,\"name\":\"%s\",\"courier\":%d,\"phone\":\"%s\"}"
@@ -423,7 +422,6 @@ entities:
   }
 
   @Test
-  @KnownBug("hunch-126")
   void soDoesWhatATrimLeftThereBeforeTheSearch() {
     var quayside = archivedThoughSealedWrongly(139);
     quayside.append(0, List.of(delivered(5, 6)));
@@ -433,8 +431,12 @@ entities:
     quayside.erase(ErasureState.KEY_DESTROYED, "4");
     quayside.world.runFor(Duration.ofSeconds(10));
 
-    boolean erased = quayside.erasure("4").state() == ErasureState.ERASED;
-    assertThat(erased && !quayside.disksShowing(Orders.secretOf(4)).isEmpty()).isFalse();
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).isNotEmpty();
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    quayside.awaitAlarm("erasure-held-by-amendment");
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).isEmpty();
+    assertErasuresWaitFor("archive", quayside);
   }
 
   @Test
@@ -540,7 +542,7 @@ entities:
   }
 
   /** As if the cluster had only now switched to this release. */
-  private static void inherit(Quayside quayside) {
+  static void inherit(Quayside quayside) {
     quayside.world.runFor(Duration.ofSeconds(3));
     quayside.world.await(
         quayside
@@ -550,7 +552,7 @@ entities:
     quayside.world.runFor(Duration.ofSeconds(5));
   }
 
-  private static Event sealedWithNothingHidden(Event event) {
+  static Event sealedWithNothingHidden(Event event) {
     return sealedBy("entities: {order: {clear: [key, $]}}", event);
   }
 

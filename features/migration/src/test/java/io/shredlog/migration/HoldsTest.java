@@ -50,12 +50,12 @@ class HoldsTest {
             STREAM, 1, Contents.SEALED, Orders.POLICY, retentionMillis, retentionBytes));
   }
 
-  private static ErasureRoutes.HoldsChanged hold(Quayside quayside, int person, String ref) {
+  static ErasureRoutes.HoldsChanged hold(Quayside quayside, int person, String ref) {
     return quayside.call(
         ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("" + person), ref));
   }
 
-  private static void release(Quayside quayside, int person) {
+  static void release(Quayside quayside, int person) {
     quayside.call(
         ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("" + person), null));
   }

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat.NewerFormatException;
 import io.shredlog.partitions.PartitionState;
@@ -143,9 +144,7 @@ sealed interface Control {
     }
 
     List<StoredBatch> stored() {
-      return BatchHeader.split(ByteBuffer.wrap(batches)).stream()
-          .map(batch -> new StoredBatch(batch, Form.SEALED))
-          .toList();
+      return StoredPage.ofSealed(batches, to).batches();
     }
   }
 

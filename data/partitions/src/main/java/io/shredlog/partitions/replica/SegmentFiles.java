@@ -1,5 +1,7 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.raft.Entry;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.env.Env;
 import io.shredlog.partitions.Partition.Segment;
 import io.shredlog.partitions.PartitionFiles;
@@ -40,7 +42,11 @@ final class SegmentFiles implements PartitionFiles {
   @Override
   public boolean holdsNoEvents() {
     return log.spans().stream().allMatch(file -> file.endOffset() == Layout.NONE)
-        && (log.firstIndex() == 1 || log.deletedBefore() >= log.firstIndex());
+        && hasNothingBeforeStart();
+  }
+
+  private boolean hasNothingBeforeStart() {
+    return log.firstIndex() == 1 || log.deletedBefore() >= log.firstIndex();
   }
 
   @Override
@@ -67,6 +73,41 @@ final class SegmentFiles implements PartitionFiles {
       }
     }
     return segments;
+  }
+
+  @Override
+  public @Nullable Remains remains(long index, int generation, long offset, int largestEventBytes) {
+    Applied applied = machine.applied();
+    long from = Math.max(index, log.firstIndex());
+    if (!hasNothingBeforeStart()) {
+      throw LogReader.lacking();
+    }
+    if (from > applied.index()) {
+      return null;
+    }
+    List<Entry> entries = reader.entries(from, applied, Rewriting.PAGE_BYTES, largestEventBytes);
+    var appended = new ArrayList<StoredBatch>();
+    var pages = new ArrayList<StoredPage>();
+    for (Entry entry : entries) {
+      if (Rewriting.hasBatch(entry)) {
+        EventsEntry events = EventsEntry.in(entry);
+        if (events.baseOffset() < offset
+            && applied.state().generationAt(events.baseOffset()) == generation) {
+          appended.add(events.batch());
+        }
+      } else if (entry.kind() == Entry.Kind.COMMAND && !EventsEntry.is(entry)) {
+        Control command = Control.in(entry);
+        if (command instanceof Control.Keep copy && copy.generation() == generation) {
+          pages.add(StoredPage.ofSealed(copy.batches(), offset));
+        } else if (command instanceof Control.Assign copy && copy.generation() == generation) {
+          pages.add(StoredPage.ofSealed(copy.batch(), offset));
+        }
+      }
+    }
+    if (!appended.isEmpty()) {
+      pages.add(new StoredPage(appended, offset));
+    }
+    return new Remains(pages, entries.getLast().index() + 1);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.PageInspection;
+import io.shredlog.sealing.Misplacement;
+import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -186,9 +190,12 @@ final class PartitionCalls {
         .largeEvents()
         .run(
             bulk,
-            limit ->
-                new ChunkInspection(keys, bulk, partition.rules(policy), bytes, limit)
-                    .assignments())
+            limit -> inspect(partition.rules(policy), bytes, limit).assignments())
+        .thenApply(
+            owners ->
+                owners.entrySet().stream()
+                    .map(one -> new Assigned(one.getKey(), one.getValue().stream().map(KeyId::hex).toList()))
+                    .toList())
         .thenCompose(found -> assign(partition, new LoadAssignments(load.place(), found)));
   }
 
@@ -200,15 +207,21 @@ final class PartitionCalls {
     }
     StreamRules rules = partitions.rules(stream.id(), List.of(), stream.policy());
     Policy first = Policy.parse(Objects.requireNonNullElse(beganWith(stream), stream.policy()));
+    var judge = Misplacement.ofBackup(first, rules.policy());
     Workers bulk = node.env().threads().bulk();
     return cipher
         .decrypt(search.place(), search.events())
         .thenComposeAsync(
-            bytes ->
-                new ChunkInspection(keys, bulk, rules, bytes, Integer.MAX_VALUE)
-                    .hasMisplacedValues(first, hasSaidKeysAreFramed(stream, rules.policy())),
-            bulk)
-        .thenApply(Searched::new);
+            bytes -> inspect(rules, bytes, Integer.MAX_VALUE).hasMisplacedValues(judge), bulk)
+        .thenApply(
+            found ->
+                new Searched(
+                    found || (judge.guessedKeyIsFramed() && !hasSaidKeysAreFramed(stream, rules.policy()))));
+  }
+
+  private PageInspection inspect(StreamRules rules, byte[] chunk, int largestEventBytes) {
+    StoredPage page = StoredPage.ofSealed(chunk, Long.MAX_VALUE);
+    return new PageInspection(keys, node.env().threads().bulk(), rules, page, largestEventBytes);
   }
 
   /** Whether the stream's policy now guesses at no key, and reads each as the saved one did. */

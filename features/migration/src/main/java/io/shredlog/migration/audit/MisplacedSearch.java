@@ -59,15 +59,21 @@ public final class MisplacedSearch {
    * What was found. If nothing was and it is not done, ask again for the rest.
    *
    * @param whole whether the partition has never deleted or lost an event
+   * @param deletedBefore the offset below which a {@link RemainsSearch} has yet to look, or 0
    */
-  public record Answer(boolean found, boolean done, long next, long endOffset, boolean whole) {}
+  public record Answer(
+      boolean found, boolean done, long next, long endOffset, boolean whole, long deletedBefore) {
+    public Answer withFind() {
+      return new Answer(true, true, next, endOffset, whole, deletedBefore);
+    }
+  }
 
   /** Asks a partition's leader. */
   public static final Method<Query, Answer> ASK =
       Method.of("migration.misplaced", Method.Lane.BULK, Query.class, Answer.class);
 
-  private static final int PAGE_BYTES = 384 << 10;
-  private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
+  static final int PAGE_BYTES = 384 << 10;
+  static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
 
   private final NodeContext node;
   private final Keys keys;
@@ -106,16 +112,26 @@ public final class MisplacedSearch {
     }
     policy = newest;
     everything = query.everything();
-    List<Policy> versions =
-        state.versionsOf(policy.generation()).stream()
-            .map(one -> Policy.parse(one.text()))
-            .toList();
-    misplacement = new Misplacement(versions, everything);
+    misplacement = judgeOf(state, policy.generation(), everything);
     end = Math.min(query.endOffset(), state.endOffset());
     next =
         policy.generation() > state.generation()
             ? end
             : Math.max(query.offset(), state.startOffset());
+  }
+
+  static Misplacement judgeOf(PartitionState state, int generation, boolean everything) {
+    List<Policy> versions =
+        state.versionsOf(generation).stream().map(one -> Policy.parse(one.text())).toList();
+    return new Misplacement(versions, everything);
+  }
+
+  /** Lists the copy for record keys that were read by their looks, if the judge has met any. */
+  static CompletableFuture<Void> declareGuesses(
+      NodeContext node, Partition partition, Misplacement judge) {
+    return judge.guessedKeyIsFramed()
+        ? GuessedKeys.declare(new CopyListings(node), partition.streamId())
+        : Futures.done();
   }
 
   public static void serve(NodeContext node, Keys keys, Histories histories) {
@@ -141,12 +157,22 @@ public final class MisplacedSearch {
                 found || next >= end || node.env().clock().nanos() - deadline > 0
                     ? Repeat.STOP
                     : step().thenApply(_ -> true))
-        .thenCompose(
-            _ ->
-                misplacement.guessedKeyIsFramed()
-                    ? GuessedKeys.declare(new CopyListings(node), partition.streamId())
-                    : Futures.done())
-        .thenApply(_ -> new Answer(found, found || next >= end, next, end, isWhole()));
+        .thenCompose(_ -> declareGuesses(node, partition, misplacement))
+        .thenApplyAsync(
+            _ -> new Answer(found, found || next >= end, next, end, isWhole(), deletedBefore()),
+            bulk);
+  }
+
+  /** A generation that is being built has deleted nothing. */
+  private long deletedBefore() {
+    PartitionState now = partition.state();
+    return policy.generation() == now.oldestGeneration() && isInDoubt(0) ? now.expiredOffset() : 0;
+  }
+
+  private boolean isInDoubt(long offset) {
+    // An assigned event is under no quarantine key, so a further person in it counts too.
+    Amendment.Effect effect = partition.amendedAt(policy.generation(), offset);
+    return everything || effect.reattribution() != null || effect.namesMore();
   }
 
   private boolean isWhole() {
@@ -163,9 +189,7 @@ public final class MisplacedSearch {
     boolean kept = next < state.storedFrom(generation);
     boolean inHistory = !kept && next < state.marker(generation);
     boolean sealed = !inHistory || isAudited();
-    // An assigned event is under no quarantine key, so a further person in it counts too.
-    Amendment.Effect effect = partition.amendedAt(generation, next);
-    if (!sealed || !(everything || effect.reattribution() != null || effect.namesMore())) {
+    if (!sealed || !isInDoubt(next)) {
       next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : end;
       return Futures.done();
     }

@@ -52,6 +52,7 @@ public final class MisplacedCheck {
   private final Map<String, AtomicLong> busy = new HashMap<>();
 
   private final Map<String, Long> restUntilNanos = new HashMap<>();
+  private boolean leading;
 
   public MisplacedCheck(NodeContext node, Loop loop) {
     this.node = node;
@@ -63,10 +64,12 @@ public final class MisplacedCheck {
   }
 
   private Timer lead() {
+    leading = true;
     Timer ticks = loop.every(TICK, this::tick);
     // At once, so that a new cluster's first streams don't pass for inherited.
     Timer watch = node.metadata().watch(loop, this::noteInheritance);
     return () -> {
+      leading = false;
       ticks.cancel();
       watch.cancel();
     };
@@ -171,6 +174,7 @@ public final class MisplacedCheck {
       StreamInfo stream, MisplacedSearch.Query query, int partition, boolean wholeSoFar) {
     return node.leaders()
         .call(query.group(), MisplacedSearch.ASK, query, PER_TRY, LIMIT)
+        .thenComposeAsync(answer -> withRemains(stream, query, answer), loop)
         .thenComposeAsync(
             answer -> {
               Objects.requireNonNull(busy.get(stream.id())).incrementAndGet();
@@ -188,6 +192,23 @@ public final class MisplacedCheck {
                   whole);
             },
             loop);
+  }
+
+  /** The replicas come last, since the leader passes over what is deleted while it searches. */
+  private CompletableFuture<MisplacedSearch.Answer> withRemains(
+      StreamInfo stream, MisplacedSearch.Query query, MisplacedSearch.Answer answer) {
+    if (answer.found() || !answer.done() || answer.deletedBefore() == 0) {
+      return CompletableFuture.completedFuture(answer);
+    }
+    MisplacedValues before = node.metadata().image().get(MisplacedValues.TABLE, stream.id());
+    if (before != null && before.found()) {
+      // That find stands, whatever the replicas have.
+      return CompletableFuture.completedFuture(answer.withFind());
+    }
+    AtomicLong answers = Objects.requireNonNull(busy.get(stream.id()));
+    return new RemainsCheck(node, loop, stream, query, () -> leading, answers::incrementAndGet)
+        .run(answer.deletedBefore())
+        .thenApply(found -> found ? answer.withFind() : answer);
   }
 
   private static void record(Transaction tx, StreamInfo stream, int version, Result result) {

@@ -103,11 +103,16 @@ public final class History implements PartitionHistory {
     rangeFiles().sweep(name -> isUnneeded(name, state));
   }
 
+  /** The same, durably. */
+  public void sweepDurably() {
+    sweep();
+    rangeFiles().syncDeletions();
+  }
+
   /** Durably deletes the files that a new round has passed by. Blocks on the disk. */
   public void deleteRedone() {
     if (!closed && builds.stream().anyMatch(build -> build.round() > 0)) {
-      sweep();
-      rangeFiles().syncDeletions();
+      sweepDurably();
     }
   }
 

@@ -1,14 +1,10 @@
-package io.shredlog.backup.server;
+package io.shredlog.partitions;
 
-import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
-import io.shredlog.partitions.StoredBatch;
-import io.shredlog.partitions.StoredEvents;
-import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
@@ -29,10 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Opens one chunk of sealed events, for what a backup from before 0.3.0 does not say of them. It
- * answers one question.
+ * Opens a page of sealed events of which no partition knows anything, such as who was assigned
+ * them: those of a backup from before 0.3.0, or deleted ones. It answers one question.
  */
-final class ChunkInspection {
+public final class PageInspection {
   private static final int PAGE_BYTES = 384 << 10;
 
   private final Keys keys;
@@ -48,49 +44,29 @@ final class ChunkInspection {
   private final SortedMap<Long, List<KeyId>> assigned = new TreeMap<>();
   private boolean misplaced;
 
-  /** The batches are the chunk's, decrypted. */
-  ChunkInspection(
-      Keys keys, Workers workers, StreamRules rules, byte[] batches, int largestEventBytes) {
+  public PageInspection(
+      Keys keys, Workers workers, StreamRules rules, StoredPage page, int largestEventBytes) {
     this.keys = keys;
     this.workers = workers;
     this.rules = rules.assigning(StreamRules.Assigned.NONE);
-    List<StoredBatch> split =
-        BatchHeader.split(ByteBuffer.wrap(batches)).stream()
-            .map(batch -> new StoredBatch(batch, Form.SEALED))
-            .toList();
-    source =
-        new StoredEvents(
-            new StoredPage(split, Long.MAX_VALUE), 0, Long.MAX_VALUE, largestEventBytes);
-  }
-
-  /** The events that were assigned: each is under the key of someone whom it does not name. */
-  CompletableFuture<List<Assigned>> assignments() {
-    return eachPage(() -> {})
-        .thenApply(
-            _ ->
-                assigned.entrySet().stream()
-                    .map(
-                        one ->
-                            new Assigned(
-                                one.getKey(), one.getValue().stream().map(KeyId::hex).toList()))
-                    .toList());
+    source = new StoredEvents(page, 0, Long.MAX_VALUE, largestEventBytes);
   }
 
   /**
-   * Whether any event has something that its owner's erasure would not reach.
-   *
-   * @param first the earliest version of the policy that is known
-   * @param keysAreFramed whether a later version has said so of the keys that look it
+   * The owners of the events that were assigned, by offset. Each such event is under the key of
+   * someone whom it does not name.
    */
-  CompletableFuture<Boolean> hasMisplacedValues(Policy first, boolean keysAreFramed) {
-    var judge = Misplacement.ofBackup(first, rules.policy());
+  public CompletableFuture<SortedMap<Long, List<KeyId>>> assignments() {
+    return eachPage(() -> {}).thenApply(_ -> assigned);
+  }
+
+  /** Whether any event has something that its owner's erasure would not reach. */
+  public CompletableFuture<Boolean> hasMisplacedValues(Misplacement judge) {
     StreamRules withOwners = rules.assigning(offset -> assigned.getOrDefault(offset, List.of()));
     return eachPage(
             () -> {
               MissingSchemas.requireNone(plan);
-              misplaced =
-                  judge.isIn(withOwners, opening, opened)
-                      || (judge.guessedKeyIsFramed() && !keysAreFramed);
+              misplaced = judge.isIn(withOwners, opening, opened);
             })
         .thenApply(_ -> misplaced);
   }
