@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.migration.model.Migration;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
@@ -132,6 +133,29 @@ class AuditTest {
     for (int id : LOG_NODES) {
       assertTrue(quayside.rangeFiles(id).stream().noneMatch(wrong::contains));
     }
+  }
+
+  @Test
+  void aPauseRedoesNoMismatchAndCancelsNoRedo() {
+    var quayside = new Quayside(23, 1);
+    quayside.append(0, Orders.history(0, 100, 30));
+    plant(quayside, STREAM + " expose refund");
+    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    quayside.awaitStatus(status -> status.mismatches() > 0);
+    LOG_NODES.forEach(id -> quayside.machine(id).disk().remove(InsecurePlantedFault.FILE));
+
+    quayside.call(MigrationRoutes.PAUSE, ORDERS);
+    quayside.call(MigrationRoutes.RESUME, ORDERS);
+    quayside.world.runFor(Duration.ofSeconds(10));
+    assertEquals(1, quayside.status().mismatches());
+
+    // The partition hears of both orders at once.
+    var metadata = quayside.anyNode().metadata();
+    Migration before = metadata.image().all(Migration.TABLE).getFirst();
+    Migration after =
+        before.under(before.orders().redoing(before.orders().round() + 1).givingUpTasks());
+    quayside.world.await(metadata.update(tx -> tx.put(Migration.TABLE, after.streamId(), after)));
+    assertEquals(0, quayside.await(Step.BACKFILL).mismatches());
   }
 
   @ParameterizedTest

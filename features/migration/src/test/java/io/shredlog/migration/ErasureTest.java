@@ -9,13 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.shredlog.migration.model.Migration;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Disk;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -437,21 +437,48 @@ class ErasureTest {
   }
 
   @Test
-  @KnownBug("storm-25")
   void anErasureWaitsForAFileThatAStoppedTaskLeftUnaudited() {
     var quayside = new Quayside(77, 1).declare("app", Reads.OPEN);
     quayside.append(0, Orders.history(0, 1500, 50));
     quayside.readers(Orders.POLICY).writers().beginBackfill(1);
     quayside.call(MigrationRoutes.PAUSE, ORDERS);
-    StreamInfo stream = StreamInfo.require(quayside.anyNode().metadata().image(), Quayside.STREAM);
-    // As a faulty sealer would have left it.
-    Disk disk = quayside.cluster.context(1).env().disk();
-    disk.replace(
-        stream.group(0).folder() + "/ranges/1-0-0-0123456789abcdef.range",
-        Orders.secretOf(7).getBytes(UTF_8));
+    leaveUnrecordedFile(quayside);
 
     quayside.erase(ErasureState.ERASED, "7");
 
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+  }
+
+  @Test
+  void soItDoesIfAnEarlierReleasePausedTheBackfill() {
+    var quayside = new Quayside(78, 1);
+    quayside.append(0, Orders.history(0, 1500, 50));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(1);
+    var metadata = quayside.anyNode().metadata();
+    Migration running = metadata.image().all(Migration.TABLE).getFirst();
+    Migration paused = running.under(running.orders().pausing(true));
+    quayside.world.await(metadata.update(tx -> tx.put(Migration.TABLE, paused.streamId(), paused)));
+    leaveUnrecordedFile(quayside);
+    quayside.machine(1).kill();
+    quayside.cluster.startAll();
+
+    quayside.erase(KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(30));
+    assertEquals(List.of(1), quayside.disksShowing(Orders.secretOf(7)));
+    assertEquals(KEY_DESTROYED, quayside.erasure("7").state());
+
+    AmendmentTest.inherit(quayside);
+    quayside.awaitErasure("7", ERASED);
+    quayside.machine(1).cutPower();
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+  }
+
+  /** As a faulty sealer would have left it. */
+  private static void leaveUnrecordedFile(Quayside quayside) {
+    StreamInfo stream = StreamInfo.require(quayside.anyNode().metadata().image(), Quayside.STREAM);
+    Disk disk = quayside.cluster.context(1).env().disk();
+    disk.replace(
+        stream.group(0).folder() + "/ranges/1-0-0-0123456789abcdef.range",
+        Orders.secretOf(7).getBytes(UTF_8));
   }
 }

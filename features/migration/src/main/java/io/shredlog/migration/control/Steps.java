@@ -32,7 +32,6 @@ import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,10 +172,10 @@ final class Steps {
     Migration migration = after(Stage.MARKED);
     Migration.Orders orders = migration.orders();
     orders = maxRate == null ? orders : orders.limitedTo(maxRate);
-    if (redoRound != null && redoRound > orders.round()) {
+    if (redoRound != null && redoRound > orders.redoBefore()) {
       requireUndeleted(migration);
       save(
-          migration.at(Stage.BACKFILLING).under(orders.redoing(redoRound)),
+          migration.at(Stage.BACKFILLING).under(orders.redoing(orders.round() + 1)),
           "had the mismatched ranges redone");
     } else if (migration.stage() == Stage.MARKED) {
       save(migration.at(Stage.BACKFILLING).under(orders), "began the backfill");
@@ -242,7 +241,12 @@ final class Steps {
   void pause(boolean paused) {
     Migration migration = after(Stage.BACKFILLING);
     requireUndeleted(migration);
-    change(migration, orders -> orders.pausing(paused), paused ? "paused" : "resumed");
+    if (paused != migration.orders().paused()) {
+      Migration changed = migration.under(migration.orders().pausing(paused));
+      save(
+          Releases.allows(tx, Release.V0_3) ? changed.givingUpPausedTasks() : changed,
+          paused ? "paused" : "resumed");
+    }
   }
 
   /** Moves the named consumers, or all, back to the old stream. */
@@ -281,7 +285,7 @@ final class Steps {
     save(
         migration
             .at(Stage.MARKED)
-            .under(migration.orders().discarding(newRound).pausing(false).limitedTo(0)),
+            .under(migration.orders().discarding().pausing(false).limitedTo(0)),
         BACKFILL_ROLLED_BACK);
   }
 
@@ -350,8 +354,7 @@ final class Steps {
         || migration.stage().isBefore(Stage.BACKFILLING)) {
       return migration;
     }
-    Migration.Orders orders = migration.orders();
-    return migration.at(Stage.BACKFILLING).under(orders.discarding(orders.round() + 1));
+    return migration.at(Stage.BACKFILLING).under(migration.orders().discarding());
   }
 
   private static List<Policy> parsed(List<AttachedPolicy> policies) {
@@ -519,13 +522,6 @@ final class Steps {
         tx, Policy.parse(ordered.policy().text()).firstRelease(), "Attaching this policy");
     tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);
-  }
-
-  private void change(Migration migration, UnaryOperator<Migration.Orders> change, String what) {
-    Migration.Orders orders = change.apply(migration.orders());
-    if (!orders.equals(migration.orders())) {
-      save(migration.under(orders), what);
-    }
   }
 
   private void save(Migration migration, String what) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * <p>Invariant: the ranges tile the offsets from {@code start} to {@code marker}, so one that is
  * missing can never pass for a gap. Within a round, a range's file never changes once named.
  *
- * @param round rises when an operator has ranges redone; work from other rounds is ignored
+ * @param round rises when an operator has ranges redone, or pauses; work from other rounds is ignored
  * @param bounds the first offset of each range, and then the marker
  * @param tallies the sum over the verified ranges
  * @param keySources stand for every key in the ranges that are {@link Range#traced}
@@ -107,12 +107,15 @@ public record BackfillState(
     boolean current = note.round() == round;
     return switch (note) {
       case MigrationRecord.NewRound next when next.round() > round -> begin(next);
+      case MigrationRecord.TasksGivenUp next when next.round() > round ->
+          new BackfillState(generation, next.round(), bounds, ranges, tallies, tail, keySources);
       case MigrationRecord.Sealed sealed when current -> seal(sealed);
       case MigrationRecord.Blocked blocked when current -> block(blocked);
       case MigrationRecord.Audited audited when current -> audit(audited);
       case MigrationRecord.TailAudited audited when current -> auditTail(audited);
       case MigrationRecord.Planned _,
           MigrationRecord.NewRound _,
+          MigrationRecord.TasksGivenUp _,
           MigrationRecord.Sealed _,
           MigrationRecord.Blocked _,
           MigrationRecord.Audited _,

@@ -105,15 +105,25 @@ public final class History implements PartitionHistory {
 
   /** The same, durably. */
   public void sweepDurably() {
-    sweep();
-    rangeFiles().syncDeletions();
+    if (!closed) {
+      sweep();
+      rangeFiles().syncDeletions();
+    }
   }
 
-  /** Durably deletes the files that a new round has passed by. Blocks on the disk. */
-  public void deleteRedone() {
-    if (!closed && builds.stream().anyMatch(build -> build.round() > 0)) {
-      sweepDurably();
-    }
+  /**
+   * The names of a generation's files here that no sweep would delete, or null until the first
+   * sweep. A task may have been stopped before it recorded one.
+   */
+  public @Nullable List<String> keptFiles(int generation) {
+    PartitionState state = partition.state();
+    List<RangeRef.Name> present = rangeFiles().present();
+    return present == null
+        ? null
+        : present.stream()
+            .filter(name -> name.generation() == generation && !isUnneeded(name, state))
+            .map(RangeRef.Name::rangeFile)
+            .toList();
   }
 
   /** Refuses a file that a new round has passed by, since it may hold what no erasure reaches. */

@@ -34,6 +34,9 @@ public sealed interface MigrationRecord {
   /** Begins a round, which redoes whatever has a mismatch, or everything. */
   record NewRound(int generation, int round, boolean discardAll) implements MigrationRecord {}
 
+  /** Begins a round that redoes nothing. Releases before 0.3.0 can't read it. */
+  record TasksGivenUp(int generation, int round) implements MigrationRecord {}
+
   /** The holders, a majority, have synced this file. The first for a range wins. */
   record Sealed(
       int generation,

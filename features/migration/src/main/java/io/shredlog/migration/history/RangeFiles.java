@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 
 /**
  * One replica's range files. A file has its name only once it is whole, checked and synced. Calls
- * block on the disk, except {@link #has} and {@link #nanosSinceReadBack}. Thread-safe.
+ * block on the disk, except {@link #has}, {@link #present} and {@link #nanosSinceReadBack}. Thread-safe.
  */
 public final class RangeFiles {
   /** Release 0.1.0 kept such a file beside each range. */
@@ -51,6 +52,11 @@ public final class RangeFiles {
   private final Set<String> damaged = new HashSet<>();
 
   private final FolderGate gate = new FolderGate();
+
+  private volatile boolean swept;
+
+  /** An earlier process may have left some too. */
+  private boolean deletionsUnsynced = true;
 
   /** {@code onLoss} is told the name of each file that turns out damaged or missing. */
   public RangeFiles(Env env, String folder, Consumer<String> onLoss) {
@@ -111,6 +117,13 @@ public final class RangeFiles {
 
   public boolean has(RangeRef ref) {
     return readBackAt.containsKey(ref.fileName());
+  }
+
+  /** The files that are here, or null until the first sweep. */
+  @Nullable List<RangeRef.Name> present() {
+    return swept
+        ? readBackAt.keySet().stream().flatMap(name -> RangeRef.Name.parse(name).stream()).toList()
+        : null;
   }
 
   /** How long ago this process last read the whole file and found it sound. */
@@ -177,20 +190,30 @@ public final class RangeFiles {
       if (!keep) {
         readBackAt.remove(fileName);
         damaged.remove(fileName);
+        deletionsUnsynced = true;
         disk.delete(path(fileName));
       } else if (name != null && name.rangeFile().equals(fileName) && !damaged.contains(fileName)) {
         readBackAt.putIfAbsent(fileName, NEVER);
       }
     }
+    swept = true;
   }
 
   /** Durably deletes every file of the generations before this one. */
   public void deleteBefore(int generation) {
     sweep(name -> name.generation() < generation);
-    syncDeletions();
+    syncFolder();
   }
 
-  void syncDeletions() {
+  /** Makes durable what sweeps have deleted. */
+  synchronized void syncDeletions() {
+    if (deletionsUnsynced) {
+      syncFolder();
+      deletionsUnsynced = false;
+    }
+  }
+
+  private void syncFolder() {
     if (disk.exists(folder)) {
       disk.syncFolder(folder);
     }

@@ -32,27 +32,38 @@ public record Migration(
    * What the operator has said of the backfill.
    *
    * @param maxRate events a second over the whole cluster, or 0 for no limit
-   * @param round rises each time that ranges are to be redone
+   * @param round rises each time that ranges are to be redone, or unfinished tasks are given up
    * @param discardBefore ranges from before this round are void, whether or not they match
+   * @param lastRedo the last round that redid anything, unless that is the present one
    */
-  public record Orders(boolean paused, long maxRate, int round, int discardBefore) {
+  public record Orders(
+      boolean paused, long maxRate, int round, int discardBefore, @Nullable Integer lastRedo) {
     public Orders pausing(boolean pause) {
-      return new Orders(pause, maxRate, round, discardBefore);
+      return new Orders(pause, maxRate, round, discardBefore, lastRedo);
     }
 
     public Orders limitedTo(long rate) {
-      return new Orders(paused, rate, round, discardBefore);
+      return new Orders(paused, rate, round, discardBefore, lastRedo);
+    }
+
+    /** Mismatches from before this round are to be redone. */
+    public int redoBefore() {
+      return lastRedo == null ? round : lastRedo;
     }
 
     /** Has whatever mismatched before that round redone. */
     public Orders redoing(int newRound) {
-      return new Orders(paused, maxRate, Math.max(round, newRound), discardBefore);
+      return new Orders(paused, maxRate, Math.max(round, newRound), discardBefore, null);
     }
 
-    /** Has everything from before that round redone. */
-    public Orders discarding(int newRound) {
-      return new Orders(
-          paused, maxRate, Math.max(round, newRound), Math.max(discardBefore, newRound));
+    /** Has everything so far redone. */
+    public Orders discarding() {
+      return new Orders(paused, maxRate, round + 1, round + 1, null);
+    }
+
+    /** Begins a round that redoes nothing. No task from before it can record its file. */
+    public Orders givingUpTasks() {
+      return new Orders(paused, maxRate, round + 1, discardBefore, redoBefore());
     }
   }
 
@@ -61,7 +72,7 @@ public record Migration(
 
   /** A migration at its first stage. */
   public static Migration begin(String streamId, int generation) {
-    var orders = new Orders(false, 0, 0, 0);
+    var orders = new Orders(false, 0, 0, 0, null);
     return new Migration(streamId, generation, Stage.ATTACHING, orders, List.of(), List.of());
   }
 
@@ -85,6 +96,14 @@ public record Migration(
 
   public Migration under(Orders newOrders) {
     return new Migration(streamId, generation, stage, newOrders, copies, journal);
+  }
+
+  /**
+   * If its backfill is paused, the same in a new round. Erasures wait for the files of unfinished
+   * tasks, and no other task would replace those. It needs release 0.3.0.
+   */
+  public Migration givingUpPausedTasks() {
+    return stage == Stage.BACKFILLING && orders.paused ? under(orders.givingUpTasks()) : this;
   }
 
   public Migration deleting(List<PlaintextCopy> oldCopies) {

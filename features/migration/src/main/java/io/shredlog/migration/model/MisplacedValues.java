@@ -57,7 +57,7 @@ public record MisplacedValues(
 
   /**
    * Marks the streams that have a policy when the cluster switches to 0.3.0. Nothing says which
-   * release sealed an event.
+   * release sealed an event. A pause from before the switch now gives up its tasks.
    */
   public static void noteInheritance(Transaction tx) {
     if (knowsInheritance(tx)) {
@@ -75,6 +75,11 @@ public record MisplacedValues(
           // No search looks at the generation that is being replaced.
           Recipients.awaitPurgesOfOldGeneration(tx, stream);
         }
+      }
+    }
+    for (Migration migration : tx.all(Migration.TABLE)) {
+      if (migration.orders().paused()) {
+        tx.put(Migration.TABLE, migration.streamId(), migration.givingUpPausedTasks());
       }
     }
     tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false, false));

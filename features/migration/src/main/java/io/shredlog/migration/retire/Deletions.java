@@ -103,7 +103,7 @@ public final class Deletions {
     }
     for (History replica : copy.replicas()) {
       // The copy stands for wrongly sealed files of the new stream too.
-      replica.deleteRedone();
+      replica.sweepDurably();
       replica.rangeFiles().deleteBefore(generation);
       PeopleFilter.deleteAll(node.env().disk(), replica.group());
     }

@@ -135,11 +135,11 @@ public final class Reconciler {
     }
     if (build.round() < orders.round()) {
       boolean discard = build.round() < orders.discardBefore();
-      return partition
-          .commands()
-          .note(
-              MigrationRecord.FORMAT.encode(
-                  new MigrationRecord.NewRound(generation, orders.round(), discard)));
+      MigrationRecord round =
+          build.round() < orders.redoBefore()
+              ? new MigrationRecord.NewRound(generation, orders.round(), discard)
+              : new MigrationRecord.TasksGivenUp(generation, orders.round());
+      return partition.commands().note(MigrationRecord.FORMAT.encode(round));
     }
     boolean provesAgain = CatchUp.provesAgain(history, rows);
     if (provesAgain && build.isSettled() && !build.mismatches().isEmpty()) {
