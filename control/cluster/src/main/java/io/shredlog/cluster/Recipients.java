@@ -89,13 +89,13 @@ public final class Recipients {
   }
 
   /** Counts a consumer that read the stream sealed under an earlier release, which forgot it. */
-  public static void wasSealed(Transaction tx, StreamInfo stream, String name) {
-    String key = ConsumerInfo.keyOf(stream.id(), name);
+  public static void wasSealed(Transaction tx, String streamId, String streamName, String name) {
+    String key = ConsumerInfo.keyOf(streamId, name);
     ConsumerInfo now = tx.get(ConsumerInfo.TABLE, key);
     if (now == null || now.reads() != Reads.SEALED) {
       tx.put(ONCE_SEALED, key, new Former(name));
-      if (tx.get(SUSPECT, stream.id()) != null) {
-        awaitPurge(tx, stream.id(), stream.name(), name);
+      if (tx.get(SUSPECT, streamId) != null) {
+        awaitPurge(tx, streamId, streamName, name);
       }
     }
   }
@@ -116,8 +116,8 @@ public final class Recipients {
   }
 
   /** Counts the stream's sealed consumers, which may have been served something sealed wrongly. */
-  public static void suspectSealed(Transaction tx, StreamInfo stream) {
-    sealedConsumers(tx, stream.id()).stream()
+  public static void suspectSealed(Transaction tx, String streamId) {
+    sealedConsumers(tx, streamId).stream()
         .filter(name -> tx.get(FORMER, name) == null)
         .forEach(name -> tx.put(FORMER, name, new Former(name)));
   }

@@ -1,10 +1,10 @@
 package io.shredlog.partitions;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.partitions.Partition.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one replica's log, on this disk alone. Thread-safe. */
 public interface PartitionFiles {

@@ -1,8 +1,8 @@
 package io.shredlog.partitions;
 
-import java.nio.ByteBuffer;
-import io.shredlog.sealing.Form;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.sealing.Form;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**

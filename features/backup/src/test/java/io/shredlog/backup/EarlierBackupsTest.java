@@ -3,7 +3,6 @@ package io.shredlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.envsim.SimWorld;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.Manifest;
@@ -22,6 +21,7 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;

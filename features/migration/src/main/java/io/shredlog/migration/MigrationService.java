@@ -1,11 +1,11 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.audit.MisplacedSearch;
+import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.migration.backfill.DiskForecast;
 import io.shredlog.migration.backfill.Sealer;
 import io.shredlog.migration.control.MigrationAdmin;

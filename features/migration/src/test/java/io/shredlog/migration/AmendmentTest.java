@@ -449,6 +449,29 @@ entities:
     assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("archive");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"migration.misplaced", "audit."})
+  void soTheyDoIfTheStreamIsDeletedBeforeItsSearchEnds(String stalled) {
+    var quayside = archivedThoughSealedWrongly(145);
+    var lake = new ConsumerRoutes.Declaration("lake", STREAM, Reads.SEALED, null, null);
+    quayside.audited(ConsumerRoutes.APPLY, new ConsumerRoutes.Declarations(List.of(lake)));
+    quayside.audited(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("lake", STREAM));
+    String id = StreamInfo.require(quayside.anyNode().metadata().image(), STREAM).id();
+    quayside.forget("once-sealed", ConsumerInfo.keyOf(id, "lake"));
+    List.of("archive", "lake").forEach(name -> quayside.forget("former-recipients", name));
+    var network = quayside.world.network();
+    network.intercept((_, _, method, _) -> method.startsWith(stalled) ? null : Duration.ZERO);
+    inherit(quayside);
+    assertThat(quayside.copies().contains(MisplacedValues.UNREAD_TRAIL))
+        .isEqualTo(stalled.equals("audit."));
+
+    quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    network.intercept((_, _, _, _) -> Duration.ZERO);
+    quayside.erase(ErasureState.ERASED, "4");
+
+    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("archive", "lake");
+  }
+
   private static Quayside archivedThoughSealedWrongly(long seed) {
     var quayside =
         new Quayside(

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.migration.model.Migration;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
@@ -22,6 +21,7 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Migration;
 import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.records.Event;
 import java.time.Duration;

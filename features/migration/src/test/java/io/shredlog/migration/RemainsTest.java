@@ -88,7 +88,8 @@ class RemainsTest {
   @Test
   void soIsTheTrimmedHeadOfARange() {
     var quayside = new Quayside(143, 1);
-    quayside.append(0, List.of(delivered(3, 4), Orders.event(0, "{\"type\":\"order\",\"buyer\":1}")));
+    quayside.append(
+        0, List.of(delivered(3, 4), Orders.event(0, "{\"type\":\"order\",\"buyer\":1}")));
     quayside.readers(BUYERS).writers().backfill().cutover().retire();
     trim(quayside, 1);
     // Earlier releases took an amendment without sealing history again.
@@ -145,6 +146,7 @@ class RemainsTest {
 
   private static void assign(Quayside quayside, long offset, String... owners) {
     quayside.call(
-        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, offset, List.of(owners)));
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(STREAM, 0, offset, List.of(owners)));
   }
 }

@@ -1,15 +1,13 @@
 package io.shredlog.partitions.replica;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.shredlog.partitions.StoredPage;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat.NewerFormatException;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredBatch;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.Entry;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.raft.Entry;
-import io.shredlog.partitions.StoredPage;
 import io.shredlog.env.Env;
 import io.shredlog.partitions.Partition.Segment;
 import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
+import io.shredlog.partitions.StoredPage;
+import io.shredlog.raft.Entry;
 import io.shredlog.segmentlog.Layout;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.SegmentRewrite;

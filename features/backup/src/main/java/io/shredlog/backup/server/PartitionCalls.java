@@ -1,15 +1,12 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.partitions.StoredPage;
-import io.shredlog.partitions.PageInspection;
-import io.shredlog.sealing.Misplacement;
-import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.BackupRoutes.Search;
 import io.shredlog.backup.api.BackupRoutes.Searched;
+import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
@@ -31,12 +28,15 @@ import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.GuessedKeys;
+import io.shredlog.partitions.PageInspection;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Misplacement;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
@@ -188,13 +188,14 @@ final class PartitionCalls {
     Workers bulk = node.env().threads().bulk();
     return partition
         .largeEvents()
-        .run(
-            bulk,
-            limit -> inspect(partition.rules(policy), bytes, limit).assignments())
+        .run(bulk, limit -> inspect(partition.rules(policy), bytes, limit).assignments())
         .thenApply(
             owners ->
                 owners.entrySet().stream()
-                    .map(one -> new Assigned(one.getKey(), one.getValue().stream().map(KeyId::hex).toList()))
+                    .map(
+                        one ->
+                            new Assigned(
+                                one.getKey(), one.getValue().stream().map(KeyId::hex).toList()))
                     .toList())
         .thenCompose(found -> assign(partition, new LoadAssignments(load.place(), found)));
   }
@@ -216,7 +217,9 @@ final class PartitionCalls {
         .thenApply(
             found ->
                 new Searched(
-                    found || (judge.guessedKeyIsFramed() && !hasSaidKeysAreFramed(stream, rules.policy()))));
+                    found
+                        || (judge.guessedKeyIsFramed()
+                            && !hasSaidKeysAreFramed(stream, rules.policy()))));
   }
 
   private PageInspection inspect(StreamRules rules, byte[] chunk, int largestEventBytes) {

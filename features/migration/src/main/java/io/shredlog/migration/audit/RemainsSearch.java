@@ -87,7 +87,8 @@ public final class RemainsSearch {
             (_, query) ->
                 bulk.compose(
                     () ->
-                        new RemainsSearch(node, keys, histories.require(query.search().group()), query)
+                        new RemainsSearch(
+                                node, keys, histories.require(query.search().group()), query)
                             .run()));
   }
 
@@ -104,7 +105,9 @@ public final class RemainsSearch {
         .thenApply(
             _ ->
                 new Answer(
-                    found, found || done, new Query(search.at(search.group(), offset, end), index)));
+                    found,
+                    found || done,
+                    new Query(search.at(search.group(), offset, end), index)));
   }
 
   /** It moves on only once a page is judged, so it can be repeated. */

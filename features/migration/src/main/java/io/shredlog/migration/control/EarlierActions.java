@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,9 @@ final class EarlierActions {
   private final Map<String, Event> requests = new LinkedHashMap<>();
 
   private final Map<String, Past> streams = new HashMap<>();
+
+  /** By name: the sealed consumers of the last stream of that name that was deleted. */
+  private final Map<String, Set<String>> sealedOfDeleted = new HashMap<>();
 
   /** Whether a list of declarations was cut short, as those releases did at 1,000 characters. */
   private boolean cutShort;
@@ -111,6 +115,7 @@ final class EarlierActions {
       }
       default -> {
         if (event.outcome().equals("done")) {
+          sealedOfDeleted.put(name, pastOf(name).onceSealed);
           streams.remove(name);
         }
       }
@@ -150,12 +155,20 @@ final class EarlierActions {
         continue;
       }
       Past past = pastOf(stream.name());
-      past.onceSealed.forEach(name -> Recipients.wasSealed(tx, stream, name));
+      past.onceSealed.forEach(name -> Recipients.wasSealed(tx, stream.id(), stream.name(), name));
       if (past.destroyed) {
         // No key is destroyed during a migration.
         Quarantines.noteEarlierDestruction(
             tx, stream.id(), stream.newestGeneration() - past.migrationsSince);
       }
+    }
+    for (PlaintextCopy copy : MisplacedValues.deletedUnsearched(tx)) {
+      String id = Objects.requireNonNull(copy.streamId());
+      String stream = Objects.requireNonNull(copy.stream());
+      // The trail may or may not have had the deletion yet.
+      var names = new TreeSet<>(pastOf(stream).onceSealed);
+      names.addAll(sealedOfDeleted.getOrDefault(stream, Set.of()));
+      names.forEach(name -> Recipients.wasSealed(tx, id, stream, name));
     }
     tx.delete(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id());
   }

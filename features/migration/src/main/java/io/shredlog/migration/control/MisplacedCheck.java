@@ -100,10 +100,9 @@ public final class MisplacedCheck {
     }
     restUntilNanos.keySet().removeIf(id -> MisplacedValues.copyOf(image, id) == null);
 
-    for (String id : MisplacedValues.unsearched(image)) {
-      if (StreamInfo.withId(image, id) == null) {
-        occupy(id, () -> node.metadata().update(tx -> MisplacedValues.endWait(tx, id)));
-      }
+    for (PlaintextCopy copy : MisplacedValues.deletedUnsearched(image)) {
+      String id = Objects.requireNonNull(copy.streamId());
+      occupy(id, () -> node.metadata().update(tx -> MisplacedValues.giveUpSearch(tx, id)));
     }
     for (String id : MisplacedValues.ofDeletedStreams(image)) {
       occupy(id, () -> node.metadata().update(tx -> MisplacedValues.unlistDeleted(tx, id)));
@@ -232,7 +231,7 @@ public final class MisplacedCheck {
       // They are gone from the stream, but need not be from an archive.
       Recipients.awaitPurges(tx, stream.id(), stream.name());
     } else if (found || (inherited && !result.whole)) {
-      Recipients.suspectSealed(tx, stream);
+      Recipients.suspectSealed(tx, stream.id());
     }
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());

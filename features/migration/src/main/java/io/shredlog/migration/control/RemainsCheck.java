@@ -1,8 +1,5 @@
 package io.shredlog.migration.control;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import io.shredlog.env.Repeat;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
@@ -12,12 +9,15 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
 import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.migration.model.OrderedPolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * <p>Invariant: the ranges tile the offsets from {@code start} to {@code marker}, so one that is
  * missing can never pass for a gap. Within a round, a range's file never changes once named.
  *
- * @param round rises when an operator has ranges redone, or pauses; work from other rounds is ignored
+ * @param round rises when an operator has ranges redone, or pauses; work from other rounds is
+ *     ignored
  * @param bounds the first offset of each range, and then the marker
  * @param tallies the sum over the verified ranges
  * @param keySources stand for every key in the ranges that are {@link Range#traced}

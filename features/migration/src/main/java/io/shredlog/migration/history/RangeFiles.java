@@ -1,6 +1,5 @@
 package io.shredlog.migration.history;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
@@ -23,10 +22,12 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's range files. A file has its name only once it is whole, checked and synced. Calls
- * block on the disk, except {@link #has}, {@link #present} and {@link #nanosSinceReadBack}. Thread-safe.
+ * block on the disk, except {@link #has}, {@link #present} and {@link #nanosSinceReadBack}.
+ * Thread-safe.
  */
 public final class RangeFiles {
   /** Release 0.1.0 kept such a file beside each range. */

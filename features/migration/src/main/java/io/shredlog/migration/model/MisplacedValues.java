@@ -170,11 +170,17 @@ public record MisplacedValues(
     }
   }
 
-  /** The ids of the inherited streams whose first search has not ended. */
-  public static List<String> unsearched(Rows rows) {
+  /** The copies of the inherited streams that were deleted before their first search ended. */
+  public static List<PlaintextCopy> deletedUnsearched(Rows rows) {
     return rows.withPrefix(PlaintextCopy.TABLE, UNSEARCHED + "-").stream()
-        .flatMap(copy -> Stream.ofNullable(copy.streamId()))
+        .filter(copy -> copy.streamId() != null && StreamInfo.withId(rows, copy.streamId()) == null)
         .toList();
+  }
+
+  /** Nobody can tell any more whether what the stream's consumers have kept is sound. */
+  public static void giveUpSearch(Transaction tx, String streamId) {
+    endWait(tx, streamId);
+    Recipients.suspectSealed(tx, streamId);
   }
 
   /** Erasures need wait for a stream's first search no longer. */

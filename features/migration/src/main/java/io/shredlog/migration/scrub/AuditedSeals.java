@@ -1,21 +1,22 @@
 package io.shredlog.migration.scrub;
 
-import java.util.HashSet;
-import java.util.List;
-import io.shredlog.raft.GroupId;
-import io.shredlog.env.Release;
 import io.shredlog.cluster.Releases;
+import io.shredlog.env.Release;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.retire.LocalCopy;
+import io.shredlog.raft.GroupId;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * How far erasures are known to have reached this disk's files of the new stream. Until a file has
- * passed its audit, it may hold a value in the clear or under the wrong key. One that a stopped task left unrecorded is never audited, so it must go.
+ * passed its audit, it may hold a value in the clear or under the wrong key. One that a stopped
+ * task left unrecorded is never audited, so it must go.
  */
 final class AuditedSeals {
   private record File(GroupId group, String name) {}
