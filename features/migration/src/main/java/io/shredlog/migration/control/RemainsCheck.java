@@ -16,6 +16,7 @@ import io.shredlog.migration.model.OrderedPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -63,8 +64,9 @@ record RemainsCheck(
     String work =
         "search the deleted events of %s on %s, for which erasures wait"
             .formatted(stream.name(), NodeInfo.nameOf(image, host));
+    RemainsSearch.Query query = Objects.requireNonNull(rest.get());
     return node.alarms()
-        .watch(work, node.env().rpc().call(host, RemainsSearch.ASK, rest.get(), PER_TRY))
+        .watch(work, node.env().rpc().call(host, RemainsSearch.ASK, query, PER_TRY))
         .thenApplyAsync(
             answer -> {
               answered.run();
