@@ -203,6 +203,21 @@ sealed interface BackupFact {
     }
   }
 
+  /**
+   * The stream that now has the name of a deleted one, which some backup has with no policy. Its
+   * producers would write to that one after a takeover.
+   *
+   * @param streamId the deleted one's
+   * @param personal whether it is plaintext, and has personal data
+   */
+  record Namesake(String streamId, @Nullable String policy, boolean personal)
+      implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_3 + "namesake/" + streamId;
+    }
+  }
+
   /** A search has found nothing in a backup's stream that an earlier release sealed wrongly. */
   record Sound(String backup, String streamId) implements BackupFact {
     @Override

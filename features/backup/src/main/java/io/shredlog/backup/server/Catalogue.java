@@ -202,11 +202,14 @@ final class Catalogue {
             .toList());
   }
 
-  /** By stream id, the policies that have come since a backup. */
+  /** By stream id, the policies that have come since a backup. One with none takes a namesake's. */
   SortedMap<String, String> laterPolicies(Begun backup) {
     var later = new TreeMap<String, String>();
     for (Held held : backup.held()) {
-      laterPolicy(held).ifPresent(policy -> later.put(held.streamId(), policy.policy()));
+      laterPolicy(held)
+          .map(BackupFact.PolicyAttached::policy)
+          .or(() -> namesakesPolicy(held.streamId()).filter(_ -> held.generation() == 0))
+          .ifPresent(policy -> later.put(held.streamId(), policy));
     }
     return later;
   }
@@ -217,9 +220,26 @@ final class Catalogue {
         .max(Comparator.comparingInt(BackupFact.PolicyAttached::generation));
   }
 
-  /** Whether the stream's policy here is one that its original has had since some backup. */
+  private Optional<String> namesakesPolicy(String streamId) {
+    return namesakeOf(streamId).map(BackupFact.Namesake::policy);
+  }
+
+  /** Whether the stream is deleted, and one of its name has personal data in plaintext. */
+  boolean hasPersonalNamesake(String streamId) {
+    return namesakeOf(streamId).filter(BackupFact.Namesake::personal).isPresent();
+  }
+
+  private Optional<BackupFact.Namesake> namesakeOf(String streamId) {
+    String name = new BackupFact.Namesake(streamId, null, false).name();
+    return Optional.ofNullable((BackupFact.Namesake) facts.get(name));
+  }
+
+  /** Whether the stream's policy here is one that the old cluster has had since some backup. */
   boolean knowsPolicyOf(StreamInfo stream) {
-    return policiesOf(stream.id()).anyMatch(policy -> policy.policy().equals(stream.policy()));
+    return Stream.concat(
+            policiesOf(stream.id()).map(BackupFact.PolicyAttached::policy),
+            namesakesPolicy(stream.id()).stream())
+        .anyMatch(policy -> policy.equals(stream.policy()));
   }
 
   Optional<BackupFact.PolicyAttached> policyOf(String streamId, int generation) {

@@ -4,6 +4,7 @@ import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.backup.server.BackupFact.Namesake;
 import io.shredlog.backup.server.BackupFact.PolicyAttached;
 import io.shredlog.backup.server.BackupFact.Sound;
 import io.shredlog.cluster.Rows;
@@ -45,6 +46,7 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
         due.addAll(retention(stream));
       }
     }
+    copies.values().forEach(held -> namesake(held).ifPresent(due::add));
     catalogue.all(Begun.class).forEach(backup -> due.addAll(shownSound(backup)));
     due.addAll(QuarantineInBackups.due(catalogue, rows));
     return due;
@@ -68,6 +70,20 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     var retained =
         new BackupFact.Retained(stream.id(), stream.retentionMillis(), stream.retentionBytes());
     return catalogue.has(retained) ? List.of() : List.of(retained);
+  }
+
+  /** What it lacks of the namesake of a stream that has those copies. */
+  private Optional<Namesake> namesake(List<Held> copies) {
+    Held held = copies.getFirst();
+    StreamInfo now = rows.get(StreamInfo.TABLE, held.stream());
+    if (now == null
+        || now.id().equals(held.streamId())
+        || copies.stream().allMatch(one -> one.generation() > 0)) {
+      return Optional.empty();
+    }
+    boolean personal = now.policy() == null && now.contents() == StreamInfo.Contents.PLAINTEXT;
+    return Optional.of(new Namesake(held.streamId(), now.policy(), personal))
+        .filter(fact -> !catalogue.has(fact));
   }
 
   /** What the searches of the streams themselves have shown of a backup. */
