@@ -12,4 +12,9 @@
 
 **Cost.** A table, and one more step before such a migration.
 
-**Not covered, by reading.** With such a backup, a policy that the old cluster had already ordered is applied without the refusal, and may attribute such an event too. So may an amendment, in the backups that follow it.
+**Two more ways, shown later in the simulator.** An amendment on the new cluster had its backups seal the event as another's. They now [keep it under the quarantine key too](bug-heirs-5-destroyed-events-that-an-amendment-lists.md). And a second takeover, from such a backup, forgot the refusal. The ledger now notes it with each backup. `EarlierBackupsTest.norByAnAmendmentAndAnotherTakeover` shows both.
+
+**Still open.** A policy that the old cluster had already ordered is applied without the refusal. `EarlierBackupsTest.norByAPolicyThatTheOldClusterHadOrdered` is expected to fail. It needs a cluster that was lost before its upgrade noted the assignments.
+
+- With a plaintext backup, nothing that survives says that the event was assigned, or to whom. After an amendment, nothing says even that it was quarantined.
+- With a sealed one, the event is withheld until the backfill. Refusing that step would leave no sound way on, since `assign` and `destroy` are refused during a migration. Keeping the event under its key, as a backup does, would need the same change in the backfill and its audit. That was not tried.

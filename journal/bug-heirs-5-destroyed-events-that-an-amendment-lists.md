@@ -4,8 +4,19 @@
 
 **How it showed.** An event of an unknown type was quarantined, and its key destroyed. An amendment listed the type. The cluster served null, and a drill served the event.
 
-**Cause.** A sealed backup from after the amendment has the event under the keys that the amended policy gives it, as in [heirs-4](bug-heirs-4-backup-after-an-amendment.md). With a plaintext backup, [rows-8's fix](bug-rows-8-destroyed-quarantine-came-back.md) withholds only what the newest policy quarantines.
+**Cause.** A backup had the event without the quarantine key. A sealed one from after the amendment had it under the keys that the amended policy gives it, as in [heirs-4](bug-heirs-4-backup-after-an-amendment.md). With a plaintext one, [rows-8's fix](bug-rows-8-destroyed-quarantine-came-back.md) withholds only what the newest policy quarantines.
 
-**Still open.** No code was tried, for lack of time. The ledger has neither the destroyed events' offsets, of which there may be any number, nor the policy that quarantined them. A fix would note that policy at `destroy`, and have a restore withhold and seal by it as well as by the newest.
+**Fix.** A backup seals such an event as the amendment says, and makes the quarantine key every envelope's second key. So each value goes with its owner alone, and all go with that key. And `destroy` is refused while a backup from before the stream's last migration can be restored. Erasures waited for that backup anyway.
 
-**Test.** `SinceTheBackupTest.whatWasDestroyedStaysSoThoughAnAmendmentListsItsType` is expected to fail.
+**Not taken.** Noting the policy at `destroy`, and having a restore quarantine by it as well. That would also take the events that were appended after the amendment, which are living people's. Sharing the whole event among its people and the key would let one's erasure take another's values, so that is done only for an event in which someone has a former id, whose envelopes have a second key already.
+
+**Tests.** `DestroyedQuarantineTest`. It replaces the test that was expected to fail, which destroyed the key without `destroy`'s checks. Its plaintext case is kept as the first of those below.
+
+**Cost.** A backup reads an amended stream's older events twice, once without opening them. In a restored cluster those events need the `quarantine` grant, as they did in the original. After a migration, `destroy` needs a new backup first, or the old ones revoked.
+
+**Still open.** Two tests there are expected to fail.
+
+- An earlier release destroyed the key, and a backup from before the migration is still unrevoked. Nothing recorded which policy had quarantined the events. Erasures wait for that backup, and the next one revokes it.
+- A backup is taken during a migration, after a cutover and then an amendment. It seals the history by the amendment, while the cluster's stays quarantined. Giving those events the quarantine key too would lose living people's values from that backup, and from those that share its chunks, if a rollback then had the history sealed again.
+
+In each case the event then belongs to the people whom the policy finds in it. An event of which only the values with no id were quarantined is left as it was, since an amendment that gives them an id is refused on a sealed stream.

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,10 @@ public final class SealPlan {
   private final BitSet assigned = new BitSet();
 
   // In these events someone has a former id, so everyone has two rows, and is sealed under both.
+  // Those that stay quarantined have two as well, and the second is the quarantine key.
   private final BitSet paired = new BitSet();
+  private final BitSet staysQuarantined = new BitSet();
+  private Map<Long, KeyId> quarantinedUnder = Map.of();
 
   // Everyone that each event names, with their entry in the keys if they own anything in it.
   private final IntRows keyEntries = new IntRows(1);
@@ -143,6 +147,15 @@ public final class SealPlan {
    */
   public SealPlan refusingNothing() {
     refusesNothing = true;
+    return this;
+  }
+
+  /**
+   * From now on, the events at these offsets are sealed under these quarantine keys too, whomever
+   * the policy finds in them. Each value then goes with its owner, and with that key.
+   */
+  public SealPlan keepingQuarantined(Map<Long, KeyId> keysByOffset) {
+    quarantinedUnder = keysByOffset;
     return this;
   }
 
@@ -220,6 +233,7 @@ public final class SealPlan {
     burdenBytes = 0;
     cutAt = Long.MAX_VALUE;
     paired.clear();
+    staysQuarantined.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
       if (growthBytes + burdenBytes > mostGrowthBytes || weightBytes() > mostWeightBytes) {
@@ -268,6 +282,7 @@ public final class SealPlan {
     if (found.reason != null && (!settled || found.unknownSchema != null)) {
       addFinding(found, found.reason, event, isHistory);
     }
+    KeyId alsoUnder = quarantinedUnder.isEmpty() ? null : keepQuarantined(found, event);
     if (found.reason != null || assigned.get(event)) {
       settleOwners(event, firstHole(event));
     }
@@ -275,13 +290,15 @@ public final class SealPlan {
       aliases.put(event, List.copyOf(found.aliases()));
     }
     int first = keyEntries.size();
-    int rows = found.formerIds().isEmpty() ? 1 : 2;
+    int rows = found.formerIds().isEmpty() && alsoUnder == null ? 1 : 2;
     if (rows == 2) {
       paired.set(event);
     }
     for (int person = 0; person < named.size(); person++) {
       addPerson(named.hi(person), named.lo(person));
-      if (rows == 2) {
+      if (alsoUnder != null) {
+        addPerson(alsoUnder.hi(), alsoUnder.lo());
+      } else if (rows == 2) {
         KeyId former = found.formerIds().getOrDefault(named.id(person), named.id(person));
         addPerson(former.hi(), former.lo());
       }
@@ -318,6 +335,24 @@ public final class SealPlan {
       holes.truncate(firstHole(event));
       holesDropped.set(event);
     }
+  }
+
+  /** Gives the key that is to be everyone's second, if any. */
+  private @Nullable KeyId keepQuarantined(Attribution found, int event) {
+    KeyId key = quarantinedUnder.get(events.offset(event));
+    if (key == null
+        || assigned.get(event)
+        || (underQuarantineKey.get(event) && !partlyQuarantined.get(event))) {
+      return null;
+    }
+    staysQuarantined.set(event);
+    partlyQuarantined.clear(event);
+    if (found.formerIds().isEmpty()) {
+      return key;
+    }
+    // The second rows are taken.
+    assign(found, event, List.of(key));
+    return null;
   }
 
   private long burdenOf(Attribution found, int event) {
@@ -571,7 +606,10 @@ public final class SealPlan {
     }
     boolean marksPart =
         partlyQuarantined.get(event) && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
-    boolean quarantined = marksPart || (underQuarantineKey.get(event) && !anyErased);
+    boolean quarantined =
+        marksPart
+            || (underQuarantineKey.get(event) && !anyErased)
+            || (staysQuarantined.get(event) && storesAny(event, anyErased));
     Bytes body = out.beginEvent();
 
     editor.write(type(event), quarantined ? 2 : 1, body);
@@ -584,6 +622,13 @@ public final class SealPlan {
             type(event), events.bytes(), keys, keyEntries, body, editor.valueFieldStart());
     out.endEvent(events.offset(event), events.timestamp(event));
     out.markOpaqueTail(ciphertext);
+  }
+
+  /** Whether any value of the event being edited goes in an envelope. */
+  private boolean storesAny(int event, boolean anyErased) {
+    return IntStream.range(editedFrom, editedTo)
+        .filter(hole -> holes.owner(hole) != PersonalSpans.NOBODY)
+        .anyMatch(hole -> !anyErased || !isErased(event, hole));
   }
 
   /** For an event that the editor has written, so that the sizes of its lengths are known. */

@@ -22,6 +22,7 @@ import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
@@ -53,10 +54,17 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore makes of a backup that a release before 0.3.0 took. */
 class EarlierBackupsTest {
   private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
+
+  private static final String WITH_CALLS =
+      Site.POLICY
+          + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n"
+          + "unattributed: quarantine\n";
 
   private static final String GUESSING =
       """
@@ -100,10 +108,7 @@ class EarlierBackupsTest {
     Site owner = Site.owner(23, QUARANTINING).visit("ada");
     owner.tryAppend(List.of("junk"));
     backUpAsBefore030(owner);
-    Ledger ledger = Ledger.connect(owner.node());
-    for (String note : owner.world.await(ledger.notes("backup-3/attributed/")).keySet()) {
-      owner.world.await(ledger.note(note, new byte[0]));
-    }
+    dropNotes(owner, "backup-3/attributed/");
     Site heir = takeOver(owner);
     String next = QUARANTINING + "# again\n";
 
@@ -111,6 +116,69 @@ class EarlierBackupsTest {
         .hasMessageContaining("may have assigned");
 
     heir.writeOff("quarantine").migrate(next, Step.READERS, Step.RETIRE);
+  }
+
+  @Test
+  void norByAnAmendmentAndAnotherTakeover() {
+    Site owner = withACall(24, QUARANTINING);
+    assignToBenAndEraseHim(owner);
+    Site heir = takeOverUnnoted(owner);
+    heir.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, WITH_CALLS));
+    heir.backUp(store);
+
+    Site next = takeOver(heir);
+
+    assertThat(next.names()).containsExactly("ADA", "null");
+    assertThatThrownBy(() -> next.migrate(WITH_CALLS + "# again\n", Step.READERS, Step.READERS))
+        .hasMessageContaining("may have assigned");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug("crates-10")
+  void norByAPolicyThatTheOldClusterHadOrdered(boolean sealedBackup) {
+    Site owner = withACall(25, sealedBackup ? QUARANTINING : null);
+    if (!sealedBackup) {
+      owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    }
+    assignToBenAndEraseHim(owner);
+    owner.migrate(WITH_CALLS, Step.READERS, Step.RETIRE);
+    assertThat(owner.names()).containsExactly("ADA", "null");
+
+    Site heir = takeOverUnnoted(owner);
+    heir.migrate(WITH_CALLS, Step.BACKFILL, Step.RETIRE);
+
+    assertThat(heir.names()).as("after the takeover").containsExactly("ADA", "null");
+  }
+
+  /** A cluster with a backup of a call that names Cy, and is about Ben. */
+  private Site withACall(long seed, String policy) {
+    Site owner = Site.owner(seed, policy).visit("ada");
+    owner.tryAppend(List.of("{\"type\":\"call\",\"id\":\"cy\",\"name\":\"BEN\"}"));
+    backUpAsBefore030(owner);
+    return owner;
+  }
+
+  private static void assignToBenAndEraseHim(Site owner) {
+    owner.call(
+        QuarantineRoutes.ASSIGN,
+        new QuarantineRoutes.Assignment(Site.STREAM, 0, 1, List.of("ben")));
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+  }
+
+  /** Takes over with no more in the ledger than an earlier release noted. */
+  private Site takeOverUnnoted(Site owner) {
+    owner.sleep(Duration.ofSeconds(3));
+    dropNotes(owner, "backup-3/");
+    dropNotes(owner, "assigned/");
+    return takeOver(owner);
+  }
+
+  private static void dropNotes(Site site, String prefix) {
+    Ledger ledger = Ledger.connect(site.node());
+    for (String note : site.world.await(ledger.notes(prefix)).keySet()) {
+      site.world.await(ledger.note(note, new byte[0]));
+    }
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Role;
@@ -202,23 +201,23 @@ class SinceTheBackupTest {
     heir.call(
         QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("cat")));
 
-    assertThatThrownBy(() -> checkDestruction(heir)).hasMessageContaining("backup create");
+    assertThatThrownBy(heir::checkDestruction).hasMessageContaining("backup create");
   }
 
   @Test
   void theQuarantineKeyStaysUntilSomeBackupHasWhatWasSinceAttributed() {
     Site owner = quarantining(6);
-    checkDestruction(owner);
+    owner.checkDestruction();
     owner.backUp(store);
-    checkDestruction(owner);
+    owner.checkDestruction();
 
     assignToBen(owner);
-    assertThatThrownBy(() -> checkDestruction(owner)).hasMessageContaining("backup create");
+    assertThatThrownBy(owner::checkDestruction).hasMessageContaining("backup create");
     owner.backUp(store);
-    checkDestruction(owner);
+    owner.checkDestruction();
 
     owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, AMENDED));
-    assertThatThrownBy(() -> checkDestruction(owner)).hasMessageContaining("backup create");
+    assertThatThrownBy(owner::checkDestruction).hasMessageContaining("backup create");
   }
 
   @Test
@@ -433,6 +432,28 @@ class SinceTheBackupTest {
     assertThat(heir.read().getLast().valueText()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 272, 2000})
+  void soItDoesIfAResumedImportCopiesTheEventOnlyThen(int resumedAfterMillis) {
+    Site owner = Site.owner(34, QUARANTINING);
+    owner.eventually("it is copied", () -> owner.tryImport(0, "junk") == Outcome.OK);
+    owner.backUp(store);
+    owner.eventually("it is copied", () -> owner.tryImport(1, "about ben") == Outcome.OK);
+    assignToBen(owner);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    heir.sleep(Duration.ofMillis(resumedAfterMillis));
+    heir.eventually("it is copied", () -> heir.tryImport(1, "about ben") == Outcome.OK);
+
+    var partition = heir.services(heir.leader()).partitions().find(Site.PARTITION).orElseThrow();
+    assertThat(partition.assignedOffsets()).as("before the copy is taken").containsExactly(1L);
+    heir.destroyQuarantineKey();
+    assertThat(heir.read().getLast().valueText()).isEqualTo("about ben");
+    heir.erase("ben", ErasureState.KEY_DESTROYED);
+    assertThat(heir.read().getLast().valueText()).isNull();
+  }
+
   @Test
   void aPolicyIsConfirmedOnlyOnceATakeoverWouldKeepIt() {
     Site owner = Site.owner(18, null).visit("ada");
@@ -525,32 +546,6 @@ class SinceTheBackupTest {
     assertThat(Site.nameIn(heir.read().getFirst())).isEqualTo("ADA");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @KnownBug("heirs-5")
-  void whatWasDestroyedStaysSoThoughAnAmendmentListsItsType(boolean sealedBackup) {
-    Site owner = Site.owner(33, sealedBackup ? QUARANTINING : null).visit("ada");
-    owner.tryAppend(List.of(CALL_ABOUT_BEN));
-    var amendment = new MigrationRoutes.Amend(STREAM, WITH_CALLS);
-    if (sealedBackup) {
-      owner.call(MigrationRoutes.AMEND, amendment);
-      owner.backUp(store);
-    } else {
-      owner.backUp(store);
-      owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
-    }
-    StreamInfo stream = StreamInfo.require(owner.node().metadata().image(), STREAM);
-    KeyId key = owner.hasher().quarantine(stream.id(), 0);
-    owner.world.await(
-        Ledger.connect(owner.node()).erase(KeyIds.of(List.of(key)), "gone", "tester"));
-    owner.call(MigrationRoutes.AMEND, amendment);
-
-    Site drill = owner.attached().restore(store);
-    drill.sleep(Duration.ofSeconds(2));
-
-    assertThat(drill.read()).noneMatch(SinceTheBackupTest::showsBen);
-  }
-
   @Test
   void historyWhoseQuarantineKeyWasDestroyedIsNotBackedUpUnderANewOne() {
     Site owner = Site.owner(15, null).visit("ada");
@@ -622,14 +617,5 @@ class SinceTheBackupTest {
   private static void assignToBen(Site owner) {
     owner.call(
         QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
-  }
-
-  private static void checkDestruction(Site site) {
-    Image image = site.world.await(site.node().metadata().latest());
-    site.world.await(
-        site.node()
-            .streams()
-            .restoreGuard()
-            .requireBackupWithoutQuarantine(image, StreamInfo.require(image, STREAM)));
   }
 }

@@ -44,6 +44,7 @@ import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyService;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.MigrationService;
@@ -64,6 +65,7 @@ import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonHasher;
 import java.nio.ByteBuffer;
@@ -463,6 +465,24 @@ final class Site implements AdminCalls, JobHost {
         .state();
   }
 
+  /** Makes the check of the backups that {@code quarantine destroy} does. */
+  void checkDestruction() {
+    Rows rows = world.await(node().metadata().latest());
+    world.await(
+        node()
+            .streams()
+            .restoreGuard()
+            .requireBackupWithoutQuarantine(rows, StreamInfo.require(rows, STREAM)));
+  }
+
+  /** Destroys the stream's first quarantine key, with no check. */
+  void destroyQuarantineKey() {
+    String id = StreamInfo.require(node().metadata().image(), STREAM).id();
+    KeyIds key = KeyIds.of(List.of(services(leader()).keys.hasher().quarantine(id, 0)));
+    world.await(Ledger.connect(node()).erase(key, "gone", "tester"));
+    sleep(Duration.ofSeconds(2));
+  }
+
   List<String> kindsOfCopy() {
     return world.await(node().metadata().latest()).all(PlaintextCopy.TABLE).stream()
         .map(PlaintextCopy::kind)
@@ -506,13 +526,23 @@ final class Site implements AdminCalls, JobHost {
         .outcome();
   }
 
+  /** Copies one event to an offset, as an import does. */
+  Outcome tryImport(long offset, String value) {
+    EventBatch events = EventBatch.of(List.of(Event.of(offset, null, value)));
+    var bytes = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(events).toArray());
+    String id = StreamInfo.require(node().metadata().image(), STREAM).id();
+    var load = new Appender.Load(id, PARTITION, offset, List.of(bytes), offset + 1, false);
+    gapAt = -1;
+    return world.await(services(leader()).partitions.appender().load(load)).outcome();
+  }
+
   /** The name in each event, as an open consumer is served it: {@code null} for the erased. */
   List<String> names() {
     return read().stream().map(Site::nameIn).toList();
   }
 
   static String nameIn(Event event) {
-    return event.valueText().replaceAll(".*\"name\":\"?(\\w+).*", "$1");
+    return String.valueOf(event.valueText()).replaceAll(".*\"name\":\"?(\\w+).*", "$1");
   }
 
   List<Event> read() {

@@ -190,6 +190,10 @@ final class Preparer {
           batch.postpone("The partition is catching up with its stream's migration. Try again.");
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());
+        } else if (batch.offer().origin() instanceof Origin.Stretch
+            && partition.lacksAssignments()) {
+          // One for an offset past the end has no event, and relies on this sealing to know of it.
+          batch.postpone("The partition is catching up with its assigned events. Try again.");
         } else {
           return decode(batch, partition);
         }

@@ -262,8 +262,13 @@ public final class LocalPartition implements Partition {
         && replica().hasLeaderLease()
         && hasBegun()
         && !lacksPolicy()
-        && !history().lacksAssignments()
+        && !lacksAssignments()
         && !lacksTrim();
+  }
+
+  /** Whether it has yet to repeat assignments that a recovery or a takeover lost. */
+  public boolean lacksAssignments() {
+    return history().lacksAssignments();
   }
 
   @Override

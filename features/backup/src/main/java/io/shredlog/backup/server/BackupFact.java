@@ -184,8 +184,13 @@ sealed interface BackupFact {
     }
   }
 
-  /** The policy, and the number of assignments, by which a backup has a stream. */
-  record Attributed(String backup, String streamId, String digest, long assignments)
+  /**
+   * The policy, and the number of assignments, by which a backup has a stream.
+   *
+   * @param ownersUnknown whether a takeover may have lost assignments that the ledger lacks
+   */
+  record Attributed(
+      String backup, String streamId, String digest, long assignments, boolean ownersUnknown)
       implements BackupFact {
     @Override
     public String name() {

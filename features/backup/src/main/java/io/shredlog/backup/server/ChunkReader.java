@@ -37,6 +37,7 @@ import io.shredlog.sealing.policy.Amendment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -98,12 +99,21 @@ final class ChunkReader {
     }
     long end =
         stored || state.generation() < generation ? state.endOffset() : state.marker(generation);
+    var quarantine =
+        new StoredQuarantine(
+            partition, generation, quarantines.currentKey(stream.id()), largestEventBytes);
     return partition
         .readPlaintext(
             stored ? generation : generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
-        .thenApply(page -> new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes))
-        .thenComposeAsync(
-            events -> seal(partition, stream, offset, events, stored), env.threads().bulk());
+        .thenCompose(
+            page -> {
+              var events = new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes);
+              return quarantine
+                  .between(offset, stored ? page.endOffset() : offset, env.threads().bulk())
+                  .thenComposeAsync(
+                      kept -> seal(partition, stream, offset, events, stored, kept),
+                      env.threads().bulk());
+            });
   }
 
   /**
@@ -220,7 +230,12 @@ final class ChunkReader {
 
   /** Events that are {@code stored} in this generation were taken by some version of its policy. */
   private CompletableFuture<Events> seal(
-      Partition partition, StreamInfo stream, long offset, StoredEvents source, boolean stored) {
+      Partition partition,
+      StreamInfo stream,
+      long offset,
+      StoredEvents source,
+      boolean stored,
+      Map<Long, KeyId> quarantined) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw changed(stream);
@@ -235,7 +250,9 @@ final class ChunkReader {
     for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
       var events = new EventBatch();
       SealPlan plan = stored ? SealPlan.forWindows().refusingNothing() : SealPlan.forWindows();
-      var part = new Part(events, source.decode(events, BATCH_BYTES), plan);
+      var part =
+          new Part(
+              events, source.decode(events, BATCH_BYTES), plan.keepingQuarantined(quarantined));
       parts.add(part);
       sealing.scan(stream.id(), rules, part.events, part.form, part.plan);
       source.resumeAfter(part.plan);

@@ -146,9 +146,11 @@ final class DrillWatch implements RestoreGuard {
   public CompletableFuture<Void> requireBackupWithoutQuarantine(Rows rows, StreamInfo stream) {
     return Catalogue.read(keys.tables().ledger())
         .thenAccept(
-            catalogue ->
-                QuarantineInBackups.requireCurrent(
-                    catalogue, node.settings().clusterId(), rows, stream));
+            catalogue -> {
+              QuarantineInBackups.requireCurrent(
+                  catalogue, node.settings().clusterId(), rows, stream);
+              QuarantineInBackups.requireNoneFromBefore(catalogue, rows, stream);
+            });
   }
 
   @Override

@@ -222,13 +222,16 @@ final class Drills {
                     ledger, new BackupFact.Drill(cluster, backup, before.epoch(), others)));
   }
 
-  /** A stream that has since been found to hold personal data, or whose namesake does, does here. */
+  /**
+   * A stream that has since been found to hold personal data, or whose namesake does, does here.
+   */
   private CompletableFuture<Void> classify(Catalogue catalogue, List<Held> held) {
     Rows rows = node.metadata().image();
     List<StreamRoutes.Classification> due =
         held.stream()
             .filter(
-                one -> catalogue.plaintext(one, rows) || catalogue.hasPersonalNamesake(one.streamId()))
+                one ->
+                    catalogue.plaintext(one, rows) || catalogue.hasPersonalNamesake(one.streamId()))
             .map(one -> StreamInfo.require(rows, one.stream()))
             .filter(s -> s.policy() == null && s.contents() != StreamInfo.Contents.PLAINTEXT)
             .map(s -> new StreamRoutes.Classification(s.name(), StreamInfo.Contents.PLAINTEXT))

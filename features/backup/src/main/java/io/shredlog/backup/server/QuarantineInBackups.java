@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A backup keeps under the quarantine key whatever named nobody when it was taken. A later policy
@@ -38,7 +39,9 @@ final class QuarantineInBackups {
    */
   private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
 
-  /** Those of them whose backup is from before 0.3.0, so that the ledger may lack the owners. */
+  /**
+   * Those of them that came through a backup from before 0.3.0, so the ledger may lack the owners.
+   */
   private static final Table<String> UNKNOWN = new Table<>("unknown-assignments", String.class);
 
   private QuarantineInBackups() {}
@@ -84,22 +87,35 @@ final class QuarantineInBackups {
 
   /** A takeover's step, beside {@link #withhold}. */
   static void noteUnknown(Transaction tx, Catalogue catalogue, String backup) {
-    if (catalogue.all(Attributed.class).stream().noneMatch(then -> then.backup().equals(backup))) {
-      Quarantines.listed(tx).forEach(copy -> tx.put(UNKNOWN, copy.id(), copy.id()));
-    }
+    List<Attributed> noted =
+        catalogue.all(Attributed.class).stream()
+            .filter(then -> then.backup().equals(backup))
+            .toList();
+    Set<String> inherited =
+        noted.stream()
+            .filter(Attributed::ownersUnknown)
+            .map(Attributed::streamId)
+            .collect(Collectors.toSet());
+    Quarantines.listed(tx).stream()
+        .filter(copy -> noted.isEmpty() || inherited.contains(copy.streamId()))
+        .forEach(copy -> tx.put(UNKNOWN, copy.id(), copy.id()));
   }
 
   /** Refuses a migration that could give to someone else an event whose owner is erased. */
   static void requireKnownOwners(Rows rows, StreamInfo stream) {
-    for (PlaintextCopy copy : Quarantines.listed(rows)) {
-      if (stream.id().equals(copy.streamId())
-          && copy.writtenOff() == null
-          && rows.get(UNKNOWN, copy.id()) != null) {
-        throw Refusal.conflict(
-            "The cluster that was taken over may have assigned quarantined events of '%s' to people who are now erased, and a migration could show them again. Use `shredlog quarantine assign` and `destroy` first. If you know that it assigned none, run `shredlog copy write-off %s`."
-                .formatted(stream.name(), copy.id()));
-      }
+    Optional<PlaintextCopy> key =
+        withUnknownOwners(rows, stream).filter(copy -> copy.writtenOff() == null).findFirst();
+    if (key.isPresent()) {
+      throw Refusal.conflict(
+          "The cluster that was taken over may have assigned quarantined events of '%s' to people who are now erased, and a migration could show them again. Use `shredlog quarantine assign` and `destroy` first. If you know that it assigned none, run `shredlog copy write-off %s`."
+              .formatted(stream.name(), key.get().id()));
     }
+  }
+
+  private static Stream<PlaintextCopy> withUnknownOwners(Rows rows, StreamInfo stream) {
+    return Quarantines.listed(rows).stream()
+        .filter(
+            copy -> stream.id().equals(copy.streamId()) && rows.get(UNKNOWN, copy.id()) != null);
   }
 
   /** Whether the stream has such a key that is not yet destroyed. */
@@ -140,11 +156,32 @@ final class QuarantineInBackups {
     }
   }
 
+  /**
+   * Refuses while a backup from before the stream's last migration can be restored. It has the
+   * quarantined events without the key, and a restore can tell which only until the policy changes.
+   */
+  static void requireNoneFromBefore(Catalogue catalogue, Rows rows, StreamInfo stream) {
+    int newest = RestoredGenerations.newest(rows, stream);
+    for (Begun backup : catalogue.all(Begun.class)) {
+      if (backup.held().stream()
+          .filter(held -> held.streamId().equals(stream.id()))
+          .anyMatch(held -> held.generation() < newest && !catalogue.unreadable(backup, held))) {
+        throw Refusal.conflict(
+            "Backup %s is from before the migration of '%s', so a restore could bring these events back. Run `shredlog backup create` first, which takes its place, or revoke it."
+                .formatted(backup.backup(), stream.name()));
+      }
+    }
+  }
+
   /** Each cluster counts its own assignments, so the digest has its id. */
   private static Attributed factOf(String backup, String cluster, Rows rows, StreamInfo stream) {
     byte[] policy = (cluster + " " + stream.policy()).getBytes(UTF_8);
     return new Attributed(
-        backup, stream.id(), Sha256.hex(policy), Quarantines.assignments(rows, stream.id()));
+        backup,
+        stream.id(),
+        Sha256.hex(policy),
+        Quarantines.assignments(rows, stream.id()),
+        withUnknownOwners(rows, stream).findAny().isPresent());
   }
 
   /** What the ledger has yet to note of assignments. */

@@ -1,0 +1,179 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.backup.Site.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.quarantine.Quarantines;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No restore brings back what went with a quarantine key, though an amendment attributes it. */
+class DestroyedQuarantineTest {
+  private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
+
+  private static final String WITH_CALLS =
+      QUARANTINING
+          + "  call: {clear: [key, $.type, $.id, $.to], people: [{id: $.id, owns: [$.name]}, {id: $.to, owns: [$.phone]}]}\n";
+
+  private final MemoryStore store = new MemoryStore();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupFromAfterTheAmendmentLosesJustWhatTheClusterDoes(boolean earlyDrill) {
+    Site owner = amendedAfterACall(1);
+    call(owner, "DAN");
+    owner.backUp(store);
+    Site heir = earlyDrill ? owner.attached().restore(store) : null;
+
+    owner.checkDestruction();
+    owner.destroyQuarantineKey();
+
+    assertThat(owner.names()).containsExactly("ADA", "null", "DAN");
+    heir = heir != null ? heir : owner.attached().restore(store);
+    heir.sleep(Duration.ofSeconds(2));
+    assertThat(heir.names()).containsExactly("ADA", "null", "DAN");
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store).migrate(WITH_CALLS + "# again\n", Step.READERS, Step.RETIRE);
+    assertThat(heir.names()).containsExactly("ADA", "null", "DAN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void untilThenEachValueGoesOnlyWithItsOwner(boolean erasedBeforeTheBackup) {
+    Site owner = amendedAfterACall(2);
+    if (erasedBeforeTheBackup) {
+      owner.erase("di", ErasureState.KEY_DESTROYED);
+    }
+    owner.backUp(store);
+    owner.erase("di", ErasureState.KEY_DESTROYED);
+
+    Site drill = owner.attached().restore(store);
+
+    assertThat(drill.read().getLast().valueText()).contains("BEN").doesNotContain("555");
+    assertThat(drill.readSealed().getLast().headerText("shredlog-quarantined")).isEqualTo("true");
+    owner.destroyQuarantineKey();
+    assertThat(drill.names()).containsExactly("ADA", "null");
+  }
+
+  @Test
+  void aTakeoverCanStillAssignItAndItsBackupsKeepWhatIsAssigned() {
+    Site owner = amendedAfterACall(3);
+    call(owner, "DAN");
+    owner.backUp(store);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(heir.kindsOfCopy()).contains(Quarantines.KIND);
+
+    heir.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
+    heir.backUp(store);
+    heir.checkDestruction();
+    heir.destroyQuarantineKey();
+
+    Site drill = heir.attached().restore(store);
+    assertThat(drill.names()).containsExactly("ADA", "BEN", "DAN");
+    heir.erase("ben", ErasureState.KEY_DESTROYED);
+    assertThat(drill.names()).containsExactly("ADA", "null", "DAN");
+  }
+
+  @Test
+  void aBackupAfterTheDestructionListsNoNewKey() {
+    Site owner = amendedAfterACall(4);
+    owner.destroyQuarantineKey();
+
+    owner.backUp(store);
+
+    assertThat(Quarantines.listed(owner.node().metadata().image())).hasSize(1);
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theKeyStaysWhileABackupFromBeforeTheMigrationCanBeRestored(boolean revokes) {
+    Site owner = Site.owner(5, null).visit("ada");
+    call(owner, "BEN");
+    String backup = owner.backUp(store).backup().id();
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+
+    assertThatThrownBy(owner::checkDestruction).hasMessageContaining(backup);
+
+    var later = new MemoryStore();
+    if (revokes) {
+      owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup));
+    } else {
+      owner.backUp(later);
+    }
+    owner.checkDestruction();
+    owner.destroyQuarantineKey();
+    amend(owner, WITH_CALLS);
+    if (revokes) {
+      owner.backUp(later);
+    }
+    Site drill = owner.attached();
+    assertThatThrownBy(() -> drill.restore(store)).hasMessageContaining("revoked");
+    assertThat(drill.restore(later).names()).containsExactly("ADA", "null");
+  }
+
+  @Test
+  @KnownBug("heirs-5")
+  void norDoesABackupThatAnEarlierReleaseDidNotWaitFor() {
+    Site owner = Site.owner(6, null).visit("ada");
+    call(owner, "BEN");
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    owner.destroyQuarantineKey();
+    amend(owner, WITH_CALLS);
+
+    Site drill = owner.attached().restore(store);
+    drill.sleep(Duration.ofSeconds(2));
+
+    assertThat(drill.names()).containsExactly("ADA", "null");
+  }
+
+  @Test
+  @KnownBug("heirs-5")
+  void norOneOfAMigrationThatWasAmendedAfterACutover() {
+    Site owner = Site.owner(7, null).visit("ada");
+    call(owner, "BEN");
+    assertThat(owner.names()).as("a consumer to move").containsExactly("ADA", "BEN");
+    owner.migrate(QUARANTINING, Step.READERS, Step.CUTOVER);
+    amend(owner, WITH_CALLS);
+    owner.backUp(store);
+    owner.migrate(WITH_CALLS, Step.RETIRE, Step.RETIRE);
+    owner.checkDestruction();
+    owner.destroyQuarantineKey();
+    assertThat(owner.names()).containsExactly("ADA", "null");
+
+    assertThat(owner.attached().restore(store).names()).as("drill").containsExactly("ADA", "null");
+  }
+
+  private static Site amendedAfterACall(long seed) {
+    Site owner = Site.owner(seed, QUARANTINING).visit("ada");
+    call(owner, "BEN");
+    amend(owner, WITH_CALLS);
+    return owner;
+  }
+
+  private static void call(Site site, String name) {
+    String event =
+        "{\"type\":\"call\",\"id\":\"cy\",\"name\":\"%s\",\"to\":\"di\",\"phone\":\"555\"}";
+    assertThat(site.tryAppend(List.of(event.formatted(name)))).isEqualTo(Outcome.OK);
+  }
+
+  private static void amend(Site site, String policy) {
+    site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, policy));
+    site.sleep(Duration.ofSeconds(2));
+  }
+}
