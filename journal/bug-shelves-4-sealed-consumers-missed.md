@@ -12,4 +12,4 @@
 
 **Cost.** Two small tables in the metadata.
 
-**Not covered, by reading.** Backups don't hold the new record, only the `kept` copies that were made from it. Consumers that earlier releases removed are [hunch-122](bug-hunch-122-sealed-consumer-removed-before-the-upgrade.md).
+**Later.** A takeover lost the new record, which is [vaults-3](bug-vaults-3-takeover-forgot-a-sealed-consumer.md). Consumers that earlier releases removed are [hunch-122](bug-hunch-122-sealed-consumer-removed-before-the-upgrade.md).

@@ -49,9 +49,17 @@ public final class Recipients {
     return names;
   }
 
-  /** Changes whenever {@link #of} may. */
+  /** The copies that stand for wrongly sealed records, and still hold erasures up. */
+  public static List<PlaintextCopy> kept(Rows rows) {
+    return rows.withPrefix(PlaintextCopy.TABLE, KEPT + "-").stream()
+        .filter(copy -> copy.writtenOff() == null)
+        .toList();
+  }
+
+  /** Changes whenever {@link #of}, {@link #kept} or {@link #sealedConsumers} may. */
   public static long versionIn(Image image) {
-    return Stream.of(StreamInfo.TABLE, ConsumerInfo.TABLE, FORMER, PURGED)
+    return Stream.of(
+            StreamInfo.TABLE, ConsumerInfo.TABLE, FORMER, PURGED, ONCE_SEALED, PlaintextCopy.TABLE)
         .mapToLong(image::versionOf)
         .max()
         .orElseThrow();
@@ -88,7 +96,9 @@ public final class Recipients {
     }
   }
 
-  /** Counts a consumer that read the stream sealed under an earlier release, which forgot it. */
+  /**
+   * Counts a consumer that read the stream sealed under an earlier release, or before a takeover.
+   */
   public static void wasSealed(Transaction tx, String streamId, String streamName, String name) {
     String key = ConsumerInfo.keyOf(streamId, name);
     ConsumerInfo now = tx.get(ConsumerInfo.TABLE, key);
@@ -146,7 +156,7 @@ public final class Recipients {
   }
 
   /** Those that read the stream sealed, or did and have not been purged since. */
-  private static List<String> sealedConsumers(Rows rows, String streamId) {
+  public static List<String> sealedConsumers(Rows rows, String streamId) {
     String prefix = ConsumerInfo.keyOf(streamId, "");
     return Stream.concat(
             rows.withPrefix(ConsumerInfo.TABLE, prefix).stream()

@@ -168,8 +168,9 @@ class DestroyedQuarantineTest {
 
   private static void call(Site site, String name) {
     String event =
-        "{\"type\":\"call\",\"id\":\"cy\",\"name\":\"%s\",\"to\":\"di\",\"phone\":\"555\"}";
-    assertThat(site.tryAppend(List.of(event.formatted(name)))).isEqualTo(Outcome.OK);
+        "{\"type\":\"call\",\"id\":\"cy\",\"name\":\"%s\",\"to\":\"di\",\"phone\":\"555\"}"
+            .formatted(name);
+    assertThat(site.tryAppend(List.of(event))).isEqualTo(Outcome.OK);
   }
 
   private static void amend(Site site, String policy) {

@@ -370,6 +370,66 @@ class SinceTheBackupTest {
     assertThat(recipientsAfterATakeover(owner)).containsExactly("crm");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWaitsAsTheOldClusterDidForOneThatMayHaveKeptWronglySealedRecords(boolean purged) {
+    Site owner = Site.owner(35, POLICY).visit("ada");
+    owner.backUp(store);
+    declareSealed(owner, "archive");
+    awaitPurges(owner);
+    owner.sleep(Duration.ofSeconds(1));
+    if (purged) {
+      owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+      owner.sleep(Duration.ofSeconds(1));
+    }
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store).writeOffOldDisks();
+
+    if (!purged) {
+      heir.eraseAndSeeHeld("ada");
+      heir.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    }
+    heir.erase("ada", ErasureState.ERASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfThoseRecordsAreFoundOnlyAfterTheTakeover(boolean goneBeforeTheBackup) {
+    Site owner = Site.owner(36, POLICY).visit("ada");
+    if (goneBeforeTheBackup) {
+      declareSealed(owner, "archive");
+      owner.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("archive", STREAM));
+      owner.backUp(store);
+    } else {
+      owner.backUp(store);
+      declareSealed(owner, "archive");
+    }
+    owner.sleep(Duration.ofSeconds(1));
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store).writeOffOldDisks();
+    assertThat(heir.kindsOfCopy()).doesNotContain(Recipients.KEPT);
+
+    awaitPurges(heir);
+
+    heir.eraseAndSeeHeld("ada");
+    heir.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("archive"));
+    heir.awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  private static void declareSealed(Site site, String consumer) {
+    site.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(consumer, STREAM, Reads.SEALED, List.of(), null));
+  }
+
+  /** As a search does that finds wrongly sealed records. */
+  private static void awaitPurges(Site site) {
+    var metadata = site.node().metadata();
+    String id = StreamInfo.require(metadata.image(), STREAM).id();
+    site.world.await(metadata.update(tx -> Recipients.awaitPurges(tx, id, STREAM)));
+  }
+
   @Test
   @KnownBug("crates-11")
   void evenIfTheKeepersWereAwayFromThenOn() {

@@ -107,15 +107,10 @@ final class Takeover {
               inherit(unknownPlaintext(), tx);
               Recipients.inherit(tx, request.recipients());
             })
-        .thenCompose(_ -> inheritLaterRecipients())
+        .thenCompose(_ -> LaterRecipients.inherit(ledger, node.metadata()))
         .thenCompose(_ -> copies.settle())
         .thenCompose(_ -> ledger.takeOver())
         .thenAccept(_ -> {});
-  }
-
-  private CompletableFuture<?> inheritLaterRecipients() {
-    return LaterRecipients.read(ledger)
-        .thenCompose(names -> node.metadata().update(tx -> Recipients.inherit(tx, names)));
   }
 
   /** No backup can tell what the old cluster stored after it. */
@@ -310,7 +305,7 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> inheritLaterRecipients())
+        .thenCompose(_ -> LaterRecipients.inherit(ledger, node.metadata()))
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
             assigned ->
