@@ -43,6 +43,7 @@ final class LeaseWatch {
             (_, keeper, submission) -> {
               long term = termLedBy(keeper);
               return submission.request() instanceof Command.Erase
+                      || submission.request() instanceof Command.ErasePeople
                   ? outcome -> accepted(term, outcome.position())
                   : null;
             });

@@ -11,6 +11,7 @@ import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
+import io.shredlog.keeper.custody.CustodyCalls;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.node.Node;
 import io.shredlog.partitions.PartitionId;
@@ -156,11 +157,25 @@ final class RegistryStagings {
                         && world.random().nextBoolean()
                     ? Duration.ofMillis(world.random().nextInt(500))
                     : Duration.ZERO);
+    eraseInQuickSuccession();
+    // Only a share that is later than the leader's patience is overtaken by the next commit.
+    world
+        .network()
+        .intercept(
+            (_, to, method, reply) ->
+                to.equals(keeper) && !reply && method.equals(CustodyCalls.DEPOSIT.name())
+                    ? Duration.ofSeconds(4)
+                    : Duration.ZERO);
+    eraseInQuickSuccession();
+    world.runFor(Duration.ofSeconds(4));
+    cast.recover();
+  }
+
+  private void eraseInQuickSuccession() {
     for (int i = 0; i < 8; i++) {
       eraser.eraseAtOnce(world.random().nextInt(Orders.peopleBy(cast.truth().events())));
       world.runFor(Duration.ofMillis(150));
     }
-    cast.recover();
   }
 
   /** Strangers are erased without pause, and tombstones travel slowly. No lease may lapse. */
