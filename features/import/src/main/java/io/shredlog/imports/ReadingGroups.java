@@ -26,11 +26,9 @@ record ReadingGroups(Metadata metadata, Import row) {
   /** By stream id and group. */
   private static final Table<Askers> ASKERS = new Table<>("import-askers", Askers.class);
 
-  /** Whether it is the group's own name, or the id that Java gives the group's consumers. */
+  /** Whether it is the group's own name, or Java's id, which ends in a number or an instance id. */
   static boolean isNamedAfter(String group, String consumer) {
-    String javas = "consumer-" + group + "-";
-    return consumer.equals(group)
-        || (consumer.startsWith(javas) && consumer.substring(javas.length()).matches("[0-9]+"));
+    return consumer.equals(group) || consumer.startsWith("consumer-" + group + "-");
   }
 
   boolean has(String group) {
