@@ -21,13 +21,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -50,18 +47,18 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
  * Connect gives up on a partition that it has been given and has no position for.
  */
 public final class MembershipApi {
-  private static final byte CLASSIC_MEMBER = 0;
-
   private final NodeContext node;
   private final GroupGate gate;
   private final FirstPositions first;
   private final GroupCoordinator kafka;
+  private final ProtocolChanges changes;
 
   public MembershipApi(NodeContext node, GroupGate gate, FirstPositions first) {
     this.first = first;
     this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
+    this.changes = new ProtocolChanges(kafka);
   }
 
   public List<Api<?>> apis() {
@@ -136,7 +133,7 @@ public final class MembershipApi {
         () ->
             refuseHiddenStreams(request, data.groupId(), topics)
                 .thenCompose(_ -> gate.admit(request, data.groupId(), topics))
-                .thenCompose(_ -> removeItsFormerSelf(request))
+                .thenCompose(_ -> changes.removeItsFormerSelf(request))
                 .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
                 .thenApply(
                     reply -> {
@@ -156,75 +153,12 @@ public final class MembershipApi {
     if (topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
       return Futures.done();
     }
-    return membersIfOfNewerKind(request, group)
+    return changes.membersIfOfNewerKind(request, group)
         .thenAccept(
             members -> {
               if (!members.isEmpty()) {
                 throw gate.guard().denial(Errors.TOPIC_AUTHORIZATION_FAILED).exception();
               }
-            });
-  }
-
-  /**
-   * A static member that comes back under the classic protocol first leaves, so that its group
-   * rebalances. If it took its own place, the coordinator could turn the group classic as though
-   * every member had its partitions, and one that was still waiting would never be told.
-   */
-  private CompletableFuture<Void> removeItsFormerSelf(Request<JoinGroupRequest> request) {
-    var join = request.body().data();
-    String instance = join.groupInstanceId();
-    if (instance == null || !join.memberId().equals(JoinGroupRequest.UNKNOWN_MEMBER_ID)) {
-      return Futures.done();
-    }
-    return membersIfOfNewerKind(request, join.groupId())
-        .thenCompose(
-            members -> {
-              var former =
-                  members.stream()
-                      .filter(one -> instance.equals(one.instanceId()))
-                      .filter(one -> one.memberType() != CLASSIC_MEMBER)
-                      .map(
-                          one ->
-                              new MemberIdentity()
-                                  .setMemberId(one.memberId())
-                                  .setGroupInstanceId(instance))
-                      .toList();
-              var leave = new LeaveGroupRequestData().setGroupId(join.groupId()).setMembers(former);
-              return former.isEmpty()
-                  ? Futures.done()
-                  : requireWelcome(request)
-                      .thenCompose(_ -> kafka.leaveGroup(request, leave))
-                      .thenAccept(left -> Errors.forCode(left.errorCode()).maybeThrow());
-            });
-  }
-
-  /**
-   * Fails as the join would. Without its instance's name, a join to a group of the newer kind is
-   * checked, asked to come again with an id, and forgotten.
-   */
-  private CompletableFuture<Void> requireWelcome(Request<JoinGroupRequest> request) {
-    var nameless = request.body().data().duplicate().setGroupInstanceId(null);
-    return kafka
-        .joinGroup(request, nameless, NO_CACHING)
-        .thenAccept(
-            reply -> {
-              if (reply.errorCode() != Errors.MEMBER_ID_REQUIRED.code()) {
-                Errors.forCode(reply.errorCode()).maybeThrow();
-              }
-            });
-  }
-
-  private CompletableFuture<List<ConsumerGroupDescribeResponseData.Member>> membersIfOfNewerKind(
-      Request<?> request, String group) {
-    return kafka
-        .consumerGroupDescribe(request, List.of(group))
-        .thenApply(
-            found -> {
-              Errors error = Errors.forCode(found.getFirst().errorCode());
-              if (error != Errors.NONE && error != Errors.GROUP_ID_NOT_FOUND) {
-                throw error.exception();
-              }
-              return found.getFirst().members();
             });
   }
 
@@ -290,7 +224,11 @@ public final class MembershipApi {
                     request,
                     data.groupId(),
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)
-                .thenCompose(_ -> kafka.consumerGroupHeartbeat(request, data))
+                .thenCompose(
+                    _ ->
+                        data.memberEpoch() == 0
+                            ? changes.joinByNewerProtocol(request)
+                            : kafka.consumerGroupHeartbeat(request, data))
                 .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
                 .thenApply(reply -> noteAssigned(data.groupId(), reply))
                 .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));

@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -103,19 +105,7 @@ class ListenerEdgesTest extends SharedCluster {
 
   @Test
   void aMemberThatJoinsWhileAClassicOneFormsTheGroupIsToldToTryAgain() throws Exception {
-    var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("none")));
-    var classic =
-        new JoinGroupRequestData()
-            .setGroupId("forming")
-            .setSessionTimeoutMs(10_000)
-            .setRebalanceTimeoutMs(10_000)
-            .setProtocolType("consumer");
-    classic
-        .protocols()
-        .add(
-            new JoinGroupRequestProtocol()
-                .setName("range")
-                .setMetadata(Utils.toArray(subscription)));
+    var classic = classicJoin("forming");
     ask(new Requests("none", "forming").sample(ApiKeys.OFFSET_FETCH, 7), 7);
 
     for (int node = 0; node < 3; node++) {
@@ -127,6 +117,47 @@ class ListenerEdgesTest extends SharedCluster {
             .doesNotContainKey(Errors.UNKNOWN_SERVER_ERROR);
       }
     }
+  }
+
+  @Test
+  void norIsTheClassicOneThrownOutOfItsJoin() throws Exception {
+    var classic = classicJoin("undisturbed");
+    var describe = new DescribeGroupsRequestData().setGroups(List.of("undisturbed"));
+    ask(new Requests("none", "undisturbed").sample(ApiKeys.OFFSET_FETCH, 7), 7);
+
+    var answers = new ArrayList<Errors>();
+    for (int node = 0; node < 3; node++) {
+      try (var first = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "first");
+          var second = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "second")) {
+        first.send(first.encode(classic, 3));
+        while (!first.hasReply()) {
+          var found = (DescribeGroupsResponseData) second.call(describe, 5).orElseThrow().data();
+          if (!found.groups().getFirst().members().isEmpty()) {
+            second.call(join("undisturbed", "second"), 1);
+          }
+        }
+        answers.addAll(first.receive(classic, 3).errorCounts().keySet());
+      }
+    }
+
+    assertThat(answers).containsOnly(Errors.NONE, Errors.NOT_COORDINATOR);
+  }
+
+  private static JoinGroupRequestData classicJoin(String group) {
+    var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("none")));
+    var classic =
+        new JoinGroupRequestData()
+            .setGroupId(group)
+            .setSessionTimeoutMs(10_000)
+            .setRebalanceTimeoutMs(10_000)
+            .setProtocolType("consumer");
+    classic
+        .protocols()
+        .add(
+            new JoinGroupRequestProtocol()
+                .setName("range")
+                .setMetadata(Utils.toArray(subscription)));
+    return classic;
   }
 
   @Test

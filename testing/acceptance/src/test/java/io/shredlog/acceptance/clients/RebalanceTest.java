@@ -116,6 +116,35 @@ class RebalanceTest extends SharedCluster {
   }
 
   @Test
+  void norDoesOneThatGoesOnToTheNewerProtocolDuringARebalance() {
+    cluster.shredlog().run("stream", "create", "on", "--partitions", 3, "--no-personal-data");
+    Account account = Account.on(cluster, "on");
+    try (var a = account.consumer("group.instance.id=a")) {
+      try (var dynamic = account.consumer();
+          var b = account.consumer("group.instance.id=b")) {
+        awaitShares(List.of(a, b, dynamic), "on", 3);
+      }
+
+      try (var b = account.consumer("group.protocol=consumer", "group.instance.id=b")) {
+        awaitShares(List.of(a, b), "on", 3);
+        assertThat(b.assignment()).doesNotContainAnyElementsOf(a.assignment());
+      }
+    }
+  }
+
+  private static void awaitShares(
+      List<KafkaConsumer<String, String>> readers, String stream, int partitions) {
+    readers.forEach(reader -> reader.subscribe(List.of(stream)));
+    Program.await(
+        () -> {
+          readers.forEach(reader -> reader.poll(Polls.BRIEFLY));
+          return readers.stream().noneMatch(reader -> reader.assignment().isEmpty())
+              && readers.stream().flatMap(reader -> reader.assignment().stream()).distinct().count() == partitions;
+        },
+        () -> "a reader for each partition: " + readers.stream().map(KafkaConsumer::assignment).toList());
+  }
+
+  @Test
   void aJoinThatIsRefusedLeavesTheStaticMemberOfItsNameInPlace() throws Exception {
     cluster.shredlog().run("stream", "create", "twin", "--partitions", 1, "--no-personal-data");
     Account account = Account.on(cluster, "twin");
