@@ -1,4 +1,4 @@
-// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
 const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
@@ -86,6 +86,15 @@ function pauseAsItJoins(topic, beforeResuming) {
   return consume(topic, false, { onJoin })
 }
 
+// Prints a line once it has asked for its position, and never goes on.
+function pauseForGood(topic) {
+  const onJoin = consumer => {
+    consumer.pause([{ topic }])
+    consumer.on(consumer.events.REQUEST, ({ payload }) => payload.apiName === 'OffsetFetch' && console.log('paused'))
+  }
+  return consume(topic, false, { onJoin })
+}
+
 // Three groups of one name. After the first event the last one starts, and the others seek to the end.
 async function seekBesideANewGroup(topic) {
   const paused = await consume(topic, false, { groupId: 'paused', onJoin: one => one.pause([{ topic }]) })
@@ -108,6 +117,7 @@ const actions = {
   reconnect: reconnectAsItJoins,
   share: seekBesideANewGroup,
   retry: loseFirstCommitsReply,
+  hold: pauseForGood,
   resume: topic => pauseAsItJoins(topic, () => {}),
   seek: topic => pauseAsItJoins(topic, consumer => consumer.seek({ topic, partition: 0, offset: '-1' })),
 }

@@ -101,9 +101,9 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAdminApi(node, guard).apis());
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
-    shared.addAll(new GroupAdminApi(node, gate).apis());
     var nowhere = new NowhereFetches(node);
     var first = new FirstPositions(node, nowhere);
+    shared.addAll(new GroupAdminApi(node, gate, first).apis());
     shared.addAll(new MembershipApi(node, gate, first).apis());
     var late = new LateChanges(node, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class ReadingGroupsTest {
   @Test
   void javasDefaultIdIsNamedAfterItsGroupWithOrWithoutAnInstanceId() {
-    for (String id : List.of(defaultId(Map.of()), defaultId(Map.of("group.instance.id", "pod-0")))) {
+    for (String id :
+        List.of(defaultId(Map.of()), defaultId(Map.of("group.instance.id", "pod-0")))) {
       assertThat(ReadingGroups.isNamedAfter("billing", id)).as(id).isTrue();
       assertThat(ReadingGroups.isNamedAfter("bill", id)).as(id).isFalse();
     }

@@ -18,12 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class FirstPositions {
   /**
    * What a partition held when a member asked.
    *
+   * @param end as it was when the group first asked
    * @param nowhere the position that it was given, which tells its fetch from any other group's
    * @param atNanos when it asked, or when it last answered
    */
@@ -73,6 +77,7 @@ public final class FirstPositions {
 
   private final NodeContext node;
   private final NowhereFetches fetches;
+  private final FirstEnds ends = new FirstEnds();
 
   // Guarded by this.
   private final LinkedHashMap<Client, Member> members = new LinkedHashMap<>();
@@ -137,7 +142,10 @@ public final class FirstPositions {
               LogBounds.start(node, group)
                   .thenCombine(
                       LogBounds.end(node, group),
-                      (start, end) -> new Bounds(start, end, nowhere, false, nanos()))
+                      (start, end) -> {
+                        long then = ends.earliest(found.groupId(), group, end, nanos());
+                        return new Bounds(start, Math.max(start, then), nowhere, false, nanos());
+                      })
                   .thenAccept(
                       bounds -> {
                         Bounds first =
@@ -193,11 +201,34 @@ public final class FirstPositions {
                         one.setCommittedOffset(fromStart ? bounds.start : bounds.end)
                             .setCommittedLeaderEpoch(
                                 follows ? CommittedOffsets.COPIED : CommittedOffsets.OWN);
+                      } else {
+                        ends.forget(commit.groupId(), group);
                       }
                     }));
       }
     }
     return Futures.all(steps);
+  }
+
+  /** Notes the positions that a group now has. */
+  void stored(OffsetCommitRequestData commit, OffsetCommitResponseData reply) {
+    if (ends.isEmpty()
+        || !new OffsetCommitResponse(reply).errorCounts().keySet().equals(Set.of(Errors.NONE))) {
+      return;
+    }
+    for (var topic : commit.topics()) {
+      StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
+      for (var one : topic.partitions()) {
+        if (stream != null && one.committedOffset() >= 0) {
+          ends.forget(commit.groupId(), stream.group(one.partitionIndex()));
+        }
+      }
+    }
+  }
+
+  /** A new group of that name begins afresh. */
+  void deleted(String group) {
+    ends.forget(group);
   }
 
   /**

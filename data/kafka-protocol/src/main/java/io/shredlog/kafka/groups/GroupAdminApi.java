@@ -31,9 +31,11 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 public final class GroupAdminApi {
   private final NodeContext node;
   private final GroupGate gate;
+  private final FirstPositions first;
   private final GroupCoordinator kafka;
 
-  public GroupAdminApi(NodeContext node, GroupGate gate) {
+  public GroupAdminApi(NodeContext node, GroupGate gate, FirstPositions first) {
+    this.first = first;
     this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -115,6 +117,9 @@ public final class GroupAdminApi {
                 new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()))
         .thenApply(
             results -> {
+              results.stream()
+                  .filter(result -> result.errorCode() == Errors.NONE.code())
+                  .forEach(result -> first.deleted(result.groupId()));
               var response = new DeleteGroupsResponseData();
               // A result can be in only one of Kafka's collections.
               results.forEach(result -> response.results().add(result.duplicate()));

@@ -153,7 +153,8 @@ public final class MembershipApi {
     if (topics.stream().allMatch(name -> gate.guard().maySee(request, name))) {
       return Futures.done();
     }
-    return changes.membersIfOfNewerKind(request, group)
+    return changes
+        .membersIfOfNewerKind(request, group)
         .thenAccept(
             members -> {
               if (!members.isEmpty()) {

@@ -120,7 +120,11 @@ public final class OffsetsApi {
                                 allowed,
                                 () -> storedFor(request, allowed),
                                 () -> kafka.commitOffsets(request, allowed, NO_CACHING))))
-        .thenApply(committed -> response.merge(committed).build().data());
+        .thenApply(
+            committed -> {
+              first.stored(allowed, committed);
+              return response.merge(committed).build().data();
+            });
   }
 
   private CompletableFuture<OffsetFetchResponseGroup> storedFor(

@@ -36,7 +36,8 @@ record ProtocolChanges(GroupCoordinator kafka) {
               var classic = found.getFirst();
               requireAnswer(classic.errorCode());
               if (instance != null
-                  && classic.members().stream().anyMatch(m -> instance.equals(m.groupInstanceId()))) {
+                  && classic.members().stream()
+                      .anyMatch(m -> instance.equals(m.groupInstanceId()))) {
                 return replaceItsClassicSelf(request);
               }
               if (classic.groupState().equals(GroupState.PREPARING_REBALANCE.toString())) {
@@ -85,7 +86,9 @@ record ProtocolChanges(GroupCoordinator kafka) {
                         former ->
                             requireWelcome(request)
                                 .thenCompose(
-                                    _ -> remove(request, join.groupId(), former.memberId(), instance)))
+                                    _ ->
+                                        remove(
+                                            request, join.groupId(), former.memberId(), instance)))
                     .orElseGet(Futures::done));
   }
 
@@ -109,7 +112,8 @@ record ProtocolChanges(GroupCoordinator kafka) {
       Request<?> request, String group, String memberId, String instance) {
     var member = new MemberIdentity().setMemberId(memberId).setGroupInstanceId(instance);
     return kafka
-        .leaveGroup(request, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(member)))
+        .leaveGroup(
+            request, new LeaveGroupRequestData().setGroupId(group).setMembers(List.of(member)))
         .thenAccept(left -> Errors.forCode(left.errorCode()).maybeThrow());
   }
 

@@ -139,9 +139,12 @@ class RebalanceTest extends SharedCluster {
         () -> {
           readers.forEach(reader -> reader.poll(Polls.BRIEFLY));
           return readers.stream().noneMatch(reader -> reader.assignment().isEmpty())
-              && readers.stream().flatMap(reader -> reader.assignment().stream()).distinct().count() == partitions;
+              && readers.stream().flatMap(reader -> reader.assignment().stream()).distinct().count()
+                  == partitions;
         },
-        () -> "a reader for each partition: " + readers.stream().map(KafkaConsumer::assignment).toList());
+        () ->
+            "a reader for each partition: "
+                + readers.stream().map(KafkaConsumer::assignment).toList());
   }
 
   @Test

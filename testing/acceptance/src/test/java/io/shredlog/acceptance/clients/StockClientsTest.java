@@ -203,6 +203,34 @@ class StockClientsTest extends SharedCluster {
   }
 
   @Test
+  void oneThatJoinsAgainBeforeItsFirstCommitBeginsWhereItFirstJoinedUnlessDeleted()
+      throws Exception {
+    for (String name : List.of("rejoined", "deleted")) {
+      Account account = filteredOnItsOwnStream(name);
+      try (var producer = Account.on(cluster, "w").producer();
+          var admin = Account.on(cluster, "w").admin()) {
+        producer.send(new ProducerRecord<>(name, Orders.refund("w", 0))).get();
+        Program first = track(StockClient.kafkajs(account, "hold", name));
+        first.awaitLines(1);
+        producer.send(new ProducerRecord<>(name, Orders.refund("w", 1))).get();
+        first.stop();
+        if (name.equals("deleted")) {
+          admin.deleteConsumerGroups(List.of(name)).all().get();
+        }
+
+        Program second = track(StockClient.kafkajsFollowing(account, name));
+        Program.await(() -> committed(admin, name) > 0, second::errors);
+        producer.send(new ProducerRecord<>(name, Orders.refund("w", 2))).get();
+        Program.await(() -> second.lines().contains(Orders.refund("w", 2)), second::errors);
+
+        assertThat(second.stop().contains(Orders.refund("w", 1)))
+            .as("the " + name + " group got the event that came between its joins")
+            .isEqualTo(name.equals("rejoined"));
+      }
+    }
+  }
+
+  @Test
   void aSeekToTheEndRepeatsNothingThoughANewGroupOfTheSameNameHasBegun() throws Exception {
     Account account = filteredOnItsOwnStream("share");
     try (var producer = Account.on(cluster, "w").producer();
