@@ -473,12 +473,12 @@ class ErasureTest {
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
   }
 
-  /** As a faulty sealer would have left it. */
+  /** As a faulty sealer would have left it, for the last range, which no task has reached. */
   private static void leaveUnrecordedFile(Quayside quayside) {
     StreamInfo stream = StreamInfo.require(quayside.anyNode().metadata().image(), Quayside.STREAM);
     Disk disk = quayside.cluster.context(1).env().disk();
     disk.replace(
-        stream.group(0).folder() + "/ranges/1-0-0-0123456789abcdef.range",
+        stream.group(0).folder() + "/ranges/1-5-0-0123456789abcdef.range",
         Orders.secretOf(7).getBytes(UTF_8));
   }
 }
