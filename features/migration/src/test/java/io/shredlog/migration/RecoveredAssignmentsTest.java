@@ -8,26 +8,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.partitions.quarantine.Quarantines;
-import io.shredlog.partitions.quarantine.SavedEvent;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyIds;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every log node is put back on an image from before an event was assigned to person 7. */
 class RecoveredAssignmentsTest {
@@ -125,6 +132,8 @@ class RecoveredAssignmentsTest {
 
   @Test
   void oneWhoseEventWasNotKeptIsSealedAfreshFromTheQuarantineKey() {
+    // The periodic save of the same assignment may still be on its way, and would put it back.
+    quayside.world.runFor(ofSeconds(3));
     SavedEvent kept = events().getFirst();
     SavedEvent none = SavedEvent.none(kept.streamId(), 0, kept.offset(), kept.generation(), 0);
     quayside.world.await(
@@ -167,6 +176,37 @@ class RecoveredAssignmentsTest {
 
     assertThat(served()).isEqualTo(JUNK);
     assertThat(quayside.await(Step.RETIRE).mismatches()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 333", "true, 666"})
+  void noErasureInAMigrationEndsWhileTheOldGenerationsSecretLives(boolean deleted, int millis) {
+    destroyQuarantineKey();
+    quayside.world.await(
+        quayside
+            .anyNode()
+            .metadata()
+            .update(
+                tx ->
+                    Quarantines.listed(tx)
+                        .forEach(key -> tx.delete(PlaintextCopy.TABLE, key.id()))));
+    String secret = events().getFirst().secret();
+    quayside.readers(Orders.STRICTER + QUARANTINING).writers().backfill().cutover();
+    quayside.erase(KEY_DESTROYED, "3");
+    quayside.world.runFor(ofSeconds(30));
+    assertThat(quayside.erasure("3").state()).isEqualTo(KEY_DESTROYED);
+
+    // Secrets are destroyed once a second.
+    quayside.world.runFor(Duration.ofMillis(millis));
+    if (deleted) {
+      quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    } else {
+      quayside.call(MigrationRoutes.RETIRE, Quayside.ORDERS);
+    }
+    quayside.awaitErasure("3", ErasureState.ERASED);
+
+    assertThat(quayside.world.await(Ledger.connect(quayside.anyNode()).livingSecrets("assign")))
+        .doesNotContain(secret);
   }
 
   @Test

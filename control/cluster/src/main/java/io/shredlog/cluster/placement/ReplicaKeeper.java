@@ -10,6 +10,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -53,6 +54,7 @@ public final class ReplicaKeeper implements Hosting {
   private final Set<GroupId> superseded = new HashSet<>();
   private volatile int unopened;
   private long placementsSeen;
+  private long savedEventsSeen;
   private boolean opening;
   private boolean openAgain;
   private boolean cleaning;
@@ -86,6 +88,10 @@ public final class ReplicaKeeper implements Hosting {
   }
 
   private void imageChanged(Image image) {
+    if (image.versionOf(SavedEvent.TABLE) != savedEventsSeen) {
+      savedEventsSeen = image.versionOf(SavedEvent.TABLE);
+      cleanAgain = true;
+    }
     if (image.versionOf(Placement.TABLE) != placementsSeen) {
       placementsSeen = image.versionOf(Placement.TABLE);
       openAgain = true;
@@ -289,6 +295,7 @@ public final class ReplicaKeeper implements Hosting {
         .forEach(holding -> gone.add(holding.id()));
     rows.all(PlaintextCopy.TABLE).stream()
         .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && host.diskId().equals(copy.disk()))
+        .filter(copy -> copy.streamId() == null || !SavedEvent.outlive(rows, copy.streamId()))
         .forEach(copy -> gone.add(copy.id()));
     List<GroupId> kept = ContradictedReplica.on(rows, host.diskId());
     for (Placement placement : rows.all(Placement.TABLE)) {

@@ -2,6 +2,7 @@ package io.shredlog.partitions.quarantine;
 
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;

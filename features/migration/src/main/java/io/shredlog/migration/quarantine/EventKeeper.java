@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
@@ -17,7 +18,6 @@ import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
-import io.shredlog.partitions.quarantine.SavedEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

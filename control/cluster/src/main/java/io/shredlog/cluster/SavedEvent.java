@@ -1,7 +1,5 @@
-package io.shredlog.partitions.quarantine;
+package io.shredlog.cluster;
 
-import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Table;
 import java.util.List;
 
 /**
@@ -42,6 +40,11 @@ public record SavedEvent(
   /** All of a stream's. */
   public static List<SavedEvent> of(Rows rows, String streamId) {
     return rows.withPrefix(TABLE, streamId + "/");
+  }
+
+  /** Whether a deleted stream still has some. Its disks' copies stand for them until they go. */
+  public static boolean outlive(Rows rows, String streamId) {
+    return !of(rows, streamId).isEmpty() && StreamInfo.withId(rows, streamId) == null;
   }
 
   /** One event's, of which there are two while a generation is being retired. */
