@@ -1,5 +1,7 @@
 package io.shredlog.grantlease;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Grant;
@@ -113,7 +115,8 @@ public final class GrantLease {
 
   /**
    * For the ways out of having no leader, and so no lease. Completes once this node's image has
-   * every revocation of an administrator that is in the metadata of half of the keepers.
+   * every revocation of an administrator that is in the metadata of half of the keepers. It
+   * refuses one whose removal, demotion or reset a keeper has only logged.
    */
   public CompletableFuture<Void> standInForLease(String administrator) {
     if (!secure || isHeld()) {
@@ -121,19 +124,35 @@ public final class GrantLease {
     }
     return metadata
         .hearKeepers()
-        .thenAccept(
-            forks -> {
-              User here = metadata.image().get(User.TABLE, administrator);
-              for (Image fork : forks) {
-                User there = fork.get(User.TABLE, administrator);
-                if (here == null
-                    || there == null
-                    || !there.has(Grant.ADMIN, null)
-                    || !there.verifiers().tokenHash().equals(here.verifiers().tokenHash())) {
-                  throw outOfTouch();
-                }
+        .thenAcceptBoth(
+            ledger.loggedNotes(prefix),
+            (forks, notes) -> {
+              Image image = metadata.image();
+              User here = image.get(User.TABLE, administrator);
+              if (!forks.stream().allMatch(fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))
+                  || isDeposed(administrator, image, oldestFirst(notes))) {
+                throw outOfTouch();
               }
             });
+  }
+
+  /** If the notes would leave the image no administrator, they depose none, or nobody could act. */
+  private static boolean isDeposed(String name, Image image, List<Revocations.Note> notes) {
+    Predicate<User> stands =
+        user ->
+            notes.stream()
+                .filter(note -> note.user().equals(user.name()) && !note.isIn(image))
+                .allMatch(note -> isSameAdministrator(user, note.left()));
+    List<User> all = image.all(User.TABLE).stream().filter(user -> user.has(Grant.ADMIN, null)).toList();
+    return all.stream().anyMatch(stands)
+        && all.stream().anyMatch(user -> user.name().equals(name) && !stands.test(user));
+  }
+
+  private static boolean isSameAdministrator(@Nullable User here, @Nullable User there) {
+    return here != null
+        && there != null
+        && there.has(Grant.ADMIN, null)
+        && there.verifiers().tokenHash().equals(here.verifiers().tokenHash());
   }
 
   private boolean isHeld() {

@@ -122,13 +122,9 @@ class GrantLeaseTest {
   }
 
   @Test
-  @KnownBug("tally-1")
   void aNodeWithNoLeaseLearnsOfARemovalWhoseMetadataNoKeeperGot() {
     call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
-    loseTheControllerAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
-    cluster.ids().forEach(id -> cluster.machine(id).kill());
-    Stream.of(3, 101, 102).forEach(cluster::start);
-    world.runFor(Duration.ofSeconds(10));
+    loseEveryLeaderAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
 
     var heard = cluster.services(3).standInForLease("ada");
     world.runUntil("the keepers have answered", heard::isDone);
@@ -138,6 +134,33 @@ class GrantLeaseTest {
                 && !cluster.services(3).lacksRevocationOf("ada")
                 && cluster.context(3).access().allows("ada", Grant.ADMIN, null))
         .isFalse();
+  }
+
+  @Test
+  void suchANodeRefusesAResetTokenButNotAnAdministratorWhoLostAnotherRight() {
+    Stream.of("ada", "ben")
+        .forEach(user -> call(UserRoutes.GRANT, new Change(user, List.of(Grant.ADMIN), null, null)));
+    loseEveryLeaderAfter(
+        () -> {
+          call(UserRoutes.RESET, new Named("ada"));
+          call(UserRoutes.REVOKE, open("ben"));
+        });
+
+    assertThatThrownBy(() -> world.await(cluster.services(3).standInForLease("ada")))
+        .hasMessageContaining("out of touch");
+    assertThat(standsIn("ben")).isTrue();
+    assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
+  }
+
+  @Test
+  void norTheOnlyAdministratorOfWhomItKnows() {
+    loseEveryLeaderAfter(
+        () -> {
+          call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+          call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
+        });
+
+    assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
   }
 
   @Test
@@ -361,6 +384,18 @@ class GrantLeaseTest {
     SURVIVORS.forEach(cluster::start);
     cluster.awaitJoined();
     world.runFor(Duration.ofSeconds(10));
+  }
+
+  private void loseEveryLeaderAfter(Runnable changes) {
+    loseTheControllerAfter(changes);
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    Stream.of(3, 101, 102).forEach(cluster::start);
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private boolean standsIn(String administrator) {
+    return world.await(
+        cluster.services(3).standInForLease(administrator).handle((_, error) -> error == null));
   }
 
   private void recover() {

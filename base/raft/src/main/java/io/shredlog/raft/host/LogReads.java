@@ -73,15 +73,25 @@ final class LogReads {
   }
 
   CompletableFuture<Entries> serve(EntriesRequest request) {
-    long to = Math.min(request.to(), log.commitIndex());
-    if (request.from() < log.firstIndex() || request.from() > to) {
+    return stored(request.from(), Math.min(request.to(), log.commitIndex())).thenApply(Entries::new);
+  }
+
+  CompletableFuture<List<Entry>> own(long from) {
+    if (log.isBusy()) {
+      throw Refusal.unavailable("This replica's log is being changed.");
+    }
+    return from > log.syncedIndex() ? CompletableFuture.completedFuture(List.of()) : stored(from, log.syncedIndex());
+  }
+
+  private CompletableFuture<List<Entry>> stored(long from, long to) {
+    if (from < log.firstIndex() || from > to) {
       throw Refusal.unavailable("This replica does not have those entries.");
     }
-    var read = new CompletableFuture<Entries>();
+    var read = new CompletableFuture<List<Entry>>();
     executor.when(
         store.load(
-            request.from(), to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
-        entries -> read.complete(new Entries(entries)),
+            from, to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
+        read::complete,
         _ -> read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
     return read;
   }

@@ -1,5 +1,7 @@
 package io.shredlog.keeper.client;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.shredlog.env.Futures;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
@@ -235,6 +237,22 @@ public final class LedgerClient implements Ledger {
   public CompletableFuture<SortedMap<String, byte[]>> notes(String prefix) {
     return call(LedgerCalls.NOTES, new LedgerCalls.Named(cluster, prefix))
         .thenApply(LedgerCalls.Notes::byName);
+  }
+
+  @Override
+  public CompletableFuture<SortedMap<String, byte[]>> loggedNotes(String prefix) {
+    var heard = new ConcurrentSkipListMap<String, byte[]>();
+    var request = new LedgerCalls.Named(cluster, prefix);
+    return Futures.all(
+            leaders.keepers().hosts().stream()
+                .map(
+                    keeper ->
+                        env.rpc()
+                            .call(keeper, LedgerCalls.LOGGED_NOTES, request, PER_TRY)
+                            .thenAccept(notes -> heard.putAll(notes.byName()))
+                            .handle((_, _) -> true))
+                .toList())
+        .thenApply(_ -> heard);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import java.util.TreeMap;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
@@ -61,6 +62,13 @@ public final class LedgerMachine implements StateMachine<Outcome> {
         .rpc()
         .serve(
             LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
+    setup.env().rpc().serve(LedgerCalls.LOGGED_NOTES, (_, prefix) -> replica().loop().compose(() -> loggedNotes(prefix.name())));
+  }
+
+  private CompletableFuture<LedgerCalls.Notes> loggedNotes(String prefix) {
+    return new LoggedNotes(replica(), setup.env().threads().live(), prefix)
+        .addTo(new TreeMap<>(state.notes(prefix)), replica().status().appliedIndex() + 1)
+        .thenApply(LedgerCalls.Notes::new);
   }
 
   /** On the leader: whether the master key no longer depends on these keepers in any way. */
