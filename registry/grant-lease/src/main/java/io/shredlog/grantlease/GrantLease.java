@@ -1,7 +1,5 @@
 package io.shredlog.grantlease;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Grant;
@@ -26,7 +24,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's right to act on the grants that it knows. Either the controller or the keepers can renew
@@ -115,8 +115,8 @@ public final class GrantLease {
 
   /**
    * For the ways out of having no leader, and so no lease. Completes once this node's image has
-   * every revocation of an administrator that is in the metadata of half of the keepers. It
-   * refuses one whose removal, demotion or reset a keeper has only logged.
+   * every revocation of an administrator that is in the metadata of half of the keepers. It refuses
+   * one whose removal, demotion or reset a keeper has only logged.
    */
   public CompletableFuture<Void> standInForLease(String administrator) {
     if (!secure || isHeld()) {
@@ -129,7 +129,9 @@ public final class GrantLease {
             (forks, notes) -> {
               Image image = metadata.image();
               User here = image.get(User.TABLE, administrator);
-              if (!forks.stream().allMatch(fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))
+              if (!forks.stream()
+                      .allMatch(
+                          fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))
                   || isDeposed(administrator, image, oldestFirst(notes))) {
                 throw outOfTouch();
               }
@@ -143,7 +145,8 @@ public final class GrantLease {
             notes.stream()
                 .filter(note -> note.user().equals(user.name()) && !note.isIn(image))
                 .allMatch(note -> isSameAdministrator(user, note.left()));
-    List<User> all = image.all(User.TABLE).stream().filter(user -> user.has(Grant.ADMIN, null)).toList();
+    List<User> all =
+        image.all(User.TABLE).stream().filter(user -> user.has(Grant.ADMIN, null)).toList();
     return all.stream().anyMatch(stands)
         && all.stream().anyMatch(user -> user.name().equals(name) && !stands.test(user));
   }

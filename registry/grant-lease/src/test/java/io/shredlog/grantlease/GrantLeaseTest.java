@@ -139,7 +139,8 @@ class GrantLeaseTest {
   @Test
   void suchANodeRefusesAResetTokenButNotAnAdministratorWhoLostAnotherRight() {
     Stream.of("ada", "ben")
-        .forEach(user -> call(UserRoutes.GRANT, new Change(user, List.of(Grant.ADMIN), null, null)));
+        .forEach(
+            user -> call(UserRoutes.GRANT, new Change(user, List.of(Grant.ADMIN), null, null)));
     loseEveryLeaderAfter(
         () -> {
           call(UserRoutes.RESET, new Named("ada"));

@@ -73,14 +73,17 @@ final class LogReads {
   }
 
   CompletableFuture<Entries> serve(EntriesRequest request) {
-    return stored(request.from(), Math.min(request.to(), log.commitIndex())).thenApply(Entries::new);
+    return stored(request.from(), Math.min(request.to(), log.commitIndex()))
+        .thenApply(Entries::new);
   }
 
   CompletableFuture<List<Entry>> own(long from) {
     if (log.isBusy()) {
       throw Refusal.unavailable("This replica's log is being changed.");
     }
-    return from > log.syncedIndex() ? CompletableFuture.completedFuture(List.of()) : stored(from, log.syncedIndex());
+    return from > log.syncedIndex()
+        ? CompletableFuture.completedFuture(List.of())
+        : stored(from, log.syncedIndex());
   }
 
   private CompletableFuture<List<Entry>> stored(long from, long to) {
@@ -89,8 +92,7 @@ final class LogReads {
     }
     var read = new CompletableFuture<List<Entry>>();
     executor.when(
-        store.load(
-            from, to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
+        store.load(from, to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
         read::complete,
         _ -> read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
     return read;

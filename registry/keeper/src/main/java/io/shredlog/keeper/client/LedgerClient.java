@@ -1,13 +1,12 @@
 package io.shredlog.keeper.client;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.shredlog.env.Futures;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the ledger's leader on behalf of one cluster. */

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.TreeMap;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,12 @@ public final class LedgerMachine implements StateMachine<Outcome> {
         .rpc()
         .serve(
             LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
-    setup.env().rpc().serve(LedgerCalls.LOGGED_NOTES, (_, prefix) -> replica().loop().compose(() -> loggedNotes(prefix.name())));
+    setup
+        .env()
+        .rpc()
+        .serve(
+            LedgerCalls.LOGGED_NOTES,
+            (_, prefix) -> replica().loop().compose(() -> loggedNotes(prefix.name())));
   }
 
   private CompletableFuture<LedgerCalls.Notes> loggedNotes(String prefix) {
