@@ -98,7 +98,7 @@ final class Clients {
     long began = site.world().nanos();
     List<Reader> waited = behind.get();
     long[] rested = waited.stream().mapToLong(Reader::restedNanos).toArray();
-    // Each reader is given the usual time, beside the rests of a last pass.
+    // Each reader is given the usual time, beside some of the rests of a long last pass.
     IntPredicate overdue =
         n ->
             !waited.get(n).hasReached(ends[waited.get(n).partition()])

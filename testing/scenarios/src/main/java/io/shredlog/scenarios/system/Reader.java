@@ -55,6 +55,9 @@ final class Reader {
 
   private static final int MAX_BYTES = 8 << 10;
 
+  /** The rests between small fetches would take most of a minute over so many events. */
+  private static final int FAR_BEHIND = 5000;
+
   private final Site site;
   private final Truth truth;
   private final Kind kind;
@@ -125,8 +128,8 @@ final class Reader {
   }
 
   /**
-   * How long its last pass over the whole log has rested after well-filled fetches, which is no
-   * fault of the log.
+   * The rest that fetches eight times as large would have spared its last pass over the whole log,
+   * while it was far behind.
    */
   long restedNanos() {
     return restedNanos;
@@ -160,7 +163,7 @@ final class Reader {
       return new CompletableFuture<>();
     }
     if (advancedAtNanos != null) {
-      restedNanos += site.world().nanos() - advancedAtNanos;
+      restedNanos += (site.world().nanos() - advancedAtNanos) * 7 / 8;
       advancedAtNanos = null;
     }
     if (rewinding) {
@@ -185,9 +188,10 @@ final class Reader {
             part -> {
               boolean full =
                   part.batches().stream().mapToInt(ByteBuffer::remaining).sum() > MAX_BYTES / 2;
+              long before = position;
               received(part, knownEnd);
               boolean lastPass = kind == Kind.REPLAY && !jumps;
-              advancedAtNanos = full && lastPass ? site.world().nanos() : null;
+              advancedAtNanos = lastPass && full && position > before && knownEnd - before > FAR_BEHIND ? site.world().nanos() : null;
             });
   }
 
