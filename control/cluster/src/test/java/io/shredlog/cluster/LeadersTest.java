@@ -113,6 +113,7 @@ class LeadersTest {
     cluster.startAll();
     world.runFor(ofSeconds(10));
     assertThat(alarms(1)).noneMatch(alarm -> "orders".equals(alarm.stream()));
+    assertThat(alarms(1)).extracting(Alarm::kind).doesNotContain("no-leader", "node-down");
   }
 
   @Test

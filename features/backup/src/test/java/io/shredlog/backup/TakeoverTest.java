@@ -116,6 +116,8 @@ class TakeoverTest {
     assertThat(old.tryVisit("ben")).isNotEqualTo(Outcome.OK);
     assertThat(old.world.await(old.node().alarms().list()))
         .anyMatch(a -> a.kind().equals("fenced"));
+    old.sleep(Duration.ofMinutes(2));
+    assertThat(old.hasAlarm("fenced")).as("its cause never ends").isTrue();
   }
 
   @Test

@@ -401,6 +401,24 @@ entities:
     assertErasuresWaitFor("archive", quayside);
   }
 
+  @Test
+  void soItDoesOnceAnErasureHasTakenWhatWasFoundFromTheStream() {
+    var quayside =
+        new Quayside(
+            150, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, COURIERS, 0, 0));
+    PersonHasher hasher = quayside.keys.get(new NodeId(1)).hasher();
+    quayside.load(0, 0, 1, sealedAsTheBuyers(quayside, hasher, delivered(3, 4)), true);
+    inherit(quayside.declare("archive", Reads.SEALED));
+    quayside.awaitAlarm("erasure-held-by-amendment");
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(MisplacedValues.KIND);
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "3");
+    quayside.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(quayside.hasAlarm("erasure-held-by-amendment")).isFalse();
+    assertErasuresWaitFor("archive", quayside);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "# amended\n"})
   void whatWasFoundHoldsErasuresWhileATrimLeavesItOnTheDisks(String amendment) {
@@ -514,19 +532,9 @@ entities:
     String namesake = "shredlog-notices:2026-03-01";
     String order = "{\"type\":\"order\",\"buyer\":\"%s\",\"name\":\"NAMESAKE\"}";
     quayside.append(1, List.of(Orders.event(0, order.formatted("ada"))));
-    Keys keys = quayside.keys.get(new NodeId(1));
-    var people = new KeyBatch();
-    var plan = new SealPlan();
-    var sealed = new EventBatch();
-    plan.scan(
-        new StreamRules(
-            Policy.parse(BUYERS), keys.hasher().ofDays(), keys.hasher().quarantine("", 0)),
-        EventBatch.of(List.of(Orders.event(0, order.formatted(namesake)))),
-        Form.PRODUCED,
-        people);
-    quayside.world.await(keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
-    plan.seal(new SplittableRandom(1), sealed);
-    quayside.load(0, 0, 1, sealed.events(), true);
+    PersonHasher days = quayside.keys.get(new NodeId(1)).hasher().ofDays();
+    Event event = Orders.event(0, order.formatted(namesake));
+    quayside.load(0, 0, 1, sealedAsTheBuyers(quayside, days, event), true);
     inherit(quayside);
     assertThat(quayside.read("app", 0, 0).getFirst().valueText()).contains("NAMESAKE");
 
@@ -573,6 +581,21 @@ entities:
             .metadata()
             .update(tx -> tx.delete(MisplacedValues.TABLE, "inheritance-noted")));
     quayside.world.runFor(Duration.ofSeconds(5));
+  }
+
+  private static List<Event> sealedAsTheBuyers(Quayside quayside, PersonHasher hasher, Event event) {
+    Keys keys = quayside.keys.get(new NodeId(1));
+    var people = new KeyBatch();
+    var plan = new SealPlan();
+    var sealed = new EventBatch();
+    plan.scan(
+        new StreamRules(Policy.parse(BUYERS), hasher, keys.hasher().quarantine("", 0)),
+        EventBatch.of(List.of(event)),
+        Form.PRODUCED,
+        people);
+    quayside.world.await(keys.resolve(people, Keys.Need.CREATE, Keys.Urgency.LIVE));
+    plan.seal(new SplittableRandom(1), sealed);
+    return sealed.events();
   }
 
   static Event sealedWithNothingHidden(Event event) {

@@ -306,6 +306,18 @@ class GrantLeaseTest {
     assertThat(world.await(cluster.context(3).alarms().list()))
         .extracting(Alarm::kind)
         .contains("revocation-undone");
+    assertThat(alarmsOnRestartAfter(Duration.ofHours(23))).contains("revocation-undone");
+    assertThat(alarmsOnRestartAfter(Duration.ofHours(1))).doesNotContain("revocation-undone");
+  }
+
+  private List<String> alarmsOnRestartAfter(Duration time) {
+    for (int id : cluster.ids()) {
+      cluster.machine(id).kill();
+      cluster.machine(id).jumpWallClock(time);
+    }
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(20));
+    return world.await(cluster.context(3).alarms().list()).stream().map(Alarm::kind).toList();
   }
 
   @Test
