@@ -583,7 +583,8 @@ entities:
     quayside.world.runFor(Duration.ofSeconds(5));
   }
 
-  private static List<Event> sealedAsTheBuyers(Quayside quayside, PersonHasher hasher, Event event) {
+  private static List<Event> sealedAsTheBuyers(
+      Quayside quayside, PersonHasher hasher, Event event) {
     Keys keys = quayside.keys.get(new NodeId(1));
     var people = new KeyBatch();
     var plan = new SealPlan();

@@ -146,7 +146,7 @@ public final class RecoveryCommands {
           () ->
               "The partition goes on from "
                   + survey.best()
-                  + ". A node that returns with events that this lacks will stop once; start it again.");
+                  + ". A node that returns with events that this lacks will discard them.");
     }
   }
 }

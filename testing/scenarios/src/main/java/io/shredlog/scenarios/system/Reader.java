@@ -191,7 +191,10 @@ final class Reader {
               long before = position;
               received(part, knownEnd);
               boolean lastPass = kind == Kind.REPLAY && !jumps;
-              advancedAtNanos = lastPass && full && position > before && knownEnd - before > FAR_BEHIND ? site.world().nanos() : null;
+              advancedAtNanos =
+                  lastPass && full && position > before && knownEnd - before > FAR_BEHIND
+                      ? site.world().nanos()
+                      : null;
             });
   }
 
