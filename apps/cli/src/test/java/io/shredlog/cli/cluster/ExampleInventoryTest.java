@@ -24,7 +24,7 @@ class ExampleInventoryTest {
         inventory.nodes().stream().filter(node -> node.roles().contains(Role.KEY_SHARD)).toList();
     int shards = inventory.keyShards();
 
-    long eachMb = tableBytes(inventory.people() / shards) * shards * 3 / hosts.size() >> 20;
+    long eachMb = (tableBytes(inventory.people() / shards) * shards * 3 / hosts.size()) >> 20;
 
     assertThat(hosts).allSatisfy(node -> assertThat(eachMb).isLessThan(node.memoryMb() / 2));
   }
