@@ -1,5 +1,7 @@
 package io.shredlog.backup;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -105,6 +107,30 @@ class AmendedBackupsTest {
     assertThat(owner.erasure("cy")).isEqualTo(KEY_DESTROYED);
     owner.cluster.startAll();
     owner.awaitErasure("cy", ERASED);
+  }
+
+  @Test
+  void aStreamIsNotDeletedUntilTheLedgerKnowsThatItsBackupIsOutdated() {
+    Site owner = withCourier(9, Step.RETIRE);
+    owner.backUp(store);
+    owner
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals(LedgerCalls.SUBMIT.name()) ? null : Duration.ZERO);
+    var admin = owner.node().admin();
+    var migrate = new MigrationRoutes.Readers(Site.STREAM, AMENDED, ConsumerInfo.Reads.OPEN);
+    assertThatThrownBy(() -> owner.world.await(admin.call("admin", MigrationRoutes.READERS, migrate)))
+        .hasMessageContaining("have not noted");
+
+    var deletion = new StreamRoutes.Deletion(Site.STREAM, null);
+    assertThatThrownBy(() -> owner.world.await(admin.call("admin", StreamRoutes.DELETE, deletion)))
+        .hasMessageContaining("is not deleted");
+
+    owner.world.network().heal();
+    owner.call(StreamRoutes.DELETE, deletion);
+    owner.eraseAndSeeHeld("cy");
+    assertThat(owner.kindsOfCopy()).containsExactly("backup");
   }
 
   @Test

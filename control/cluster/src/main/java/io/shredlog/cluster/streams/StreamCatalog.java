@@ -322,9 +322,29 @@ public final class StreamCatalog implements Streams {
                 throw Refusal.notFound("Stream '" + name + "' has been deleted and made again.");
               }
               return new StreamDeletion(env, metadata, stream, HoldStamp.of(image), finalOffset)
-                  .run(deletionGuard, overrideHolds);
+                  .run(this::checkDeletion, overrideHolds);
             })
         .thenCompose(_ -> metadata.awaitEnforced());
+  }
+
+  /** Once a stream has gone, only the ledger can tell that its policy has overtaken its backups. */
+  private CompletableFuture<Boolean> checkDeletion(StreamInfo stream, boolean overrideHolds) {
+    CompletableFuture<Boolean> searched = deletionGuard.check(stream, overrideHolds);
+    return stream.mayHoldPersonalData()
+        ? searched
+            .thenCompose(
+                _ ->
+                    restoreGuard
+                        .notePolicies()
+                        .thenAccept(_ -> {})
+                        .exceptionally(StreamCatalog::notNoted))
+            .thenCompose(_ -> searched)
+        : searched;
+  }
+
+  private static Void notNoted(Throwable unnoted) {
+    throw Refusal.unavailable(
+        "The stream is not deleted: the keepers have yet to note its policy. Try again.");
   }
 
   @Override

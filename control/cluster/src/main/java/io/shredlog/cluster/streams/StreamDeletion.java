@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import java.util.Objects;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Deletes one stream, by the id first seen: a second run must neither fail nor take a new stream of
  * the same name.
  *
- * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, and the
- * stream has given out no offset past those that are recorded as used.
+ * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, the
+ * ledger has the stream's policy, and the stream has given out no offset past those that are recorded as used.
  */
 record StreamDeletion(
     Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
@@ -105,7 +106,11 @@ record StreamDeletion(
     StreamInfo now = tx.get(StreamInfo.TABLE, stream.name());
     if (now != null && now.id().equals(stream.id())) {
       stamp.requireCurrent(tx);
-      if (closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions())) {
+      boolean reopened =
+          closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions());
+      if (reopened
+          || now.contents() != stream.contents()
+          || !Objects.equals(now.policy(), stream.policy())) {
         throw Refusal.unavailable("The stream changed while it was being deleted. Try again.");
       }
       remove(tx, now);
