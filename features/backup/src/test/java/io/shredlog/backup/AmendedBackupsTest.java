@@ -1,11 +1,10 @@
 package io.shredlog.backup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.shredlog.keeper.ledger.LedgerCalls;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.Repository;
@@ -15,6 +14,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
@@ -120,7 +120,8 @@ class AmendedBackupsTest {
             (_, _, method, _) -> method.equals(LedgerCalls.SUBMIT.name()) ? null : Duration.ZERO);
     var admin = owner.node().admin();
     var migrate = new MigrationRoutes.Readers(Site.STREAM, AMENDED, ConsumerInfo.Reads.OPEN);
-    assertThatThrownBy(() -> owner.world.await(admin.call("admin", MigrationRoutes.READERS, migrate)))
+    assertThatThrownBy(
+            () -> owner.world.await(admin.call("admin", MigrationRoutes.READERS, migrate)))
         .hasMessageContaining("have not noted");
 
     var deletion = new StreamRoutes.Deletion(Site.STREAM, null);

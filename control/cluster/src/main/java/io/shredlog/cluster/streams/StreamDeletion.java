@@ -1,6 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import java.util.Objects;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
@@ -26,6 +25,7 @@ import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * the same name.
  *
  * <p>Invariant: at the commit, the guard has seen every event and every acknowledged hold, the
- * ledger has the stream's policy, and the stream has given out no offset past those that are recorded as used.
+ * ledger has the stream's policy, and the stream has given out no offset past those that are
+ * recorded as used.
  */
 record StreamDeletion(
     Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
