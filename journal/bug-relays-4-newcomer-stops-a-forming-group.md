@@ -8,6 +8,8 @@
 
 **Fix.** While a classic group gathers its members, a newcomer is told to try again and the coordinator isn't asked (`ProtocolChanges`). One of the group's own static members is let through, since the group waits for it.
 
-**Test.** `ListenerEdgesTest.norIsTheClassicOneThrownOutOfItsJoin`.
+The first fix went by the group's description alone, and the finder's script still stopped 1 group of 24. A description can miss a join that has just been sent, so a newcomer also waits while a static member's classic join is unanswered.
+
+**Tests.** `ListenerEdgesTest.norIsTheClassicOneThrownOutOfItsJoin` and `norAStaticOneThatComesAtTheSameMoment`.
 
 **Cost.** Every join by the newer protocol waits for a look at its group, and for a classic rebalance to gather its members.

@@ -133,8 +133,7 @@ public final class MembershipApi {
         () ->
             refuseHiddenStreams(request, data.groupId(), topics)
                 .thenCompose(_ -> gate.admit(request, data.groupId(), topics))
-                .thenCompose(_ -> changes.removeItsFormerSelf(request))
-                .thenCompose(_ -> kafka.joinGroup(request, data, NO_CACHING))
+                .thenCompose(_ -> changes.joinByClassicProtocol(request))
                 .thenApply(
                     reply -> {
                       if (reply.errorCode() == Errors.NONE.code()) {

@@ -6,10 +6,13 @@ import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.wire.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,8 +21,33 @@ import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /** Keeps every partition read while a group changes between the classic protocol and KIP-848. */
-record ProtocolChanges(GroupCoordinator kafka) {
+final class ProtocolChanges {
   private static final byte CLASSIC_MEMBER = 0;
+
+  private final GroupCoordinator kafka;
+
+  // Each group's latest, until it is answered. An earlier one may never be, if it was sent again.
+  private final Map<String, CompletableFuture<?>> staticClassicJoins = new ConcurrentHashMap<>();
+
+  ProtocolChanges(GroupCoordinator kafka) {
+    this.kafka = kafka;
+  }
+
+  CompletableFuture<JoinGroupResponseData> joinByClassicProtocol(
+      Request<JoinGroupRequest> request) {
+    return removeItsFormerSelf(request).thenCompose(_ -> sendClassic(request));
+  }
+
+  private synchronized CompletableFuture<JoinGroupResponseData> sendClassic(
+      Request<JoinGroupRequest> request) {
+    var join = request.body().data();
+    var reply = kafka.joinGroup(request, join, NO_CACHING);
+    if (join.groupInstanceId() != null) {
+      staticClassicJoins.put(join.groupId(), reply);
+      reply.whenComplete((_, _) -> staticClassicJoins.remove(join.groupId(), reply));
+    }
+    return reply;
+  }
 
   /**
    * A newcomer waits while a classic group gathers its members. A try at converting it throws them
@@ -40,11 +68,22 @@ record ProtocolChanges(GroupCoordinator kafka) {
                       .anyMatch(m -> instance.equals(m.groupInstanceId()))) {
                 return replaceItsClassicSelf(request);
               }
-              if (classic.groupState().equals(GroupState.PREPARING_REBALANCE.toString())) {
-                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
-              }
-              return kafka.consumerGroupHeartbeat(request, join);
+              return sendNewcomer(request, classic.groupState());
             });
+  }
+
+  /**
+   * The state may be from before a join, or before its group was stored. A static member that is
+   * thrown out just once can keep a new group waiting for its whole rebalance time-out.
+   */
+  private synchronized CompletableFuture<ConsumerGroupHeartbeatResponseData> sendNewcomer(
+      Request<ConsumerGroupHeartbeatRequest> request, String state) {
+    var join = request.body().data();
+    if (state.equals(GroupState.PREPARING_REBALANCE.toString())
+        || staticClassicJoins.containsKey(join.groupId())) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    }
+    return kafka.consumerGroupHeartbeat(request, join);
   }
 
   /**
@@ -69,7 +108,7 @@ record ProtocolChanges(GroupCoordinator kafka) {
    * rebalances. If it took its own place, the coordinator could turn the group classic as though
    * every member had its partitions, and one that was still waiting would never be told.
    */
-  CompletableFuture<Void> removeItsFormerSelf(Request<JoinGroupRequest> request) {
+  private CompletableFuture<Void> removeItsFormerSelf(Request<JoinGroupRequest> request) {
     var join = request.body().data();
     String instance = join.groupInstanceId();
     if (instance == null || !join.memberId().equals(JoinGroupRequest.UNKNOWN_MEMBER_ID)) {

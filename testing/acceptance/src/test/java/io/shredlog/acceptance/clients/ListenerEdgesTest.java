@@ -143,6 +143,27 @@ class ListenerEdgesTest extends SharedCluster {
     assertThat(answers).containsOnly(Errors.NONE, Errors.NOT_COORDINATOR);
   }
 
+  @Test
+  void norAStaticOneThatComesAtTheSameMoment() throws Exception {
+    var answers = new ArrayList<Errors>();
+    for (int round = 0; round < 20; round++) {
+      String group = "together-" + round;
+      var classic = classicJoin(group).setGroupInstanceId("first");
+      var newer = join(group, "second");
+      ask(new Requests("none", group).sample(ApiKeys.OFFSET_FETCH, 7), 7);
+      for (int node = 0; node < 3; node++) {
+        try (var first = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "a");
+            var second = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "b")) {
+          first.send(first.encode(classic, 5));
+          second.call(newer, 1);
+          answers.addAll(first.receive(classic, 5).errorCounts().keySet());
+        }
+      }
+    }
+
+    assertThat(answers).containsOnly(Errors.NONE, Errors.NOT_COORDINATOR);
+  }
+
   private static JoinGroupRequestData classicJoin(String group) {
     var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("none")));
     var classic =
