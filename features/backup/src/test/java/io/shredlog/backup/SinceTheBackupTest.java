@@ -370,6 +370,20 @@ class SinceTheBackupTest {
     assertThat(recipientsAfterATakeover(owner)).containsExactly("crm");
   }
 
+  @Test
+  void andWhoWasGivenItOnItsOwnDrill() {
+    Site owner = Site.owner(37, POLICY).visit("ada");
+    declareSealed(owner, "archive");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    declare(drill, "warehouse");
+    owner.loseLogNodes();
+
+    drill.restoreAndTakeOver(store);
+
+    assertThat(Recipients.of(drill.node().metadata().image())).containsExactly("warehouse");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void andWaitsAsTheOldClusterDidForOneThatMayHaveKeptWronglySealedRecords(boolean purged) {

@@ -272,7 +272,7 @@ final class Drills {
           MisplacedValues.inherit(tx, stream, false);
         }
         RestoredGenerations.restored(tx, one);
-        ConsumerInfo.of(tx, stream).forEach(tried -> tx.delete(ConsumerInfo.TABLE, tried.key()));
+        ConsumerInfo.of(tx, stream).forEach(tried -> Recipients.remove(tx, stream, tried));
         request.consumers().stream()
             .filter(consumer -> consumer.streamId().equals(id))
             .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0)));
