@@ -110,6 +110,14 @@ public final class Recipients {
     }
   }
 
+  /** Counts a consumer that read the stream open under an earlier release. */
+  public static void wasOpen(Transaction tx, String streamId, String name) {
+    ConsumerInfo now = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, name));
+    if (now == null || now.reads() != Reads.OPEN) {
+      tx.put(FORMER, name, new Former(name));
+    }
+  }
+
   /** Deletes a consumer's row. What it was given stays with it. */
   public static void remove(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
     if (isOne(tx, stream, consumer)) {

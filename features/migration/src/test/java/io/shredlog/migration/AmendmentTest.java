@@ -13,6 +13,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -488,6 +489,47 @@ entities:
     quayside.erase(ErasureState.ERASED, "4");
 
     assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("archive", "lake");
+  }
+
+  @Test
+  void receiptsNameTheConsumersOfAStreamThatWasDeletedBeforeTheSwitch() {
+    assertThatTheTrailNamesThoseOfADeletedStream(true);
+  }
+
+  @Test
+  @KnownBug("cinders-1")
+  void evenIfNoStreamWithAPolicyIsLeft() {
+    assertThatTheTrailNamesThoseOfADeletedStream(false);
+  }
+
+  private static void assertThatTheTrailNamesThoseOfADeletedStream(boolean madeAgain) {
+    var quayside = archivedThoughSealedWrongly(146);
+    var lake = new ConsumerRoutes.Declaration("lake", STREAM, Reads.SEALED, null, null);
+    var mailer = new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null);
+    quayside.audited(ConsumerRoutes.APPLY, new ConsumerRoutes.Declarations(List.of(lake, mailer)));
+    quayside.audited(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    List.of("lake", "mailer").forEach(name -> quayside.forget("former-recipients", name));
+    if (madeAgain) {
+      var again = new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, COURIERS, 0, 0);
+      quayside.world.await(quayside.anyNode().streams().create(again));
+    }
+
+    inherit(quayside);
+
+    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("lake", "mailer");
+  }
+
+  @Test
+  void andAnOpenOneThatAnEarlierReleaseRemoved() {
+    var quayside = archivedThoughSealedWrongly(147);
+    var mailer = new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null);
+    quayside.audited(ConsumerRoutes.SET, mailer);
+    quayside.audited(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("mailer", STREAM));
+    quayside.forget("former-recipients", "mailer");
+
+    inherit(quayside);
+
+    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("mailer");
   }
 
   private static Quayside archivedThoughSealedWrongly(long seed) {

@@ -41,6 +41,7 @@ final class EarlierActions {
 
   private static final class Past {
     final Set<String> onceSealed = new TreeSet<>();
+    final Set<String> onceOpen = new TreeSet<>();
 
     /** Whether consumers that the trail doesn't name may have been declared sealed. */
     boolean unnamedSealed;
@@ -58,6 +59,9 @@ final class EarlierActions {
 
   /** By name: the sealed consumers of the last stream of that name that was deleted. */
   private final Map<String, Set<String>> sealedOfDeleted = new HashMap<>();
+
+  /** The consumers of every stream that was deleted, which nobody can search any more. */
+  private final Set<String> ofDeleted = new TreeSet<>();
 
   /** Whether a list of declarations was cut short, as those releases did at 1,000 characters. */
   private boolean cutShort;
@@ -116,6 +120,8 @@ final class EarlierActions {
       default -> {
         if (event.outcome().equals("done")) {
           sealedOfDeleted.put(name, pastOf(name).onceSealed);
+          ofDeleted.addAll(pastOf(name).onceSealed);
+          ofDeleted.addAll(pastOf(name).onceOpen);
           streams.remove(name);
         }
       }
@@ -140,6 +146,9 @@ final class EarlierActions {
     if (reads.equals("sealed") || past.unnamedSealed || cutShort) {
       past.onceSealed.add(name);
     }
+    if (reads.equals("open")) {
+      past.onceOpen.add(name);
+    }
   }
 
   private Past pastOf(String stream) {
@@ -150,7 +159,11 @@ final class EarlierActions {
     if (tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) == null) {
       return;
     }
+    Recipients.inherit(tx, List.copyOf(ofDeleted));
     for (StreamInfo stream : known) {
+      if (stream.mayHoldPersonalData() && !stream.isOwn()) {
+        pastOf(stream.name()).onceOpen.forEach(name -> Recipients.wasOpen(tx, stream.id(), name));
+      }
       if (stream.policy() == null || StreamInfo.withId(tx, stream.id()) == null) {
         continue;
       }
