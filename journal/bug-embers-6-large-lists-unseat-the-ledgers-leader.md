@@ -12,18 +12,20 @@ By reading, it feeds itself: `LedgerClient` sends a command again when its leade
 
 | Build | Cores | New leaders | Appends |
 |---|---|---|---|
+| Before 0.3.0 | 4 | 5 | None for over 12 s, and longer on two partitions |
 | Before 0.3.0, while thread dumps were taken | 4 | 13 | None for about 37 s |
 | Before 0.3.0 | 8 | 0 | Went on |
-| Before 0.3.0, without `SHREDLOG_CROWDED` | 4 | 1 | None for 6 s or a little more |
+| Before 0.3.0, without `SHREDLOG_CROWDED` | 4 | 1 | None for over 6 s |
 | 0.2.0 | 4 | 4 | Went on |
 | Before 0.3.0, in commands of 20,000 key ids | 4 | 0 | Went on |
+| The same again | 4 | 1 | Went on, but one partition paused for over 6 s |
 
 So 0.2.0 lost leaders too, but its appends did not stop. The likely difference is `ErasePeople`, which came with the fixes to holds and makes several passes over the list. That was not bisected.
 
 **Still open.** Two changes were tried.
 
 - Byte buffers in place of memory segments in `TombstoneTable` gained next to nothing without the optimising compiler: about 190 ms for 100,000 ids, against 200.
-- Lowering `PeopleCommands.IDS_PER_COMMAND` from 500,000 to 20,000 ended the stall, as the last row shows. It was not kept, because a list of ordinary ids would no longer be one commit. It would get several receipts where the manual promises one, and could be accepted only in part. Holds and releases are cut by the same constant.
+- Lowering `PeopleCommands.IDS_PER_COMMAND` from 500,000 to 20,000 ended the churn, as the last two rows show. It was not kept, because a list of ordinary ids would no longer be one commit. It would get several receipts where the manual promises one, and could be accepted only in part. Holds are cut by the same constant.
 
 A fix that keeps one commit must apply an entry in slices, and hide the half-applied state from queries and snapshots.
 
