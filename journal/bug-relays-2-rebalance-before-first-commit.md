@@ -7,7 +7,8 @@
 **Cause.** kafkajs commits where it begins one partition at a time. Each join forgot the ends that were still to be committed, so those partitions began at their new ends.
 
 **Fix.** The coordinator keeps each first end by group and partition (`FirstEnds`), until a position is stored, the program seeks, the group is deleted, or an hour has passed.
-They are in its memory alone. By reading, a change of coordinator before those commits still loses them.
+
+**Still open.** They are in its memory alone, so a change of coordinator before those commits loses them. To store them would take a new record in the groups' log, and was not tried. `GroupFailoverTest.aFilteredKafkajsGroupBeginsWhereItFirstJoinedThoughItsCoordinatorRestarts` is expected to fail.
 
 **Test.** `StockClientsTest.oneThatJoinsAgainBeforeItsFirstCommitBeginsWhereItFirstJoinedUnlessDeleted`.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,50 @@ class GroupFailoverTest {
         stopping = true;
       }
       committers.forEach(committer -> committer.done.join());
+    }
+  }
+
+  @Test
+  @KnownBug("relays-2")
+  void aFilteredKafkajsGroupBeginsWhereItFirstJoinedThoughItsCoordinatorRestarts()
+      throws Exception {
+    try (LocalCluster cluster = Clusters.start()) {
+      var policy = Orders.policyIn(cluster.scratch());
+      cluster.shredlog().run("stream", "create", "orders", "--partitions", 1, "--policy", policy);
+      cluster
+          .shredlog()
+          .run(
+              "consumer",
+              "set",
+              "new",
+              "--stream",
+              "orders",
+              "--reads",
+              "sealed",
+              "--types",
+              "refund");
+      Account account = Account.on(cluster, "new");
+      try (var producer = Account.on(cluster, "w").producer()) {
+        producer.send(new ProducerRecord<>("orders", Orders.refund("w", 0))).get();
+        try (Program first = StockClient.kafkajs(account, "hold", "orders")) {
+          first.awaitLines(1);
+          producer.send(new ProducerRecord<>("orders", Orders.refund("w", 1))).get();
+          first.stop();
+        }
+      }
+      Server.killTogether(cluster.nodes());
+      cluster.restart();
+
+      try (var producer = Account.on(cluster, "w").producer();
+          Program second = StockClient.kafkajsFollowing(account, "orders")) {
+        Program.await(
+            () -> {
+              var _ = producer.send(new ProducerRecord<>("orders", Orders.refund("w", 2)));
+              return second.lines().contains(Orders.refund("w", 2));
+            },
+            second::errors);
+        assertThat(second.lines()).contains(Orders.refund("w", 1));
+      }
     }
   }
 
