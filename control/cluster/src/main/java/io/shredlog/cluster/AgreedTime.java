@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.stream.Stream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
@@ -45,12 +46,14 @@ public final class AgreedTime {
 
   private final Env env;
   private final Metadata metadata;
+  private final KeeperDirectory keepers;
   private final Alarms alarms;
   private final Map<NodeId, Reading> readings = new ConcurrentHashMap<>();
   private volatile @Nullable Reading lastSound;
   private int turn;
 
-  AgreedTime(Env env, Metadata metadata, Alarms alarms) {
+  AgreedTime(Env env, Metadata metadata, KeeperDirectory keepers, Alarms alarms) {
+    this.keepers = keepers;
     this.env = env;
     this.metadata = metadata;
     this.alarms = alarms;
@@ -148,8 +151,9 @@ public final class AgreedTime {
     known.forEach(this::ask);
     if (known.size() < WITNESSES) {
       List<NodeId> others =
-          metadata.image().all(NodeInfo.TABLE).stream()
+          Stream.concat(metadata.image().all(NodeInfo.TABLE).stream(), keepers.all().stream())
               .map(NodeInfo::id)
+              .distinct()
               .filter(id -> !id.equals(env.self()) && !known.contains(id))
               .sorted(
                   Comparator.comparing((NodeId id) -> id.compareTo(env.self()) < 0)

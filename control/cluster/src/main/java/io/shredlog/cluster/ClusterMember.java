@@ -303,7 +303,7 @@ public final class ClusterMember {
             leaders,
             health,
             fitness,
-            new AgreedTime(env, metadata, health),
+            new AgreedTime(env, metadata, leaders.keepers(), health),
             access,
             streams,
             new ConsumerRouter(loop, metadata, health, access, settings.secure()),

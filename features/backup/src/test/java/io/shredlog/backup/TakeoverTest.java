@@ -137,6 +137,23 @@ class TakeoverTest {
   }
 
   @Test
+  void borrowedKeepersOutvoteAWrongClockWhileANodeIsDown() {
+    Site old = Site.owner(41, POLICY).visit("ada");
+    old.backUp(store);
+    old.loseLogNodes();
+    Site site = old.attached().restoreAndTakeOver(store);
+    List<Integer> nodes = site.logNodes();
+    site.cluster.machine(nodes.getLast()).kill();
+    site.cluster.machine(nodes.getFirst()).kill();
+    site.cluster.machine(nodes.getFirst()).jumpWallClock(Duration.ofMinutes(-10));
+    site.cluster.start(nodes.getFirst());
+    site.sleep(Duration.ofSeconds(20));
+
+    assertThat(site.cluster.context(nodes.getFirst()).time().known()).isPresent();
+    site.erase("ada", ErasureState.KEY_DESTROYED);
+  }
+
+  @Test
   void aSecondTakeoverDoesNotLoadKeysThatTheFirstDestroyed() {
     Site old = Site.owner(5, POLICY).visit("ada");
     old.backUp(store);
