@@ -532,6 +532,27 @@ entities:
     assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("mailer");
   }
 
+  @Test
+  void andThoseThatItRemovedFromAPlaintextStreamUnlessTheyHaveBeenPurged() {
+    var quayside = new Quayside(148, 1).declare("undeclared", Reads.OPEN);
+    quayside.audited(
+        ConsumerRoutes.SET, new ConsumerRoutes.Declaration("lake", STREAM, Reads.SEALED, null, null));
+    quayside.audited(
+        ConsumerRoutes.SET, new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null));
+    for (String name : List.of("undeclared", "lake", "mailer")) {
+      quayside.audited(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named(name, STREAM));
+    }
+    quayside.audited(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("mailer"));
+    List.of("undeclared", "lake").forEach(name -> quayside.forget("former-recipients", name));
+    quayside.readers(BUYERS);
+
+    inherit(quayside);
+
+    assertThat(Recipients.of(quayside.anyNode().metadata().image()))
+        .contains("undeclared", "lake")
+        .doesNotContain("mailer");
+  }
+
   private static Quayside archivedThoughSealedWrongly(long seed) {
     var quayside =
         new Quayside(

@@ -31,6 +31,7 @@ final class EarlierActions {
       Set.of(
           "consumer set",
           "consumer apply",
+          "consumer purged",
           "consumer remove",
           "migrate readers",
           "quarantine destroy",
@@ -42,6 +43,7 @@ final class EarlierActions {
   private static final class Past {
     final Set<String> onceSealed = new TreeSet<>();
     final Set<String> onceOpen = new TreeSet<>();
+    final Set<String> removed = new TreeSet<>();
 
     /** Whether consumers that the trail doesn't name may have been declared sealed. */
     boolean unnamedSealed;
@@ -106,7 +108,20 @@ final class EarlierActions {
     switch (event.operation()) {
       case "consumer set" -> declare(stream, name, event.details().getOrDefault("reads", ""));
       case "consumer apply" -> declareAll(event.details().getOrDefault("consumers", ""));
-      case "consumer remove" -> declare(stream, name, "");
+      case "consumer remove" -> {
+        // One that the trail never declared read open.
+        declare(stream, name, pastOf(stream).onceSealed.contains(name) ? "" : "open");
+        pastOf(stream).removed.add(name);
+      }
+      case "consumer purged" -> {
+        if (event.outcome().equals("done")) {
+          ofDeleted.remove(name);
+          for (Past past : streams.values()) {
+            past.onceOpen.remove(name);
+            past.removed.remove(name);
+          }
+        }
+      }
       case "migrate readers" -> {
         pastOf(stream).unnamedSealed |= "sealed".equals(event.details().get("all"));
         pastOf(stream).migrationsSince++;
@@ -162,7 +177,12 @@ final class EarlierActions {
     Recipients.inherit(tx, List.copyOf(ofDeleted));
     for (StreamInfo stream : known) {
       if (stream.mayHoldPersonalData() && !stream.isOwn()) {
-        pastOf(stream.name()).onceOpen.forEach(name -> Recipients.wasOpen(tx, stream.id(), name));
+        var given = new TreeSet<>(pastOf(stream.name()).onceOpen);
+        if (stream.foundingPolicy() == null) {
+          // A stream with no policy is plaintext even for a sealed consumer.
+          given.addAll(pastOf(stream.name()).removed);
+        }
+        given.forEach(name -> Recipients.wasOpen(tx, stream.id(), name));
       }
       if (stream.policy() == null || StreamInfo.withId(tx, stream.id()) == null) {
         continue;
