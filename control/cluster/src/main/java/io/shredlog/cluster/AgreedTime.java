@@ -1,6 +1,5 @@
 package io.shredlog.cluster;
 
-import java.util.stream.Stream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
@@ -16,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

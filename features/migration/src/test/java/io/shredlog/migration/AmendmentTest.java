@@ -536,9 +536,11 @@ entities:
   void andThoseThatItRemovedFromAPlaintextStreamUnlessTheyHaveBeenPurged() {
     var quayside = new Quayside(148, 1).declare("undeclared", Reads.OPEN);
     quayside.audited(
-        ConsumerRoutes.SET, new ConsumerRoutes.Declaration("lake", STREAM, Reads.SEALED, null, null));
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("lake", STREAM, Reads.SEALED, null, null));
     quayside.audited(
-        ConsumerRoutes.SET, new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null));
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null));
     for (String name : List.of("undeclared", "lake", "mailer")) {
       quayside.audited(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named(name, STREAM));
     }
