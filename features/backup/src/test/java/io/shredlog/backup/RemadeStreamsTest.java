@@ -62,6 +62,29 @@ class RemadeStreamsTest {
     assertThat(streamOf(takeOver(owner)).policy()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrillWithThePolicyOfAnEarlierNamesakeTakesOverAndKeepsIt(boolean anotherBetween) {
+    Site owner = Site.owner(6, null).visit("ada", "ben");
+    owner.backUp(store);
+    remake(owner, Contents.SEALED, POLICY);
+    Site heir = owner.attached();
+    heir.restore(store);
+    if (anotherBetween) {
+      remake(owner, Contents.SEALED, Site.STRICTER);
+    }
+    remake(owner, Contents.PLAINTEXT, null);
+    owner.erase("ben", ErasureState.KEY_DESTROYED);
+    owner.loseLogNodes();
+
+    heir.restoreAndTakeOver(store).visit("cat");
+
+    assertThat(streamOf(heir).policy()).isEqualTo(POLICY);
+    assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
+    heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
+  }
+
   @Test
   void aSealedStreamKeepsItsOwnPolicy() {
     Site owner = Site.owner(4, Site.STRICTER).visit("ada");

@@ -1,9 +1,12 @@
 package io.shredlog.backup.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Codec;
+import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.MisplacedValues;
@@ -220,6 +223,18 @@ sealed interface BackupFact {
     @Override
     public String name() {
       return SINCE_0_3 + "namesake/" + streamId;
+    }
+  }
+
+  /** A policy that some {@link Namesake} has had, and so a drill may have. */
+  record NamesakeHad(String streamId, String policySha256) implements BackupFact {
+    static NamesakeHad of(String streamId, String policy) {
+      return new NamesakeHad(streamId, Sha256.hex(policy.getBytes(UTF_8)));
+    }
+
+    @Override
+    public String name() {
+      return SINCE_0_3 + "namesake-had/" + streamId + "/" + policySha256;
     }
   }
 

@@ -236,10 +236,11 @@ final class Catalogue {
 
   /** Whether the stream's policy here is one that the old cluster has had since some backup. */
   boolean knowsPolicyOf(StreamInfo stream) {
-    return Stream.concat(
-            policiesOf(stream.id()).map(BackupFact.PolicyAttached::policy),
-            namesakesPolicy(stream.id()).stream())
-        .anyMatch(policy -> policy.equals(stream.policy()));
+    String here = stream.policy();
+    return here != null
+        && (has(BackupFact.NamesakeHad.of(stream.id(), here))
+            || namesakesPolicy(stream.id()).filter(here::equals).isPresent()
+            || policiesOf(stream.id()).anyMatch(policy -> policy.policy().equals(here)));
   }
 
   Optional<BackupFact.PolicyAttached> policyOf(String streamId, int generation) {

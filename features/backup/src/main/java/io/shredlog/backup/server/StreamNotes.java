@@ -5,6 +5,7 @@ import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.Namesake;
+import io.shredlog.backup.server.BackupFact.NamesakeHad;
 import io.shredlog.backup.server.BackupFact.PolicyAttached;
 import io.shredlog.backup.server.BackupFact.Sound;
 import io.shredlog.cluster.Rows;
@@ -46,7 +47,7 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
         due.addAll(retention(stream));
       }
     }
-    copies.values().forEach(held -> namesake(held).ifPresent(due::add));
+    copies.values().forEach(held -> due.addAll(namesake(held)));
     catalogue.all(Begun.class).forEach(backup -> due.addAll(shownSound(backup)));
     due.addAll(QuarantineInBackups.due(catalogue, rows));
     return due;
@@ -73,17 +74,22 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
   }
 
   /** What it lacks of the namesake of a stream that has those copies. */
-  private Optional<Namesake> namesake(List<Held> copies) {
+  private List<BackupFact> namesake(List<Held> copies) {
     Held held = copies.getFirst();
     StreamInfo now = rows.get(StreamInfo.TABLE, held.stream());
     if (now == null
         || now.id().equals(held.streamId())
         || copies.stream().allMatch(one -> one.generation() > 0)) {
-      return Optional.empty();
+      return List.of();
     }
     boolean personal = now.policy() == null && now.contents() == StreamInfo.Contents.PLAINTEXT;
-    return Optional.of(new Namesake(held.streamId(), now.policy(), personal))
-        .filter(fact -> !catalogue.has(fact));
+    var facts = new ArrayList<BackupFact>();
+    if (now.policy() != null) {
+      facts.add(NamesakeHad.of(held.streamId(), now.policy()));
+    }
+    facts.add(new Namesake(held.streamId(), now.policy(), personal));
+    facts.removeIf(catalogue::has);
+    return facts;
   }
 
   /** What the searches of the streams themselves have shown of a backup. */
