@@ -40,7 +40,7 @@ class DestroyedQuarantineTest {
     owner.checkDestruction();
     owner.destroyQuarantineKey();
 
-    assertThat(owner.names()).containsExactly("ADA", "null", "DAN");
+    assertThat(owner.names()).containsExactly("ADA", "gone", "DAN");
     heir = heir != null ? heir : owner.attached().restore(store);
     heir.sleep(Duration.ofSeconds(2));
     assertThat(heir.names()).containsExactly("ADA", "null", "DAN");
@@ -96,7 +96,7 @@ class DestroyedQuarantineTest {
     owner.backUp(store);
 
     assertThat(Quarantines.listed(owner.node().metadata().image())).hasSize(1);
-    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "null");
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "gone");
   }
 
   @ParameterizedTest
@@ -123,7 +123,7 @@ class DestroyedQuarantineTest {
     }
     Site drill = owner.attached();
     assertThatThrownBy(() -> drill.restore(store)).hasMessageContaining("revoked");
-    assertThat(drill.restore(later).names()).containsExactly("ADA", "null");
+    assertThat(drill.restore(later).names()).containsExactly("ADA", "gone");
   }
 
   @Test
@@ -139,7 +139,7 @@ class DestroyedQuarantineTest {
     Site drill = owner.attached().restore(store);
     drill.sleep(Duration.ofSeconds(2));
 
-    assertThat(drill.names()).containsExactly("ADA", "null");
+    assertThat(drill.names()).containsExactly("ADA", "gone");
   }
 
   @Test
@@ -154,9 +154,9 @@ class DestroyedQuarantineTest {
     owner.migrate(WITH_CALLS, Step.RETIRE, Step.RETIRE);
     owner.checkDestruction();
     owner.destroyQuarantineKey();
-    assertThat(owner.names()).containsExactly("ADA", "null");
+    assertThat(owner.names()).containsExactly("ADA", "gone");
 
-    assertThat(owner.attached().restore(store).names()).as("drill").containsExactly("ADA", "null");
+    assertThat(owner.attached().restore(store).names()).as("drill").containsExactly("ADA", "gone");
   }
 
   private static Site amendedAfterACall(long seed) {
