@@ -12,4 +12,4 @@
 
 **Tests.** `UpkeepTest.norDoesItOnceTheOtherClocksHaveFallenSilent` and `oneThatHasHeardNoneSinceItsStartHasSuchAnEventSentAgain`.
 
-**Cost.** That wait, of up to 5 s if the others are up. A cluster with one log node goes by its own clock until it hears the keepers', since it must serve without them. So does any node before the switch to 0.3.0.
+**Cost.** That wait, of up to 5 s if the others are up. Before the switch to 0.3.0, a node that has heard none goes by its own clock.

@@ -79,8 +79,8 @@ public final class AgreedTime {
 
   /**
    * For dating what will expire. While too few clocks are heard to outvote a wrong one, it runs on
-   * from the last time that enough were. Before that there is none, unless this is the only log
-   * node or some node lacks release 0.3.0.
+   * from the last time that enough were. Before that there is none, unless some node lacks release
+   * 0.3.0.
    */
   public OptionalLong known() {
     long[] times = times();
@@ -90,8 +90,7 @@ public final class AgreedTime {
     } else if (last != null) {
       return OptionalLong.of(last.at(env.clock().nanos()));
     }
-    Image image = metadata.image();
-    return NodeInfo.withRole(image, Role.LOG).size() > 1 && Releases.allows(image, Release.V0_3)
+    return Releases.allows(metadata.image(), Release.V0_3)
         ? OptionalLong.empty()
         : OptionalLong.of(env.clock().epochMillis());
   }

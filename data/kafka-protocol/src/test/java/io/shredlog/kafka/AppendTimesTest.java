@@ -33,16 +33,16 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 1's clock is a month behind. Retention would delete at once what it stamped by that. */
 class AppendTimesTest {
   private final SimWorld world = new SimWorld(1);
-  private final SimCluster<Guard> cluster = new SimCluster<>(world, AppendTimesTest::start);
+  private SimCluster<Guard> cluster;
 
-  @BeforeEach
-  void createStream() {
+  private void startCluster(int logNodes) {
+    cluster =
+        new SimCluster<>(world, SimCluster.withoutConsumerGroups(logNodes), AppendTimesTest::start);
     var stream = new Streams.NewStream("s", 1, Contents.NO_PERSONAL_DATA, null, 0, 0, true, null);
     world.await(cluster.context(1).streams().create(stream));
     world.runFor(ofSeconds(6));
@@ -51,6 +51,7 @@ class AppendTimesTest {
 
   @Test
   void itStampsByTheOthersClocksEvenOnceTheyFallSilent() {
+    startCluster(3);
     assertThat(BatchHeader.maxTimestamp(produce().bytes())).isGreaterThan(TRUE_EPOCH_MILLIS);
 
     silenceClocks();
@@ -61,6 +62,16 @@ class AppendTimesTest {
 
   @Test
   void afterAStartItsProducersWaitUntilItHasHeardThem() {
+    assertThatProducersWaitAfterAStart(3);
+  }
+
+  @Test
+  void soDoThoseOfTheOnlyLogNode() {
+    assertThatProducersWaitAfterAStart(1);
+  }
+
+  private void assertThatProducersWaitAfterAStart(int logNodes) {
+    startCluster(logNodes);
     silenceClocks();
     cluster.machine(1).kill();
     cluster.startAll();

@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import java.util.Objects;
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -74,6 +73,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -537,13 +537,17 @@ final class Site implements AdminCalls, JobHost {
     return world.await(services(leader()).partitions.appender().load(load)).outcome();
   }
 
-  /** The name in each event, as an open consumer is served it: {@code null} for the erased, and {@code gone} if it has no value. */
+  /**
+   * The name in each event, as an open consumer is served it: {@code null} for the erased, and
+   * {@code gone} if it has no value.
+   */
   List<String> names() {
     return read().stream().map(Site::nameIn).toList();
   }
 
   static String nameIn(Event event) {
-    return Objects.requireNonNullElse(event.valueText(), "gone").replaceAll(".*\"name\":\"?(\\w+).*", "$1");
+    return Objects.requireNonNullElse(event.valueText(), "gone")
+        .replaceAll(".*\"name\":\"?(\\w+).*", "$1");
   }
 
   List<Event> read() {
