@@ -160,9 +160,21 @@ public final class Opening {
     var owners = new ArrayList<KeyId>();
     int end = starts.get(event + 1, FIRST_ENVELOPE);
     for (int envelope = starts.get(event, FIRST_ENVELOPE); envelope < end; envelope++) {
-      for (int key = 0; key < envelopes.get(envelope, KEY_COUNT); key++) {
-        owners.add(keys.id(keyEntries.get(envelopes.get(envelope, FIRST_KEY) + key, 0)));
-      }
+      addKeys(envelope, owners);
+    }
+    return owners;
+  }
+
+  /** The keys of each of a collected event's envelopes. One opens only with all of its keys. */
+  public List<List<KeyId>> ownersByEnvelope(int event) {
+    return IntStream.range(starts.get(event, FIRST_ENVELOPE), starts.get(event + 1, FIRST_ENVELOPE))
+        .mapToObj(envelope -> addKeys(envelope, new ArrayList<>()))
+        .toList();
+  }
+
+  private List<KeyId> addKeys(int envelope, List<KeyId> owners) {
+    for (int key = 0; key < envelopes.get(envelope, KEY_COUNT); key++) {
+      owners.add(keys.id(keyEntries.get(envelopes.get(envelope, FIRST_KEY) + key, 0)));
     }
     return owners;
   }

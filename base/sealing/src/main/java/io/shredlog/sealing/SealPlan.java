@@ -546,6 +546,11 @@ public final class SealPlan {
     return named;
   }
 
+  /** Whether one of those {@linkplain #named named} stands for an id that an erasure took. */
+  public static boolean isGone(KeyId named) {
+    return named.equals(EventPeople.GONE);
+  }
+
   /** Which of the event's places it would seal, for tools that explain a policy. */
   public SealedPlaces places(int event) {
     if (refused.get(event) || damaged.get(event)) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No restore brings back what went with a quarantine key, though an amendment attributes it. */
@@ -86,6 +88,45 @@ class DestroyedQuarantineTest {
     assertThat(drill.names()).containsExactly("ADA", "BEN", "DAN");
     heir.erase("ben", ErasureState.KEY_DESTROYED);
     assertThat(drill.names()).containsExactly("ADA", "null", "DAN");
+  }
+
+  @Test
+  void aTakeoverListsAndShowsItWhileAnyoneInItLives() {
+    Site heir = takenOverWithoutDi(amendedAfterACall(8));
+
+    assertThat(quarantinedOffsets(heir)).containsExactly(1L);
+    assertThat(heir.call(QuarantineRoutes.SHOW, new QuarantineRoutes.At(STREAM, 0, 1)).toString())
+        .contains("BEN")
+        .doesNotContain("555");
+    heir.erase("cy", ErasureState.KEY_DESTROYED);
+    assertThat(quarantinedOffsets(heir)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void noAssignmentTakesTheLivingWithTheErasedAndAMigrationKeepsThem(
+      boolean takenOver, boolean idIsSealed) {
+    String policy =
+        idIsSealed
+            ? WITH_CALLS.replace(", $.to]", "]").replace("[$.phone]", "[$.to, $.phone]")
+            : WITH_CALLS;
+    Site owner = Site.owner(9, QUARANTINING).visit("ada");
+    call(owner, "BEN");
+    amend(owner, policy);
+    Site site = takenOver ? takenOverWithoutDi(owner) : owner;
+    site.erase("di", ErasureState.KEY_DESTROYED);
+
+    for (List<String> ids : List.of(List.of("cy"), List.of("di"), List.of("cy", "di"))) {
+      var assignment = new QuarantineRoutes.Assignment(STREAM, 0, 1, ids);
+      assertThatThrownBy(() -> site.call(QuarantineRoutes.ASSIGN, assignment))
+          .hasMessageContaining("migrate the stream again");
+    }
+
+    assertThat(site.names()).containsExactly("ADA", "BEN");
+    site.migrate(policy + "# again\n", Step.READERS, Step.RETIRE);
+    assertThat(quarantinedOffsets(site)).isEmpty();
+    site.destroyQuarantineKey();
+    assertThat(site.read().getLast().valueText()).contains("BEN").doesNotContain("555");
   }
 
   @Test
@@ -164,6 +205,20 @@ class DestroyedQuarantineTest {
     call(owner, "BEN");
     amend(owner, WITH_CALLS);
     return owner;
+  }
+
+  private Site takenOverWithoutDi(Site owner) {
+    owner.backUp(store);
+    owner.erase("di", ErasureState.KEY_DESTROYED);
+    owner.loseLogNodes();
+    return owner.attached().restoreAndTakeOver(store);
+  }
+
+  private static List<Long> quarantinedOffsets(Site site) {
+    var search = new QuarantineRoutes.Search(STREAM, new ExportRoutes.Place(STREAM, 0, 0, null));
+    return site.call(QuarantineRoutes.LIST, search).events().stream()
+        .map(QuarantineRoutes.Quarantined::offset)
+        .toList();
   }
 
   private static void call(Site site, String name) {

@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One request's work on a partition's events under some quarantine keys, on the bulk workers. */
@@ -100,25 +99,22 @@ final class QuarantinedEvents {
     return true;
   }
 
-  /**
-   * Leaves the event's key ids in {@link #people}. What is sealed with an erased person is gone.
-   */
+  /** Leaves the event's key ids in {@link #people}. An envelope with an erased key is gone. */
   private boolean isQuarantined(int event) {
     if (!Opening.isQuarantined(page.events(), event)) {
       return false;
     }
     single.clear().add(page.events(), event);
     opening.collect(single, people.clear());
-    List<KeyId> ids = IntStream.range(0, people.size()).mapToObj(people::id).toList();
-    if (Opening.isPartlyQuarantined(page.events(), event)) {
-      ids = ids.subList(0, 1);
-    }
-    return ids.stream().anyMatch(quarantineKeys::contains)
-        && ids.stream().noneMatch(this::isErased);
+    return opening.ownersByEnvelope(0).stream()
+        .anyMatch(
+            ids ->
+                ids.stream().anyMatch(quarantineKeys::contains)
+                    && ids.stream().noneMatch(this::isErased));
   }
 
   private boolean isErased(KeyId id) {
-    return keys.erasedAt(id.hi(), id.lo()) != 0;
+    return SealPlan.isGone(id) || keys.erasedAt(id.hi(), id.lo()) != 0;
   }
 
   CompletableFuture<Exported> show(long offset) {
@@ -162,11 +158,28 @@ final class QuarantinedEvents {
                       .anyMatch(this::isErased)) {
                 throw Refusal.conflict(
                     "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
+              } else if (!plan.isPartlyQuarantined(0) && takesTheLiving(plan, given)) {
+                throw Refusal.conflict(
+                    "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again with a policy that attributes the event.");
               }
               return commit(offset, owners);
             })
         .whenComplete((_, _) -> people.clear())
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  /**
+   * Whether sealing all of the event as one would destroy a living person's values at once. A
+   * finding that names only the living may go to someone erased: that is how an erasure reaches it.
+   */
+  private boolean takesTheLiving(SealPlan plan, List<KeyId> given) {
+    List<KeyId> named = plan.named(0);
+    List<KeyId> everyone =
+        Stream.concat(given.stream(), named.stream())
+            .filter(id -> !id.equals(plan.rules().quarantineKey()))
+            .toList();
+    return (plan.findings().isEmpty() ? everyone : named).stream().anyMatch(this::isErased)
+        && !everyone.stream().allMatch(this::isErased);
   }
 
   /** Repeats an assignment that a recovery took back. An event that is gone keeps its owners. */
