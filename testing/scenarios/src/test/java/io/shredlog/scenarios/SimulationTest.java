@@ -55,6 +55,12 @@ class SimulationTest {
   }
 
   @Test
+  @KnownBug("storm-27")
+  void formerVotersElectNoLeaderAfterAMoveAndAnOldDisk() {
+    assertThat(Main.run(Scenario.SYSTEM, 102_000_622, 1, coverage)).isEmpty();
+  }
+
+  @Test
   void seedReplaysExactly() {
     for (Scenario scenario : Scenario.values()) {
       assertThat(fingerprint(scenario)).isEqualTo(fingerprint(scenario));
