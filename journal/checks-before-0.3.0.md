@@ -44,7 +44,7 @@ All ran on one machine that was busy with other clusters.
 | 03867a81 | `731554 --rounds 3`, by the same: 178,994 appends | Two cuts and an empty disk | Failed at its backup, on oath-1. |
 | e5e561b0 | `testing/history/run 916242`, by the tester of the last fixes (a model): 310,578 acknowledged appends, 201,661 people erased | 24 | No rule was broken. |
 | e5e561b0 | `desk 916241 --secure`, by the same, on crowded cores: 1,700 events acknowledged of 5,434, 1,263 admin requests | 6 | No rule was broken. Seven of its twelve backups failed, and nobody looked into why. |
-| e5e561b0 | 3,000 `system` seeds from 102,000,000 | The simulation's own | One failed, on storm-27. |
+| e5e561b0 | 5,000 `system` and 1,000 `recovery` seeds from 102,000,000 | The simulation's own | One `system` seed failed, on storm-27, and two `recovery` seeds, on storm-28. |
 | ab833a95 | `bench promises --secure`, seed 1320997277: 4.5 million records, 15,950 erased | 11 kills and restarts | No rule was broken. |
 | a12a9d15 | `bench promises`, seed 1510402347, again | 17, as the first list was not kept | No rule was broken, but an old error ended its last checks, so it says little. |
 

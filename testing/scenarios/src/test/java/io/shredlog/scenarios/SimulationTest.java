@@ -61,6 +61,12 @@ class SimulationTest {
   }
 
   @Test
+  @KnownBug("storm-28")
+  void aRecoveredPartitionFindsALeaderAfterFurtherFaults() {
+    assertThat(Main.run(Scenario.RECOVERY, 102_000_115, 1, coverage)).isEmpty();
+  }
+
+  @Test
   void seedReplaysExactly() {
     for (Scenario scenario : Scenario.values()) {
       assertThat(fingerprint(scenario)).isEqualTo(fingerprint(scenario));
