@@ -10,9 +10,10 @@ public record Release(int level, String version) {
   public static final Release V0_1 = new Release(1, "0.1.0");
   public static final Release V0_2 = new Release(2, "0.2.0");
   public static final Release V0_3 = new Release(3, "0.3.0");
+  public static final Release V0_4 = new Release(4, "0.4.0");
 
   /** This build. */
-  public static final Release CURRENT = V0_3;
+  public static final Release CURRENT = V0_4;
 
   /** Whether this release knows all that the other does. */
   public boolean covers(Release other) {

@@ -1,6 +1,8 @@
 package io.shredlog.cluster;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consumer of one stream: a principal or, on an open cluster, a client id.
@@ -8,6 +10,7 @@ import java.util.List;
  * @param declared false for one that is known only because it fetched or committed
  * @param types the entity types that it wants; none means all
  * @param generation the generation that it has been moved to; it never reads below the oldest
+ * @param habits what its declaration says of how it reads and commits
  */
 public record ConsumerInfo(
     String name,
@@ -16,7 +19,8 @@ public record ConsumerInfo(
     Reads reads,
     List<String> types,
     long maxStallMillis,
-    int generation) {
+    int generation,
+    Habits habits) {
 
   /** By {@link #keyOf}. */
   public static final Table<ConsumerInfo> TABLE = new Table<>("consumers", ConsumerInfo.class);
@@ -27,6 +31,39 @@ public record ConsumerInfo(
   public enum Reads {
     OPEN,
     SEALED
+  }
+
+  /** Where a filtered consumer's group begins in a partition in which it has no position. */
+  public enum Start {
+    EARLIEST,
+    LATEST
+  }
+
+  /**
+   * What the cluster can't tell from a consumer's requests.
+   *
+   * @param somePartitions it is meant to leave some of the stream's partitions unread
+   * @param commitConfirmsPurge it commits on the erasure topic only once it has purged
+   */
+  public record Habits(@Nullable Start start, boolean somePartitions, boolean commitConfirmsPurge) {
+    public static final Habits NONE = new Habits(null, false, false);
+  }
+
+  /** Rows and backups from before 0.4.0 have no habits. */
+  public ConsumerInfo {
+    habits = Objects.requireNonNullElse(habits, Habits.NONE);
+  }
+
+  /** A consumer that has declared no habits. */
+  public ConsumerInfo(
+      String name,
+      String streamId,
+      boolean declared,
+      Reads reads,
+      List<String> types,
+      long maxStallMillis,
+      int generation) {
+    this(name, streamId, declared, reads, types, maxStallMillis, generation, Habits.NONE);
   }
 
   public static String keyOf(String streamId, String name) {
@@ -48,14 +85,17 @@ public record ConsumerInfo(
   }
 
   public ConsumerInfo movedTo(int newGeneration) {
-    return new ConsumerInfo(name, streamId, declared, reads, types, maxStallMillis, newGeneration);
+    return new ConsumerInfo(
+        name, streamId, declared, reads, types, maxStallMillis, newGeneration, habits);
   }
 
   public ConsumerInfo undeclared() {
-    return new ConsumerInfo(name, streamId, false, reads, types, maxStallMillis, generation);
+    return new ConsumerInfo(
+        name, streamId, false, reads, types, maxStallMillis, generation, habits);
   }
 
   public ConsumerInfo declaredAs(Reads newReads) {
-    return new ConsumerInfo(name, streamId, true, newReads, types, maxStallMillis, generation);
+    return new ConsumerInfo(
+        name, streamId, true, newReads, types, maxStallMillis, generation, habits);
   }
 }

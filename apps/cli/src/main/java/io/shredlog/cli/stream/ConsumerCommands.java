@@ -4,6 +4,7 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes.ConsumerView;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
@@ -75,11 +76,36 @@ final class ConsumerCommands {
         description = "During a migration, no progress for this long is an alarm; by default 45s.")
     @Nullable Duration maxStall;
 
+    @Option(
+        names = "--start",
+        paramLabel = "earliest|latest",
+        description = "With --types: where its group begins if it has no position.")
+    @Nullable Start start;
+
+    @Option(
+        names = "--some-partitions",
+        description = "It is meant to leave some partitions unread.")
+    boolean somePartitions;
+
+    @Option(
+        names = "--commit-confirms-purge",
+        description = "It commits on the erasure topic only once it has purged.")
+    boolean commitConfirmsPurge;
+
     @Override
     protected void run() {
       Long stall = maxStall == null ? null : maxStall.toMillis();
-      ConsumerView view =
-          client().call(ConsumerRoutes.SET, new Declaration(name, stream, reads, types, stall));
+      var declaration =
+          new Declaration(
+              name,
+              stream,
+              reads,
+              types,
+              stall,
+              start,
+              somePartitions ? true : null,
+              commitConfirmsPurge ? true : null);
+      ConsumerView view = client().call(ConsumerRoutes.SET, declaration);
       print(view, () -> describe(view));
     }
   }

@@ -3,11 +3,13 @@ package io.shredlog.cli.stream;
 import io.shredlog.cli.Durations;
 import io.shredlog.cli.Settings;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;
 import io.shredlog.sealing.policy.Yaml;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A hand-edited list of consumers. Its {@code stream} is for those that name none. */
 final class ConsumerFile {
@@ -20,7 +22,17 @@ final class ConsumerFile {
   }
 
   private static Declaration declaration(Settings file, Yaml item) {
-    Settings entry = Settings.of(item, "name", "stream", "reads", "types", "max_stall");
+    Settings entry =
+        Settings.of(
+            item,
+            "name",
+            "stream",
+            "reads",
+            "types",
+            "max_stall",
+            "start",
+            "some_partitions",
+            "commit_confirms_purge");
     return new Declaration(
         entry.required("name").text(),
         entry
@@ -33,6 +45,19 @@ final class ConsumerFile {
             .optional("types")
             .map(types -> types.items().stream().map(Yaml::text).toList())
             .orElse(null),
-        entry.parsed("max_stall", text -> Durations.parse(text).toMillis()).orElse(null));
+        entry.parsed("max_stall", text -> Durations.parse(text).toMillis()).orElse(null),
+        entry
+            .optional("start")
+            .map(start -> Start.valueOf(start.oneOf("earliest", "latest").toUpperCase(Locale.ROOT)))
+            .orElse(null),
+        flag(entry, "some_partitions"),
+        flag(entry, "commit_confirms_purge"));
+  }
+
+  private static @Nullable Boolean flag(Settings entry, String name) {
+    return entry
+        .optional(name)
+        .map(value -> value.oneOf("true", "false").equals("true"))
+        .orElse(null);
   }
 }

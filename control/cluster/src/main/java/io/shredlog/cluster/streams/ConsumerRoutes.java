@@ -1,16 +1,20 @@
 package io.shredlog.cluster.streams;
 
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.ConsumerInfo.Habits;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +32,26 @@ public final class ConsumerRoutes {
       String stream,
       Reads reads,
       @Nullable List<String> types,
-      @Nullable Long maxStallMillis) {}
+      @Nullable Long maxStallMillis,
+      @Nullable Start start,
+      @Nullable Boolean somePartitions,
+      @Nullable Boolean commitConfirmsPurge) {
+
+    /** A declaration of no habits. */
+    public Declaration(
+        String name,
+        String stream,
+        Reads reads,
+        @Nullable List<String> types,
+        @Nullable Long maxStallMillis) {
+      this(name, stream, reads, types, maxStallMillis, null, null, null);
+    }
+
+    Habits habits() {
+      return new Habits(
+          start, Boolean.TRUE.equals(somePartitions), Boolean.TRUE.equals(commitConfirmsPurge));
+    }
+  }
 
   /** Declarations that are made together or not at all. */
   public record Declarations(List<Declaration> consumers) {}
@@ -48,6 +71,9 @@ public final class ConsumerRoutes {
       Reads reads,
       List<String> types,
       long maxStallMillis,
+      @Nullable Start start,
+      boolean somePartitions,
+      boolean commitConfirmsPurge,
       boolean moved) {
 
     static ConsumerView of(ConsumerInfo info, StreamInfo stream) {
@@ -59,6 +85,9 @@ public final class ConsumerRoutes {
           info.reads(),
           info.types(),
           info.maxStallMillis(),
+          info.habits().start(),
+          info.habits().somePartitions(),
+          info.habits().commitConfirmsPurge(),
           stream.newestGeneration() > firstGeneration && info.moved(stream));
     }
   }
@@ -166,6 +195,10 @@ public final class ConsumerRoutes {
     if (maxStall < SHORTEST_STALL_MILLIS) {
       throw Refusal.invalid("The longest stall must be a second or more.");
     }
+    if (!wanted.habits().equals(Habits.NONE)) {
+      Releases.require(
+          rows, Release.V0_4, "Declaring where a consumer starts, or how it reads or commits,");
+    }
     ConsumerInfo before =
         rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), wanted.name()));
     List<String> types = Objects.requireNonNullElse(wanted.types(), List.of());
@@ -176,7 +209,8 @@ public final class ConsumerRoutes {
         wanted.reads(),
         types.stream().distinct().sorted().toList(),
         maxStall,
-        before == null ? 0 : before.generation());
+        before == null ? 0 : before.generation(),
+        wanted.habits());
   }
 
   /** A misspelt type would starve a consumer in silence. */

@@ -19,7 +19,9 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
     if (term.keepers().stream().anyMatch(keeper -> keepers.isUnheard(keeper.id()))) {
       throw Refusal.unavailable("The ledger's new leader is still calling the keepers. Try again.");
     }
-    reporter.status().require(Release.CURRENT, "This change to the ledger");
+    reporter
+        .status()
+        .require(needed.covers(Release.V0_3) ? needed : Release.V0_3, "This change to the ledger");
   }
 
   private static Release releaseOf(Command.Request request) {
