@@ -88,7 +88,7 @@ public final class Server {
     var threads = new SystemThreads(cores, Server::halt);
     var entropy = new SystemEntropy();
     NodeId self = config.node().id();
-    var releases = new ReleaseGate(this::releaseInUse, Set.of(ControllerCalls.HEARSAY_NAME));
+    var releases = new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME));
     this.network =
         new PeerNetwork(
             new PeerIdentity(self, config.peerSecret(), tls, releases),
@@ -218,9 +218,15 @@ public final class Server {
         : new InetSocketAddress(port);
   }
 
-  private Release releaseInUse() {
+  private Release oldestPeer() {
     ClusterMember joined = member;
-    return joined == null ? Release.V0_1 : Releases.inUse(joined.image());
+    if (joined == null) {
+      return Release.PREVIOUS;
+    }
+    // A keeper's own metadata stands still once another cluster has taken it over.
+    return config.node().has(Role.KEEPER)
+        ? Releases.inUse(joined.image())
+        : Releases.oldestPeer(joined.image());
   }
 
   private @Nullable InetSocketAddress addressOf(NodeId id) {

@@ -3,8 +3,8 @@ package io.shredlog.env;
 /**
  * A release that added stored formats or calls between nodes.
  *
- * @param level rises by one with each such release. A release works with every level before its
- *     own.
+ * @param level rises by one with each such release. A release reads what every level before its own
+ *     has stored, and runs beside the one just before.
  */
 public record Release(int level, String version) {
   public static final Release V0_1 = new Release(1, "0.1.0");
@@ -14,6 +14,9 @@ public record Release(int level, String version) {
 
   /** This build. */
   public static final Release CURRENT = V0_4;
+
+  /** The oldest release that this build runs beside, and the least that it takes for granted. */
+  public static final Release PREVIOUS = V0_3;
 
   /** Whether this release knows all that the other does. */
   public boolean covers(Release other) {

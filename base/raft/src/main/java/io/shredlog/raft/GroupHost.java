@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -23,20 +22,18 @@ public interface GroupHost {
    * @param outsiders the nodes that can share no group with this one. If only they know that the
    *     disk is old, its partitions are behind. Otherwise it stays in doubt, and nobody can vouch
    *     for it.
-   * @param upgrading whether any node may still run release 0.1.0
    */
   static GroupHost start(
       Env env,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders,
-      BooleanSupplier upgrading) {
-    return new ReplicaHost(env, logs, witnesses, outsiders, upgrading);
+      Predicate<NodeId> outsiders) {
+    return new ReplicaHost(env, logs, witnesses, outsiders);
   }
 
   /** The same, with witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, logs, () -> witnesses, _ -> false, () -> false);
+    return start(env, logs, () -> witnesses, _ -> false);
   }
 
   DiskId diskId();

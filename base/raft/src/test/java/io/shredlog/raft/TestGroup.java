@@ -65,8 +65,7 @@ final class TestGroup {
             alteration.apply(machine(node).boot()),
             WholeFileLog::new,
             () -> witnesses,
-            outsiders::contains,
-            () -> false));
+            outsiders::contains));
     return host(node);
   }
 

@@ -6,7 +6,6 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -64,23 +63,20 @@ public final class AgreedTime {
   }
 
   /**
-   * In milliseconds since the epoch, or nothing while no other node is heard. Until every node has
-   * release 0.3.0, or if there is no other, this node's clock may be all that there is to go by.
+   * In milliseconds since the epoch, or nothing while no other node is heard. If there is no other,
+   * this node's clock is all that there is to go by.
    */
   public OptionalLong reached() {
     long[] times = times();
     Image image = metadata.image();
-    return times.length == 1
-            && image.sizeOf(NodeInfo.TABLE) > 1
-            && Releases.allows(image, Release.V0_3)
+    return times.length == 1 && image.sizeOf(NodeInfo.TABLE) > 1
         ? OptionalLong.empty()
         : OptionalLong.of(median(times));
   }
 
   /**
    * For dating what will expire. While too few clocks are heard to outvote a wrong one, it runs on
-   * from the last time that enough were. Before that there is none, unless some node lacks release
-   * 0.3.0.
+   * from the last time that enough were. Before that there is none.
    */
   public OptionalLong known() {
     long[] times = times();
@@ -90,9 +86,7 @@ public final class AgreedTime {
     } else if (last != null) {
       return OptionalLong.of(last.at(env.clock().nanos()));
     }
-    return Releases.allows(metadata.image(), Release.V0_3)
-        ? OptionalLong.empty()
-        : OptionalLong.of(env.clock().epochMillis());
+    return OptionalLong.empty();
   }
 
   /**

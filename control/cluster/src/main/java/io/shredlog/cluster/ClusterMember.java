@@ -40,7 +40,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.LogStore;
@@ -92,8 +91,7 @@ public final class ClusterMember {
             env,
             setup.logs(),
             () -> witnesses(setup, cache.image()),
-            node -> isOutsider(node, setup, cache.image()),
-            () -> Founding.isOver(cache.image()) && !Releases.allows(cache.image(), Release.V0_2));
+            node -> isOutsider(node, setup, cache.image()));
     this.leaders =
         new LeaderFinder(
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));

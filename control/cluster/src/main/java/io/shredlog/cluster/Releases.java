@@ -1,11 +1,13 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.placement.Founding;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -14,6 +16,10 @@ import java.util.stream.Collectors;
  * <p>The cluster switches to a release once every node is running it, keepers included. It never
  * switches back, and from then on turns older nodes away. So a stale image errs only towards the
  * older formats, which every node reads.
+ *
+ * <p>This build always uses what the previous release does. A cluster that has yet to switch to
+ * that one is upgraded with every node stopped: this build talks to no earlier one there, and its
+ * first node to enrol records that switch, without waiting for nodes that are down.
  */
 public final class Releases {
   /** A node's release counts only for the disk on which it was started. */
@@ -53,16 +59,33 @@ public final class Releases {
     }
   }
 
-  /** The release that the cluster has switched to. */
+  /** The release whose formats and calls the cluster uses. */
   public static Release inUse(Rows rows) {
-    Release release = rows.get(CLUSTER, IN_USE);
-    return release == null ? Release.V0_1 : release;
+    return isLeftBehind(rows)
+        ? Release.PREVIOUS
+        : Objects.requireNonNull(rows.get(CLUSTER, IN_USE));
+  }
+
+  /**
+   * The oldest release that a peer may run. Until its own switch, a node of the previous release
+   * behaves as an older one does, and passes on what it is sent to older ones.
+   */
+  public static Release oldestPeer(Rows rows) {
+    return isLeftBehind(rows) && Founding.isOver(rows) ? Release.CURRENT : inUse(rows);
+  }
+
+  private static boolean isLeftBehind(Rows rows) {
+    Release recorded = rows.get(CLUSTER, IN_USE);
+    return recorded == null || !recorded.covers(Release.PREVIOUS);
   }
 
   /** The release on which a node last started. Release 0.1.0 left no record. */
   public static Release of(Rows rows, NodeInfo node) {
     Started started = rows.get(NODES, node.id().toString());
-    return started != null && started.disk().equals(node.disk()) ? started.release() : inUse(rows);
+    if (started != null && started.disk().equals(node.disk())) {
+      return started.release();
+    }
+    return node.disk() == null ? inUse(rows) : Release.V0_1;
   }
 
   /** Records that a node has started on this build. Refuses one that is older than the cluster. */
@@ -70,6 +93,9 @@ public final class Releases {
     Release inUse = inUse(tx);
     if (!Release.CURRENT.covers(inUse)) {
       throw Release.CURRENT.tooOldFor(inUse);
+    }
+    if (isLeftBehind(tx)) {
+      tx.put(CLUSTER, IN_USE, Release.PREVIOUS);
     }
     tx.put(NODES, node.toString(), new Started(Release.CURRENT, disk));
   }

@@ -4,8 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.StreamInfo.Contents;
-import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -32,7 +30,7 @@ class ReleasesTest {
             .metadata()
             .update(
                 tx -> {
-                  tx.delete(IN_USE, "in-use");
+                  tx.put(IN_USE, "in-use", Release.PREVIOUS);
                   for (int node : nodes) {
                     Releases.forget(tx, new NodeId(node));
                   }
@@ -64,16 +62,15 @@ class ReleasesTest {
   void aKeeperThatIsDownHoldsTheSwitchUp() {
     cluster.machine(KEEPER).kill();
     leaveBehind(KEEPER);
-    var sealed = new NewStream("s", 1, Contents.SEALED, "policy", 0, 0);
 
     assertThat(switched()).isFalse();
-    assertThatThrownBy(() -> world.await(cluster.context(1).streams().create(sealed)))
+    Image image = cluster.context(1).metadata().image();
+    assertThatThrownBy(() -> Releases.require(image, Release.CURRENT, "This"))
         .hasMessageContaining("Upgrade these first: keeper-4.");
 
     cluster.startAll();
     world.runFor(ofSeconds(5));
     assertThat(switched()).isTrue();
-    world.await(cluster.context(1).streams().create(sealed));
   }
 
   @Test
@@ -86,10 +83,10 @@ class ReleasesTest {
     cluster.machine(KEEPER).kill();
     cluster.machine(KEEPER).boot();
 
-    world.await(heir.metadata().update(tx -> tx.put(IN_USE, "in-use", Release.V0_2)));
+    world.await(heir.metadata().update(tx -> tx.put(IN_USE, "in-use", Release.PREVIOUS)));
     world.runFor(ofSeconds(70));
 
-    assertThat(Releases.inUse(heir.metadata().image())).isEqualTo(Release.V0_2);
+    assertThat(Releases.inUse(heir.metadata().image())).isEqualTo(Release.PREVIOUS);
     assertThat(world.await(heir.alarms().list()))
         .anyMatch(alarm -> alarm.message().contains("this cluster uses: keeper-4."));
 
@@ -130,23 +127,21 @@ class ReleasesTest {
     assertThat(switched()).isTrue();
   }
 
-  /** Here no controller leads for long enough to lift it. One of 0.2.0 never would. */
   @Test
-  void anAbandonedMarkIsLiftedWithoutTheControllersHelpBeforeTheSwitch() {
+  void aClusterFromBeforeThePreviousReleaseSwitchesToThatWithoutANodeThatIsDown() {
+    cluster.machine(KEEPER).kill();
     leaveBehind(KEEPER);
-    var mark = new Closing("stream", "token");
-    world.await(
-        cluster.context(1).metadata().update(tx -> tx.put(Closing.TABLE, mark.streamId(), mark)));
+    world.await(cluster.context(1).metadata().update(tx -> tx.put(IN_USE, "in-use", Release.V0_2)));
+    assertThat(Releases.oldestPeer(cluster.context(1).metadata().image()))
+        .isEqualTo(Release.CURRENT);
 
-    for (int round = 0; round < 12; round++) {
-      cluster.machine(1 + round % 3).kill();
-      world.runFor(ofSeconds(3));
-      cluster.startAll();
-      world.runFor(ofSeconds(2));
-    }
+    cluster.machine(2).kill();
+    cluster.start(2);
+    world.runFor(ofSeconds(10));
 
-    assertThat(switched()).isFalse();
-    assertThat(mark.stands(world.await(cluster.context(1).metadata().latest()))).isFalse();
+    Image image = world.await(cluster.context(1).metadata().latest());
+    assertThat(image.get(IN_USE, "in-use")).isEqualTo(Release.PREVIOUS);
+    assertThat(Releases.oldestPeer(image)).isEqualTo(Release.PREVIOUS);
   }
 
   @Test

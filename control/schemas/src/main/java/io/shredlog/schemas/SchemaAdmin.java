@@ -3,11 +3,9 @@ package io.shredlog.schemas;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Words;
 import io.shredlog.schemas.SchemaRoutes.Listed;
 import io.shredlog.schemas.SchemaRoutes.Listing;
@@ -61,7 +59,6 @@ public final class SchemaAdmin {
   /** It starts again only when one of its names has been taken, which each can be only once. */
   private CompletableFuture<Loaded> add(String by, Consumer<Additions> offers) {
     return read(image -> {
-          Releases.require(image, Release.V0_2, "Adding a schema");
           var additions = new Additions(image, node.env().clock().epochMillis(), by);
           offers.accept(additions);
           return additions;

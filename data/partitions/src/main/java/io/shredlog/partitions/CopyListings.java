@@ -4,10 +4,8 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.NotedCopies;
 import java.time.Duration;
@@ -67,7 +65,7 @@ public final class CopyListings {
               Image image = metadata.image();
               Optional<PlaintextCopy> copy = copyIn.apply(image);
               CompletableFuture<Void> noted =
-                  done.isDone() || copy.isEmpty() || !Releases.allows(image, Release.V0_3)
+                  done.isDone() || copy.isEmpty()
                       ? listed
                       : new NotedCopies(node, Ledger.connect(node)).note(copy.get());
               Futures.forward(noted.exceptionallyCompose(_ -> listed), done);

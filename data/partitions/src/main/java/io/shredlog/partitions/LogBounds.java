@@ -1,10 +1,8 @@
 package io.shredlog.partitions;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -41,14 +39,10 @@ public final class LogBounds {
         .serve(method, (_, group) -> CompletableFuture.completedFuture(answer.apply(group)));
   }
 
-  /** Until every node has release 0.3.0, the answer is 0. */
   public static CompletableFuture<Long> start(NodeContext node, GroupId group) {
-    return Releases.allows(node.metadata().image(), Release.V0_3)
-        ? node.leaders().call(group, START, group, PER_TRY, LIMIT)
-        : CompletableFuture.completedFuture(0L);
+    return node.leaders().call(group, START, group, PER_TRY, LIMIT);
   }
 
-  /** Every node must have release 0.2.0. */
   public static CompletableFuture<Long> end(NodeContext node, GroupId group) {
     return node.leaders().call(group, END, group);
   }

@@ -1,9 +1,7 @@
 package io.shredlog.partitions;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Method;
-import io.shredlog.env.Release;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -29,13 +27,11 @@ public final class ReadSoFar {
                     fetches.reachOf(partitions.requireLed(asked.group).id(), asked.consumer)));
   }
 
-  /** No, if the leader doesn't say. Until every node has release 0.3.0, yes. */
+  /** No, if the leader doesn't say. */
   public static CompletableFuture<Boolean> reaches(
       NodeContext node, GroupId group, String consumer, long offset) {
-    return Releases.allows(node.metadata().image(), Release.V0_3)
-        ? node.leaders()
-            .call(group, ASK, new Question(group, consumer), LIMIT, LIMIT)
-            .handle((reach, error) -> error == null && reach >= offset)
-        : CompletableFuture.completedFuture(true);
+    return node.leaders()
+        .call(group, ASK, new Question(group, consumer), LIMIT, LIMIT)
+        .handle((reach, error) -> error == null && reach >= offset);
   }
 }

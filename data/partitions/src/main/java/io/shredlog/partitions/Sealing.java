@@ -3,7 +3,6 @@ package io.shredlog.partitions;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
@@ -75,8 +74,8 @@ public final class Sealing {
     if (plan.usesQuarantineKey() && keys.erasedAt(key.hi(), key.lo()) == 0) {
       streamsByQuarantineKey.put(key, streamId);
     }
-    // No policy can say what its keys are before the switch, at which the stream is searched.
-    if (plan.guessedKeyIsFramed() && rules.release().covers(Release.V0_3)) {
+
+    if (plan.guessedKeyIsFramed()) {
       streamsWithGuessedKeys.add(streamId);
     }
   }

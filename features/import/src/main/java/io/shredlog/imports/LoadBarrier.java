@@ -3,13 +3,11 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.partitions.FinalOffsets;
 import java.util.Objects;
 
@@ -55,8 +53,7 @@ final class LoadBarrier implements AutoCloseable {
         .thenCompose(_ -> node.metadata().awaitEnforced().exceptionally(LoadBarrier::notBegun))
         .join();
     Rows rows = node.metadata().image();
-    if (Releases.allows(rows, Release.V0_3)
-        && !FinalOffsets.settle(node, StreamInfo.require(rows, row.stream())).join()) {
+    if (!FinalOffsets.settle(node, StreamInfo.require(rows, row.stream())).join()) {
       throw leaderless();
     }
   }

@@ -2,13 +2,11 @@ package io.shredlog.policytools;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Keys;
@@ -83,7 +81,7 @@ final class QuarantineHandler {
             ? Futures.done()
             : node.streams().restoreGuard().requireBackupWithoutQuarantine(rows, stream);
     return backedUp
-        .thenCompose(_ -> noteDestruction(rows, stream, copies))
+        .thenCompose(_ -> noteDestruction(stream, copies))
         .thenCompose(
             _ ->
                 holds.eraseAfter(
@@ -96,8 +94,8 @@ final class QuarantineHandler {
   }
 
   private CompletableFuture<Void> noteDestruction(
-      Rows rows, @Nullable StreamInfo stream, List<PlaintextCopy> copies) {
-    if (stream == null || !Releases.allows(rows, Release.V0_3)) {
+      @Nullable StreamInfo stream, List<PlaintextCopy> copies) {
+    if (stream == null) {
       return Futures.done();
     }
     return node.metadata()

@@ -2,14 +2,12 @@ package io.shredlog.policytools;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Words;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
@@ -124,8 +122,7 @@ final class SurveyHandler {
   }
 
   private CompletableFuture<SurveyPage> forward(SurveyRequest request) {
-    // An older node's page has no evidence in it.
-    Releases.require(node.metadata().image(), Release.V0_2, "Drafting or checking a policy");
+
     StreamInfo stream = StreamInfo.require(node.metadata().image(), request.stream());
     if (request.partition() < 0 || request.partition() >= stream.partitions()) {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");

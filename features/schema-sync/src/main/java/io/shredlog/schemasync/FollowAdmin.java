@@ -2,11 +2,9 @@ package io.shredlog.schemasync;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.imports.Credentials;
 import io.shredlog.schemas.FollowedRegistry;
 import io.shredlog.schemasync.FollowRoutes.Follow;
@@ -37,7 +35,6 @@ public final class FollowAdmin {
   }
 
   private Followed follow(Follow request) {
-    Releases.require(metadata.latest().join(), Release.V0_2, "Following a schema registry");
     Map<String, String> settings = Objects.requireNonNullElse(request.sourceConfig(), Map.of());
     SealedSettings login =
         settings.isEmpty()

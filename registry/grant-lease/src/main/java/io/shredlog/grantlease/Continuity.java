@@ -3,12 +3,10 @@ package io.shredlog.grantlease;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,9 +38,8 @@ final class Continuity {
             (_, _) -> CompletableFuture.completedFuture(shown && lacksNone.getAsBoolean()));
   }
 
-  /** Nodes of an earlier release can't be asked, so it is taken for granted until the switch. */
   boolean isShown() {
-    return shown || !Releases.allows(metadata.image(), Release.V0_3);
+    return shown;
   }
 
   boolean isSought() {

@@ -13,9 +13,6 @@ public interface LeaseHolder extends AutoCloseable {
     /** Told the keepers' epoch before each renewal takes effect, on another loop. */
     default void heardOfEpoch(int epoch) {}
 
-    /** Told, in the same way, that the keepers record how far the shards have got. */
-    default void heardOfWitnessing() {}
-
     /** Takes in these tombstones, which follow the last. */
     void apply(Tombstones tombstones);
 

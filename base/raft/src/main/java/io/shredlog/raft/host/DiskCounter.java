@@ -69,7 +69,7 @@ final class DiskCounter {
   private final Loop loop;
   private final Supplier<List<NodeId>> appointed;
   private final Predicate<NodeId> outsiders;
-  private final FormerWitnessing former;
+
   private final DiskId id;
   private final long eraAtBoot;
   private final CountFiles files;
@@ -115,10 +115,9 @@ final class DiskCounter {
       Env env,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders,
-      Supplier<Company> company,
-      FormerWitnessing former) {
+      Supplier<Company> company) {
     this.company = company;
-    this.former = former;
+
     this.outsiders = outsiders;
     this.env = env;
     this.loop = env.threads().controlLoop();
@@ -398,7 +397,7 @@ final class DiskCounter {
             stored.inDoubt(),
             stored.trustedCount(),
             env.clock().epochMillis());
-    var reply = former.tell(node, report, PERIOD);
+    var reply = env.rpc().call(node, Witness.REPORT, report, PERIOD);
     loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
     return reply;
   }

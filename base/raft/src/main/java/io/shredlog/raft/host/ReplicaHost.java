@@ -24,7 +24,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -54,8 +53,7 @@ public final class ReplicaHost implements GroupHost {
       Env env,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders,
-      BooleanSupplier upgrading) {
+      Predicate<NodeId> outsiders) {
     this.env = env;
     this.logs = logs;
     var transport = new Transport(env);
@@ -68,13 +66,7 @@ public final class ReplicaHost implements GroupHost {
             new RecentTimes(env.clock()),
             group -> reopener.test(group));
     var witness = new Witness(env);
-    counter =
-        new DiskCounter(
-            env,
-            witnesses,
-            outsiders,
-            this::company,
-            new FormerWitnessing(env, witness, upgrading));
+    counter = new DiskCounter(env, witnesses, outsiders, this::company);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));

@@ -115,11 +115,6 @@ final class Witness {
       return new Answer(
           earlierCount, trustedCount, rollbacks, vouches, silence, cut, count, earlier);
     }
-
-    /** From a witness that vouches for any disk of which it knows no higher count. */
-    static Answer former(long earlierCount) {
-      return new Answer(earlierCount, 0, 0, true, null, null, 0, 0);
-    }
   }
 
   /** The nodes that a witness knows of, by number, as they were at some time. */
@@ -212,20 +207,6 @@ final class Witness {
           return runsSaved
               .getOrDefault(from.value(), Futures.done())
               .thenApply(_ -> answer.withRuns(known.count(), earlierRun));
-        });
-  }
-
-  /** Takes a bare count, and gives the highest known, but for those that this run has reported. */
-  CompletableFuture<Long> hearCount(NodeId from, DiskId disk, long count, long run) {
-    return loop.submit(
-        () -> {
-          Heard known = lastHeard(from.value(), disk);
-          remember(from.value(), known, new Heard(disk, count, 0, known.trustedCount()));
-          if (run == 0 || known.run() != run) {
-            return Math.max(count, known.count());
-          }
-          Arrival arrival = arrivals.get(from.value());
-          return arrival == null ? 0 : arrival.earlierCount();
         });
   }
 

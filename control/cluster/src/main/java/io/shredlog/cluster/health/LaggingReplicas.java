@@ -1,11 +1,9 @@
 package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,18 +16,15 @@ public final class LaggingReplicas {
   static final Method<Nothing, Lag[]> LIST =
       Method.of("health.lagging", Method.Lane.LIVE, Nothing.class, Lag[].class);
 
-  private final NodeContext node;
   private final RecentAnswer<Lag> answer;
 
   public LaggingReplicas(NodeContext node) {
-    this.node = node;
+
     answer = new RecentAnswer<>(node.env().clock(), node.leaders(), LIST);
   }
 
   /** As of a moment ago, or none if the controller doesn't say at once. It never fails. */
   public CompletableFuture<Set<Lag>> get() {
-    return Releases.allows(node.metadata().image(), Release.V0_3)
-        ? answer.get()
-        : CompletableFuture.completedFuture(Set.of());
+    return answer.get();
   }
 }

@@ -1,14 +1,12 @@
 package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.RecentTimes;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupHost;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -100,13 +98,7 @@ final class PeerProbes {
               }
               return CompletableFuture.completedFuture(own.get());
             });
-    loop.every(
-        CHOOSE_EVERY,
-        () -> {
-          if (Releases.allows(metadata.image(), Release.V0_2)) {
-            choose();
-          }
-        });
+    loop.every(CHOOSE_EVERY, this::choose);
   }
 
   /** The round trip to the nearest peer, at its best. */

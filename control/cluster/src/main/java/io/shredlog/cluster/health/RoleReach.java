@@ -2,14 +2,12 @@ package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -80,8 +78,8 @@ public final class RoleReach implements FitnessWatch.Trouble {
       return;
     }
     List<NodeInfo> nodes = NodeInfo.withRole(metadata.image(), role);
-    // A node of release 0.1.0 answers no ping.
-    if (nodes.isEmpty() || !Releases.allows(metadata.image(), Release.V0_2)) {
+
+    if (nodes.isEmpty()) {
       heardNanos = env.clock().nanos();
       return;
     }

@@ -3,7 +3,6 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Outcome;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
@@ -15,7 +14,6 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
@@ -191,7 +189,7 @@ final class Controller {
 
   /** Proposals keep their order, and none of a term succeeds after this one has failed. */
   private void signOnce() {
-    if (leading && signedTerm != term && Releases.allows(image(), Release.V0_3)) {
+    if (leading && signedTerm != term) {
       signedTerm = term;
       var commit = new OpenTransaction.Commit(List.of(), List.of(signature(image())), null);
       replica.propose(term, MetadataMachine.COMMANDS.encode(commit));
@@ -263,7 +261,7 @@ final class Controller {
             Terms.lastRecovery(inTerm),
             Terms.afterRecovery(Math.max(base.version(), image().version()), leastRecoveries));
     StoredImage signed = base;
-    if (term == inTerm && Releases.allows(base, Release.V0_3)) {
+    if (term == inTerm) {
       signedTerm = inTerm;
       signed = base.with(new Delta(version, List.of(signature(base)), null));
     }

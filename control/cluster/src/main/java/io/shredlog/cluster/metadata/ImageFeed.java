@@ -8,7 +8,6 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.RelayTree;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Rumour;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.cluster.metadata.ControllerCalls.Watch;
@@ -18,7 +17,6 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -306,7 +304,7 @@ final class ImageFeed {
     long askedAtNanos = env.clock().nanos();
     List<NodeId> keepers = KeepersWord.keepersIn(cache.image());
     var agreeing = new HashSet<NodeId>();
-    if (keepers.isEmpty() || !Releases.allows(cache.image(), Release.V0_3)) {
+    if (keepers.isEmpty()) {
       informedAt(askedAtNanos);
       return Futures.done();
     }

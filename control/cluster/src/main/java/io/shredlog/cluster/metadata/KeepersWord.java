@@ -5,13 +5,11 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.Collections;
@@ -39,9 +37,7 @@ public record KeepersWord(Env env, String cluster) {
   /** Those that may hold the metadata, if only as a deposit. */
   private static List<NodeId> holdersIn(Rows rows) {
     InheritedKeepers inherited = InheritedKeepers.unadopted(rows);
-    return inherited != null && (inherited.holdMetadata() || Releases.allows(rows, Release.V0_3))
-        ? inherited.hosts()
-        : keepersIn(rows);
+    return inherited != null ? inherited.hosts() : keepersIn(rows);
   }
 
   /** The stamps of those of an image's keepers that answer. */
@@ -59,13 +55,12 @@ public record KeepersWord(Env env, String cluster) {
         .thenApply(_ -> stamps);
   }
 
-  /** The same, if half of them answer. Keepers of an earlier release give no stamp. */
+  /** The same, if half of them answer. */
   CompletableFuture<Map<NodeId, Stamp>> stampsOfHalf(Image image) {
     return stamps(image)
         .thenApply(
             stamps -> {
-              if (2 * stamps.size() < holdersIn(image).size()
-                  && Releases.allows(image, Release.V0_3)) {
+              if (2 * stamps.size() < holdersIn(image).size()) {
                 throw Refusal.unavailable(
                     "Half of the keepers must say whether they have newer metadata. Start them, on empty folders if their disks are lost, and try again.");
               }

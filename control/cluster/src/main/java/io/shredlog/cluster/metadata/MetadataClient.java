@@ -8,7 +8,6 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
@@ -22,7 +21,6 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import java.time.Duration;
@@ -248,8 +246,7 @@ public final class MetadataClient implements Metadata {
   private <T> CompletableFuture<T> commit(
       OpenTransaction draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
 
-    boolean hurried = draft.isHurried() && Releases.allows(image(), Release.V0_2);
-    var method = hurried ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT;
+    var method = draft.isHurried() ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT;
     // The node's own work rests only on what it has read, and that is checked however late it is.
     return ask(
             Errand.isUnderWay() ? method.asChange() : method, new Proposal(asker(), draft.commit()))
@@ -309,7 +306,7 @@ public final class MetadataClient implements Metadata {
   @Override
   public CompletableFuture<Void> awaitEnforced() {
     StoredImage image = cache.stored();
-    if (KeepersWord.keepersIn(image).isEmpty() || !Releases.allows(image, Release.V0_3)) {
+    if (KeepersWord.keepersIn(image).isEmpty()) {
       return awaitSpread();
     }
     return awaitSpread()

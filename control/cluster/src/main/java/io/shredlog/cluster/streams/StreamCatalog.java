@@ -6,7 +6,6 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -23,7 +22,6 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -67,16 +65,12 @@ public final class StreamCatalog implements Streams {
   private static void check(Rows rows, NewStream stream) {
     NameRules.requireStream(stream.name());
     StreamLimits.require(
-        rows,
         stream.partitions(),
         stream.retentionMillis(),
         stream.retentionBytes(),
         Objects.requireNonNullElse(stream.topicSettings(), Map.of()));
     if ((stream.contents() == Contents.SEALED) != (stream.policy() != null)) {
       throw Refusal.invalid("A sealed stream needs a policy, and no other kind takes one.");
-    }
-    if (stream.policy() != null || stream.appendTime()) {
-      Releases.require(rows, Release.V0_2, "A new stream with a policy, or with append times,");
     }
 
     if (rows.get(StreamInfo.TABLE, stream.name()) != null) {
@@ -193,7 +187,7 @@ public final class StreamCatalog implements Streams {
               .formatted(before.name(), before.partitions()));
     }
     if (partitions > before.partitions()) {
-      Releases.require(rows, Release.V0_2, "Adding partitions");
+
       requireSettled(rows, before, "Add partitions");
     }
     var settings = new TreeMap<>(before.topicSettings());
@@ -206,7 +200,7 @@ public final class StreamCatalog implements Streams {
             Objects.requireNonNullElse(change.retentionBytes(), before.retentionBytes()),
             settings);
     StreamLimits.require(
-        rows, after.partitions(), after.retentionMillis(), after.retentionBytes(), settings);
+        after.partitions(), after.retentionMillis(), after.retentionBytes(), settings);
     // A drill may keep more, or its takeover could delete at once what it has restored.
     if (partitions != before.partitions()
         || !settings.equals(before.topicSettings())

@@ -7,7 +7,6 @@ import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
@@ -20,15 +19,12 @@ import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes one stream, by the id first seen: a second run must neither fail nor take a new stream of
@@ -42,17 +38,13 @@ record StreamDeletion(
     Env env, Metadata metadata, StreamInfo stream, HoldStamp stamp, FinalOffset finalOffset) {
   private static final Duration LONGEST_CLOSING = Duration.ofSeconds(20);
 
-  /**
-   * Has the controller lift the marks that a node left when it stopped. Until the switch every node
-   * does, since a controller of 0.2.0 knows of none.
-   */
+  /** Has the controller lift the marks that a node left when it stopped. */
   static void reopenAbandoned(Env env, Metadata metadata) {
     Loop loop = env.threads().controlLoop();
-    metadata.whileLeading(loop, () -> liftOldMarks(loop, metadata, () -> true));
-    liftOldMarks(loop, metadata, () -> !Releases.allows(metadata.image(), Release.V0_3));
+    metadata.whileLeading(loop, () -> liftOldMarks(loop, metadata));
   }
 
-  private static Timer liftOldMarks(Loop loop, Metadata metadata, BooleanSupplier onDuty) {
+  private static Timer liftOldMarks(Loop loop, Metadata metadata) {
     var seen = new ArrayList<Closing>();
     return loop.every(
         LONGEST_CLOSING,
@@ -60,7 +52,7 @@ record StreamDeletion(
           List<Closing> old = seen.stream().filter(c -> c.stands(metadata.image())).toList();
           seen.clear();
           seen.addAll(metadata.image().all(Closing.TABLE));
-          if (!old.isEmpty() && onDuty.getAsBoolean()) {
+          if (!old.isEmpty()) {
             metadata.update(tx -> old.forEach(closing -> closing.lift(tx)));
           }
         });
@@ -70,11 +62,7 @@ record StreamDeletion(
   CompletableFuture<Void> run(DeletionGuard guard, boolean overrideHolds) {
     return guard
         .check(stream, overrideHolds)
-        .thenCompose(
-            searched ->
-                searched || recordsOffsets()
-                    ? closeAndDelete(guard, overrideHolds)
-                    : metadata.update(tx -> delete(tx, null, 0)));
+        .thenCompose(_ -> closeAndDelete(guard, overrideHolds));
   }
 
   private CompletableFuture<Void> closeAndDelete(DeletionGuard guard, boolean overrideHolds) {
@@ -83,8 +71,7 @@ record StreamDeletion(
         .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
         .thenCompose(_ -> metadata.awaitEnforced().exceptionally(StreamDeletion::notBegun))
         .thenCompose(_ -> guard.check(stream, overrideHolds))
-        .thenCompose(
-            _ -> recordsOffsets() ? finalOffset.of(stream) : CompletableFuture.completedFuture(0L))
+        .thenCompose(_ -> finalOffset.of(stream))
         .thenCompose(end -> metadata.update(tx -> delete(tx, closing, end)))
         .exceptionallyCompose(
             error ->
@@ -99,29 +86,20 @@ record StreamDeletion(
         "The stream is not deleted: a log node may still take appends, and too few keepers answer. Try again.");
   }
 
-  private boolean recordsOffsets() {
-    return Releases.allows(metadata.image(), Release.V0_3);
-  }
-
-  private void delete(Transaction tx, @Nullable Closing closing, long end) {
+  private void delete(Transaction tx, Closing closing, long end) {
     StreamInfo now = tx.get(StreamInfo.TABLE, stream.name());
     if (now != null && now.id().equals(stream.id())) {
       stamp.requireCurrent(tx);
-      boolean reopened =
-          closing != null && !(closing.stands(tx) && now.partitions() == stream.partitions());
+      boolean reopened = !(closing.stands(tx) && now.partitions() == stream.partitions());
       if (reopened
           || now.contents() != stream.contents()
           || !Objects.equals(now.policy(), stream.policy())) {
         throw Refusal.unavailable("The stream changed while it was being deleted. Try again.");
       }
       remove(tx, now);
-      if (recordsOffsets()) {
-        UsedOffsets.add(tx, now.name(), end);
-      }
+      UsedOffsets.add(tx, now.name(), end);
     }
-    if (closing != null) {
-      closing.lift(tx);
-    }
+    closing.lift(tx);
   }
 
   static void remove(Transaction tx, StreamInfo stream) {

@@ -1,10 +1,7 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.util.Map;
 
 /** The bounds on a stream's settings. */
@@ -15,7 +12,6 @@ public final class StreamLimits {
   private StreamLimits() {}
 
   static void require(
-      Rows rows,
       int partitions,
       long retentionMillis,
       long retentionBytes,
@@ -28,9 +24,6 @@ public final class StreamLimits {
     }
     if (topicSettings.toString().length() > MOST_SETTINGS_CHARS) {
       throw Refusal.invalid("A stream's settings can take " + MOST_SETTINGS_CHARS + " characters.");
-    }
-    if (!topicSettings.isEmpty()) {
-      Releases.require(rows, Release.V0_2, "A topic setting other than retention");
     }
   }
 

@@ -6,7 +6,6 @@ import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
@@ -15,7 +14,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.kafka.wire.Peer;
@@ -72,8 +70,7 @@ public final class CommittedOffsets {
   private static final int WITHDRAWN = -3;
 
   private static final short COMMIT_VERSION = 9;
-  private static final Method<Integer, Offsets> LIST =
-      Method.of("offsets.list", Method.Lane.BULK, Integer.class, Offsets.class);
+
   private static final Method<Offsets, Nothing> SET =
       Method.of("offsets.set", Method.Lane.BULK, Offsets.class, Nothing.class).asChange();
 
@@ -105,7 +102,7 @@ public final class CommittedOffsets {
   public CommittedOffsets(NodeContext node, EmbeddedCoordinator coordinator) {
     this.node = node;
     this.coordinator = coordinator;
-    node.env().rpc().serve(LIST, (_, shard) -> listHere(shard));
+
     node.env().rpc().serve(LIST_PAGE, (_, after) -> pageHere(after));
     node.env().rpc().serve(SET, (_, offsets) -> setHere(offsets.offsets()));
     node.admin().serve(OffsetRoutes.LIST, (_, _) -> list());
@@ -247,9 +244,7 @@ public final class CommittedOffsets {
   }
 
   private CompletableFuture<Offsets> list(int shard) {
-    return Releases.allows(node.metadata().image(), Release.V0_3)
-        ? listOn(shard, new ArrayList<>())
-        : node.leaders().call(GroupKind.GROUP_SHARD.group(shard), LIST, shard);
+    return listOn(shard, new ArrayList<>());
   }
 
   private CompletableFuture<Offsets> listOn(int shard, List<Committed> found) {

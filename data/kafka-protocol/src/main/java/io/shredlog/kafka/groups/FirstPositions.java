@@ -3,10 +3,8 @@ package io.shredlog.kafka.groups;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.LogBounds;
@@ -122,8 +120,7 @@ public final class FirstPositions {
     Member member = memberOf(request, found.groupId());
     if (member == null
         || request.requestVersion() != ITS_OFFSET_FETCH_VERSION
-        || nanos() - member.dueAtNanos > ASKS_WITHIN.toNanos()
-        || !Releases.allows(image, Release.V0_3)) {
+        || nanos() - member.dueAtNanos > ASKS_WITHIN.toNanos()) {
       return steps;
     }
     for (var topic : found.topics()) {

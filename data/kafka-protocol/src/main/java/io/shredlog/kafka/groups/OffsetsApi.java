@@ -5,11 +5,9 @@ import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
@@ -304,9 +302,7 @@ public final class OffsetsApi {
   private CompletableFuture<OffsetFetchResponseGroup> awaitImport(
       Request<?> request, OffsetFetchResponseGroup found) {
     Image image = node.metadata().image();
-    if (request.peer().isJava()
-        || request.peer().isLibrdkafka()
-        || !Releases.allows(image, Release.V0_2)) {
+    if (request.peer().isJava() || request.peer().isLibrdkafka()) {
       return CompletableFuture.completedFuture(found);
     }
     var reached = new ArrayList<CompletableFuture<?>>();

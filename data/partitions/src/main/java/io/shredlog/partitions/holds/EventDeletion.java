@@ -2,7 +2,6 @@ package io.shredlog.partitions.holds;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -10,7 +9,6 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
@@ -72,7 +70,6 @@ public final class EventDeletion {
     if (asked.partition() < 0 || asked.partition() >= stream.partitions()) {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
     }
-    Releases.require(rows, Release.V0_2, "Deleting events");
     // Release 0.2.0's restore command trims what its chunks have from before the backup's start.
     if (!Restoring.isLoading(rows)) {
       node.streams().restoreGuard().requireChangeable(rows);
@@ -93,7 +90,7 @@ public final class EventDeletion {
   }
 
   private CompletableFuture<Void> save(Rows rows, String streamId, int partition, long offset) {
-    if (!Releases.allows(rows, Release.V0_3) || Restoring.isLoading(rows)) {
+    if (Restoring.isLoading(rows)) {
       return Futures.done();
     }
     return node.metadata()

@@ -3,9 +3,7 @@ package io.shredlog.partitions.replica;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.PartitionState;
@@ -54,9 +52,7 @@ final class DeletedTypes {
         .flatMap(consumer -> consumer.types().stream())
         .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
     long first = Math.max(from, to - MOST_OFFSETS);
-    if (first >= to
-        || (fromByType.isEmpty() && known.fromByType().isEmpty())
-        || !Releases.allows(image, Release.V0_3)) {
+    if (first >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
       return Futures.done();
     }
     return search(new View(state.oldestGeneration(), false, false), first, to, kept, fromByType)

@@ -5,14 +5,12 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Deletions;
@@ -174,9 +172,7 @@ public final class LocalPartition implements Partition {
     Control.Absent absent = machine.absent();
     PartitionState state = state();
     long expired = Math.max(state.expiredOffset(), inheritedExpiry());
-    boolean keeps =
-        expired > state.startOffset()
-            && Releases.allows(host.node.metadata().image(), Release.V0_3);
+    boolean keeps = expired > state.startOffset();
     return new Deletions(
         machine.firstOffset(), absent.fromByType(), absent.to(), keeps ? expired : 0);
   }
@@ -496,11 +492,8 @@ public final class LocalPartition implements Partition {
       trimmer.repeat(savedTrim(state()));
     }
     if (stream != null && leader != null && trimmer != null && serves()) {
-      boolean upgraded = Releases.allows(host.node.metadata().image(), Release.V0_2);
-      trimmer.tick(stream, upgraded);
-      if (upgraded) {
-        leader.forgetIdleProducers(env.clock().nanos());
-      }
+      trimmer.tick(stream);
+      leader.forgetIdleProducers(env.clock().nanos());
     }
   }
 

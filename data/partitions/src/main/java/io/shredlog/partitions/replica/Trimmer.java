@@ -93,12 +93,8 @@ final class Trimmer {
     endedAtNanos = env.clock().nanos();
   }
 
-  /**
-   * Starts a pass, if one is due.
-   *
-   * @param canKeep whether every replica can read a copy. Until then, any hold stops retention.
-   */
-  void tick(StreamInfo stream, boolean canKeep) {
+  /** Starts a pass, if one is due. */
+  void tick(StreamInfo stream) {
     Applied applied = machine.applied();
     long began = env.clock().nanos();
     if (!lastPass.isDone()
@@ -139,12 +135,7 @@ final class Trimmer {
       lastPass =
           holds
               .recent()
-              .thenComposeAsync(
-                  held ->
-                      canKeep || held.people().isEmpty()
-                          ? pass(stream, state, held, due)
-                          : Futures.done(),
-                  loop)
+              .thenComposeAsync(held -> pass(stream, state, held, due), loop)
               .whenCompleteAsync((_, error) -> end(stream, began, error), loop);
     }
   }

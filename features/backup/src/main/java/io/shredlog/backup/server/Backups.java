@@ -11,14 +11,12 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
@@ -166,7 +164,6 @@ final class Backups {
   }
 
   CompletableFuture<BackupInfo> noteSound(BackupRoutes.StreamIn stream) {
-    Releases.require(node.metadata().image(), Release.V0_3, "Searching a backup");
     return Catalogue.read(ledger)
         .thenAccept(
             catalogue -> {
@@ -247,16 +244,14 @@ final class Backups {
   private CompletableFuture<SavedStream> save(
       String id, StreamInfo stream, @Nullable Outline parent, StreamNotes notes) {
     byte[] feed = imports.save(notes.rows(), stream);
-    // The command sends this back with each request, and a node of 0.2.0 would refuse it.
-    boolean switched = Releases.allows(notes.rows(), Release.V0_3);
-    Boolean sound = switched ? MisplacedValues.isSoundToBackUp(notes.rows(), stream) : null;
+
+    boolean sound = MisplacedValues.isSoundToBackUp(notes.rows(), stream);
     boolean sharing =
-        switched
-            && parent != null
+        parent != null
             && notes.catalogue().holdsAlike(parent.id(), notes.held(stream), notes.rows())
             && parent.streams().stream().anyMatch(one -> one.info().id().equals(stream.id()));
     return cipher
-        .newKey(id, stream.id(), switched)
+        .newKey(id, stream.id())
         .thenApply(key -> new SavedStream(stream, key, false, sharing ? true : null, feed, sound));
   }
 

@@ -74,11 +74,9 @@ public final class ChunkCipher {
         });
   }
 
-  /**
-   * Wraps a new key for a stream, which an earlier release can use only if it isn't derived from.
-   */
-  CompletableFuture<byte[]> newKey(String backup, String streamId, boolean derivedFrom) {
-    byte[] key = entropy.bytes(derivedFrom ? PARENT_KEY_BYTES : Crypto.KEY_BYTES);
+  /** Wraps a new key for a stream, from which its chunks' keys are derived. */
+  CompletableFuture<byte[]> newKey(String backup, String streamId) {
+    byte[] key = entropy.bytes(PARENT_KEY_BYTES);
     return ledger
         .secret(secretName(backup, streamId))
         .thenApply(secret -> useOnce(secret, _ -> seal(secret, streamId.getBytes(UTF_8), key)))

@@ -9,13 +9,11 @@ import io.shredlog.backup.api.KeyRecoveryRoutes.Shards;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
@@ -293,13 +291,7 @@ final class KeyRecovery {
   }
 
   private CompletableFuture<ShardExtent> furthest(int shard) {
-    return Futures.done()
-        .thenRun(this::requireRelease)
-        .thenCompose(_ -> ledger.witness(shard, ShardExtent.EMPTY));
-  }
-
-  private void requireRelease() {
-    Releases.require(node.metadata().image(), Release.V0_2, "Recovering key shards");
+    return ledger.witness(shard, ShardExtent.EMPTY);
   }
 
   private CompletableFuture<Survey> replicas(int shard) {

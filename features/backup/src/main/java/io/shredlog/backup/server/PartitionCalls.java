@@ -12,7 +12,6 @@ import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -20,7 +19,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
@@ -272,10 +270,7 @@ final class PartitionCalls {
   /** The events are stored under their owners' keys, or will be, so none is read in their place. */
   private CompletableFuture<Nothing> assign(Partition partition, LoadAssignments load) {
     requireRestoring();
-    if (!load.assigned().isEmpty() && !Releases.allows(node.metadata().image(), Release.V0_3)) {
-      throw Refusal.unavailable(
-          "Assigned events are restored once every node is known to have release 0.3.0.");
-    }
+
     if (!load.assigned().stream()
         .flatMap(one -> one.owners().stream())
         .allMatch(hex -> hex.matches("\\p{XDigit}{32}"))) {
@@ -304,10 +299,7 @@ final class PartitionCalls {
 
   private CompletableFuture<Nothing> inherit(Partition partition, LoadDeletions load) {
     requireRestoring();
-    if (!Releases.allows(node.metadata().image(), Release.V0_3)) {
-      throw Refusal.unavailable(
-          "This backup is restored once every node is known to have release 0.3.0.");
-    }
+
     if (load.deletions().firstOffset() > partition.state().endOffset()) {
       throw Refusal.invalid("The first offset is past the partition's end.");
     }

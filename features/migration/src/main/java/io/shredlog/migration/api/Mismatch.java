@@ -25,13 +25,6 @@ public record Mismatch(
     }
   }
 
-  /** The same difference, with a cause that a node of release 0.1.0 can read. */
-  public Mismatch forFirstRelease() {
-    return cause == Cause.IN_THE_CLEAR || cause == Cause.WRONG_KEY
-        ? new Mismatch(partition, entityType, firstOffset, oldCount, newCount, Cause.CHANGED)
-        : this;
-  }
-
   /** One sentence for an operator. */
   public String message() {
     return "The %s event at offset %d of partition %d %s (old count %d, new count %d)."

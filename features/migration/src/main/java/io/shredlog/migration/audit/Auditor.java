@@ -2,11 +2,9 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Pool;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.migration.api.Mismatch;
@@ -71,7 +69,7 @@ public final class Auditor {
   /** Compares a range of a generation with the same offsets of the one before it. */
   public CompletableFuture<Verdict> audit(History history, RangeRef range) {
     Partition partition = history.partition();
-    boolean upgraded = Releases.allows(metadata.image(), Release.V0_2);
+
     Work<Verdict> comparing =
         (extent, room, fresh) -> {
           StreamRules rules = rulesOf(partition, range);
@@ -79,8 +77,7 @@ public final class Auditor {
           var check = new SealCheck(rules, history.rangeFiles().format(range) == RangeFile.SPLIT);
           return new StreamComparison(extent, old, fresh, check, ledgerEnd).run(env);
         };
-    return run(partition, range.generation(), range.from(), range.to(), comparing)
-        .thenApply(verdict -> upgraded ? verdict : forFirstRelease(verdict));
+    return run(partition, range.generation(), range.from(), range.to(), comparing);
   }
 
   private StreamRules rulesOf(Partition partition, RangeRef range) {
@@ -96,11 +93,6 @@ public final class Auditor {
         .filter(policy -> policy.version() == range.policyVersion())
         .findAny()
         .orElseThrow(() -> Refusal.conflict("A range names a policy that its generation lacks."));
-  }
-
-  private static Verdict forFirstRelease(Verdict verdict) {
-    return new Verdict(
-        verdict.tallies, verdict.mismatches.stream().map(Mismatch::forFirstRelease).toList());
   }
 
   /** Opens events from a generation's marker on, which both streams share. */

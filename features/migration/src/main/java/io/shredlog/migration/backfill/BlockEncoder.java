@@ -1,8 +1,5 @@
 package io.shredlog.migration.backfill;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
-import io.shredlog.env.Release;
 import io.shredlog.migration.history.RangeFile;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -22,11 +19,6 @@ final class BlockEncoder {
   private final BlockWriter templated = new BlockWriter();
   private Consumer<ByteBuffer> out = _ -> {};
   private int format;
-
-  /** The newest format of range file that every node can read. */
-  static int formatFor(Rows image) {
-    return Releases.allows(image, Release.V0_2) ? RangeFile.TEMPLATED : RangeFile.SPLIT;
-  }
 
   /** Forgets any open block. Each block is handed over in a buffer that is then reused. */
   void begin(int format, StreamRules rules, Consumer<ByteBuffer> out) {

@@ -9,6 +9,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.RangeFile;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
 import io.shredlog.migration.history.Syncs;
@@ -142,7 +143,7 @@ public final class Sealer {
               history.partition().id(),
               history.partition().state().textsBefore(policy.generation()),
               policy.text(),
-              BlockEncoder.formatFor(metadata.image()),
+              RangeFile.TEMPLATED,
               Quarantines.destroyedKeyOf(
                   metadata.image(), keys, history.streamId(), policy.generation()));
     }

@@ -1,9 +1,9 @@
 package io.shredlog.migration.backfill;
 
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
 import io.shredlog.env.Repeat;
+import io.shredlog.migration.history.RangeFile;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredPage;
@@ -27,14 +27,12 @@ final class TrialSeal {
   private static final int SAMPLE_DECODED_BYTES = 4 << 20;
 
   private final Env env;
-  private final Metadata metadata;
 
   private double growthSum;
   private int samples;
 
   TrialSeal(NodeContext node) {
     this.env = node.env();
-    this.metadata = node.metadata();
   }
 
   /** New bytes for each old byte, over the samples that had something to seal. */
@@ -80,10 +78,7 @@ final class TrialSeal {
               page.endOffset(),
               largestEventBytes);
       StreamRules rules = partition.rules(policy);
-      blocks.begin(
-          BlockEncoder.formatFor(metadata.image()),
-          rules,
-          block -> sealedBytes += block.remaining());
+      blocks.begin(RangeFile.TEMPLATED, rules, block -> sealedBytes += block.remaining());
       return Repeat.on(
               env.threads().bulk(),
               () -> source.hasBatch() ? seal(source, rules) : source.readMore())

@@ -5,12 +5,10 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Loop;
-import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.audit.MisplacedSearch;
@@ -76,7 +74,7 @@ public final class MisplacedCheck {
   }
 
   private void noteInheritance(Image image) {
-    if (Releases.allows(image, Release.V0_3) && !MisplacedValues.knowsInheritance(image)) {
+    if (!MisplacedValues.knowsInheritance(image)) {
       occupy(
           "",
           () ->

@@ -6,7 +6,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
 import io.shredlog.raft.GroupId;
@@ -23,10 +22,6 @@ final class Downloads {
 
   private static final Method<Part, byte[]> READ =
       new Method<>("migration.read-file", Method.Lane.FILES, Codec.cbor(Part.class), Codec.BYTES);
-
-  /** Release 0.1.0 closes a connection on any lane that it lacks. */
-  private static final Method<Part, byte[]> READ_FROM_FIRST_RELEASE =
-      new Method<>(READ.name(), Method.Lane.BULK, READ.request(), READ.reply());
 
   private static final int PART_BYTES = 448 << 10;
 
@@ -79,12 +74,12 @@ final class Downloads {
 
   private CompletableFuture<Void> fetchRest(
       History history, RangeRef file, NodeId source, TemporaryFile draft) {
-    var read = history.allows(Release.V0_2) ? READ : READ_FROM_FIRST_RELEASE;
+
     var parts = new ArrayList<CompletableFuture<byte[]>>();
     for (long at = draft.size();
         at < file.bytes() && parts.size() < PARTS_AT_ONCE;
         at += PART_BYTES) {
-      parts.add(env.rpc().call(source, read, new Part(history.group(), file, at), PART_TIMEOUT));
+      parts.add(env.rpc().call(source, READ, new Part(history.group(), file, at), PART_TIMEOUT));
     }
     return Futures.all(parts)
         .thenComposeAsync(

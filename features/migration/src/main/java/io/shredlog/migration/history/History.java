@@ -3,12 +3,10 @@ package io.shredlog.migration.history;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Workers;
 import io.shredlog.migration.api.FindingGroup;
@@ -280,7 +278,7 @@ public final class History implements PartitionHistory {
   public Scrubs scrubs(int attachedVersion) {
     Image image = node.metadata().image();
     StreamInfo stream = StreamInfo.withId(image, streamId());
-    if (stream == null || stream.oldestGeneration() > 0 || !Releases.allows(image, Release.V0_3)) {
+    if (stream == null || stream.oldestGeneration() > 0) {
       return Scrubs.OF_EVERYONE;
     }
     long floor = ScrubFloor.of(image, stream.id());
@@ -356,10 +354,5 @@ public final class History implements PartitionHistory {
             .formatted(where, fileName);
     Alarm alarm = Alarm.of("damaged-range", message).onStream(partition.id().stream());
     node.alarms().remember(alarm.about(where), DAMAGE_ALARM_LASTS);
-  }
-
-  /** Whether every peer has a release. */
-  boolean allows(Release release) {
-    return Releases.allows(node.metadata().image(), release);
   }
 }

@@ -1,11 +1,9 @@
 package io.shredlog.migration.model;
 
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
-import io.shredlog.env.Release;
 
 /**
  * How far people may have been reported erased with no scrub of a stream, because it had no
@@ -26,7 +24,6 @@ public record ScrubStart(long position) {
     return stream != null
         && stream.migrating()
         && stream.oldestGeneration() == 0
-        && Releases.allows(rows, Release.V0_3)
         && rows.get(ScrubFloor.TABLE, streamId) == null
         && ScrubReach.of(rows, streamId) == 0;
   }

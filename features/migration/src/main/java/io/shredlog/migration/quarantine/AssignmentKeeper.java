@@ -2,12 +2,10 @@ package io.shredlog.migration.quarantine;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
@@ -71,8 +69,7 @@ final class AssignmentKeeper {
   }
 
   private CompletableFuture<?> save(Partition partition, Rows rows, Stream<SavedAssignment> some) {
-    if (StreamInfo.withId(rows, partition.streamId()) == null
-        || !Releases.allows(rows, Release.V0_3)) {
+    if (StreamInfo.withId(rows, partition.streamId()) == null) {
       return Futures.done();
     }
     EventKeeper.Round round = events.roundOf(partition, rows);

@@ -3,7 +3,6 @@ package io.shredlog.migration.quarantine;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
@@ -12,7 +11,6 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
@@ -233,7 +231,6 @@ public final class QuarantineReview {
         .latest()
         .thenCompose(
             rows -> {
-              Releases.require(rows, Release.V0_2, "Reviewing quarantined events");
               if (Restoring.find(rows) != null) {
                 throw Refusal.conflict(
                     "This cluster is a drill. Review quarantined events on the cluster that owns the keepers.");

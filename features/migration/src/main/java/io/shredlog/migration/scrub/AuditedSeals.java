@@ -1,7 +1,5 @@
 package io.shredlog.migration.scrub;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.env.Release;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeRef;
@@ -27,11 +25,10 @@ final class AuditedSeals {
 
   /** Takes note of the files as they are at a ledger position. Runs on the loop. */
   void observe(LocalCopy copy, long position) {
-    // Before the switch, no pause would get rid of the files that the log doesn't name.
-    boolean unnamedToo = Releases.allows(copy.node().metadata().image(), Release.V0_3);
+
     var unverified = new HashSet<File>();
     for (History replica : copy.replicas()) {
-      List<String> kept = unnamedToo ? replica.keptFiles(1) : List.of();
+      List<String> kept = replica.keptFiles(1);
       if (kept == null) {
         return;
       }

@@ -5,11 +5,9 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.Range;
@@ -114,7 +112,7 @@ public final class Scrubber {
     long unmoved = ConsumerInfo.of(image, stream).stream().filter(c -> !c.moved(stream)).count();
     watch.schedule.observe(migration, (int) unmoved, now);
     // Below the floor, the disk may hold people who have been reported erased. That cannot wait.
-    int stampVersion = stampVersion(image, stream);
+    int stampVersion = OrderedPolicy.versionOf(image, stream);
     long truth = copy.cleanThrough(stampVersion);
     boolean urgent = truth < ScrubFloor.of(image, stream.id());
     watch.yielding = !urgent && watch.schedule.givesWay(isAdvancing(migration, copy), now);
@@ -200,11 +198,6 @@ public final class Scrubber {
             node.alarms().raise(alarm.onStream(copy.stream().name()).about(name));
           }
         });
-  }
-
-  /** An older release would take a stamp with a version for a very high position. */
-  private static int stampVersion(Image image, StreamInfo stream) {
-    return Releases.allows(image, Release.V0_3) ? OrderedPolicy.versionOf(image, stream) : 0;
   }
 
   private void raiseHeld(StreamInfo stream) {

@@ -3,13 +3,11 @@ package io.shredlog.migration.work;
 import static io.shredlog.env.Nothing.NOTHING;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.history.BackfillState;
@@ -83,7 +81,6 @@ public final class TaskDispatcher {
     if (migration == null
         || build == null
         || !migration.auditable()
-        || !Releases.allows(node.metadata().image(), Release.V0_2)
         || build.round() != migration.orders().round()
         || !members.voters().contains(worker)) {
       return new Task.Offer(null);
@@ -117,8 +114,7 @@ public final class TaskDispatcher {
 
   private CompletableFuture<Nothing> finish(Task.Result result) {
     History history = led(result.group());
-    // A worker of release 0.1.0 may bring a note that this build would store in another form.
-    Releases.require(node.metadata().image(), Release.V0_2, "Recording a migration's task");
+
     MigrationRecord note = result.note();
     BackfillState build = history.build(result.task().generation());
     if (build == null) {

@@ -1,7 +1,6 @@
 package io.shredlog.migration.work;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Futures;
@@ -9,7 +8,6 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Threads;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.Histories;
@@ -230,7 +228,7 @@ public final class TaskWorker {
 
   private static boolean isActive(Rows rows, History history) {
     Migration migration = CatchUp.migrationOf(history, rows);
-    return migration != null && migration.auditable() && Releases.allows(rows, Release.V0_2);
+    return migration != null && migration.auditable();
   }
 
   private void seekWork() {

@@ -122,9 +122,7 @@ final class Lease implements LeaseHolder {
         reply -> {
           renewalsInFlight--;
           sink.heardOfEpoch(reply.epoch());
-          if (reply.witnessing()) {
-            sink.heardOfWitnessing();
-          }
+
           if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {
             renewedAtNanos = askedAtNanos;
             wiped = false;

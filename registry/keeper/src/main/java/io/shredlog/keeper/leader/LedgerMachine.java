@@ -3,7 +3,6 @@ package io.shredlog.keeper.leader;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
@@ -113,7 +112,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
 
   @Override
   public Snapshot snapshot() {
-    return state.freeze(setup.inUse().get().covers(Release.V0_2))::writeTo;
+    return state.freeze()::writeTo;
   }
 
   @Override

@@ -4,11 +4,9 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
 import io.shredlog.raft.GroupHost;
@@ -121,9 +119,7 @@ final class ReplicaFallback {
     Image image = node.metadata().image();
     Placement placement = Placement.find(image, GroupKind.KEY_SHARD.group(shard));
     // A replica on this node has already been asked.
-    if (placement == null
-        || placement.replicas().contains(env.self())
-        || !Releases.allows(image, Release.V0_2)) {
+    if (placement == null || placement.replicas().contains(env.self())) {
       untried.clear();
       return null;
     }

@@ -9,12 +9,10 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
@@ -55,7 +53,7 @@ public final class LedgerView {
   private volatile long registryTag;
   private volatile boolean fenced;
   private volatile int epoch;
-  private volatile boolean witnessed;
+
   private volatile @Nullable LeaseHolder lease;
   // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
   private volatile long position;
@@ -150,15 +148,9 @@ public final class LedgerView {
     return epoch;
   }
 
-  /** Whether every keeper has a release that records how far the shards have got. */
-  private boolean keepersWitness() {
-    // The keepers' word counts too, since the metadata may have been restored with the keys.
-    return witnessed || Releases.allows(metadata.image(), Release.V0_2);
-  }
-
   /** Whether this cluster's key shards tell the keepers how far they have got. */
   public boolean recordsExtents() {
-    return !readOnly() && keepersWitness();
+    return !readOnly();
   }
 
   public boolean leased() {
@@ -254,11 +246,6 @@ public final class LedgerView {
     @Override
     public void heardOfEpoch(int heard) {
       enter(heard);
-    }
-
-    @Override
-    public void heardOfWitnessing() {
-      witnessed = true;
     }
 
     @Override

@@ -2,13 +2,11 @@ package io.shredlog.keyshards.ledger;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.sealing.PersonHasher;
 import java.time.Duration;
 import java.util.List;
@@ -66,12 +64,11 @@ public final class PeerHashKey {
     if (held.isDone()) {
       return;
     }
-    if (Releases.allows(node.metadata().image(), Release.V0_3)) {
-      List<NodeId> peers = List.copyOf(node.groups().peers());
-      for (int i = 0; i < Math.min(ASKED_AT_ONCE, peers.size()); i++) {
-        turn = (turn + 1) % peers.size();
-        env.rpc().call(peers.get(turn), ASK, Nothing.NOTHING, PERIOD).thenAccept(this::take);
-      }
+
+    List<NodeId> peers = List.copyOf(node.groups().peers());
+    for (int i = 0; i < Math.min(ASKED_AT_ONCE, peers.size()); i++) {
+      turn = (turn + 1) % peers.size();
+      env.rpc().call(peers.get(turn), ASK, Nothing.NOTHING, PERIOD).thenAccept(this::take);
     }
     env.threads().controlLoop().after(PERIOD, this::ask);
   }

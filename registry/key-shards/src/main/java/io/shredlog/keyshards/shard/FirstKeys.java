@@ -2,12 +2,10 @@ package io.shredlog.keyshards.shard;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
@@ -40,9 +38,7 @@ public final class FirstKeys {
 
   /** Those of the entries of {@code hi, lo, hi, lo...} whose people have such a key. */
   public CompletableFuture<int[]> among(KeyIds ids, int[] entries) {
-    if (!Releases.allows(node.metadata().image(), Release.V0_2)) {
-      return CompletableFuture.completedFuture(new int[0]);
-    }
+
     int[][] byShard = ByShard.split(ids, entries, node.settings().keyShards());
     var parts = new ArrayList<CompletableFuture<IntStream>>();
     for (int shard = 0; shard < byShard.length; shard++) {

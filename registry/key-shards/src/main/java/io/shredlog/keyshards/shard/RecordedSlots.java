@@ -1,12 +1,10 @@
 package io.shredlog.keyshards.shard;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keyshards.ledger.LedgerView;
 import java.time.Duration;
@@ -66,7 +64,7 @@ final class RecordedSlots {
 
   /** Takes what the keepers have told the leader here, and passes it on to the other members. */
   void announce(ShardExtent furthest, List<NodeId> members) {
-    if (raise(furthest.nextSlot()) && Releases.allows(node.metadata().image(), Release.V0_3)) {
+    if (raise(furthest.nextSlot())) {
       var news = new News(shard, furthest.nextSlot());
       members.stream()
           .filter(member -> !member.equals(node.env().self()))

@@ -375,11 +375,6 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   }
 
   @Override
-  public boolean someLeaveNoSuccession() {
-    return !successions.areLeftByAll();
-  }
-
-  @Override
   public CompletableFuture<List<Succession>> successions() {
     return successions.all();
   }

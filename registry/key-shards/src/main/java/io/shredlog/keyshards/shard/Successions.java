@@ -1,10 +1,8 @@
 package io.shredlog.keyshards.shard;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.raft.Replica;
@@ -41,10 +39,6 @@ final class Successions {
                 notes.entrySet().stream()
                     .map(note -> NOTE.decode(note.getKey(), note.getValue()))
                     .toList());
-  }
-
-  boolean areLeftByAll() {
-    return Releases.allows(node.metadata().image(), Release.V0_3);
   }
 
   private String prefix() {
