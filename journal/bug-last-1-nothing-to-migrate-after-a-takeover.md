@@ -6,6 +6,10 @@
 
 **Cause.** That policy is taken again only if it was amended, and a restored stream begins with the amended one.
 
-**Still open.** No code was tried. The manual now says to change a comment in the policy, which works, but the messages don't.
+**Fix.** `migrate run --again` and `migrate readers --again` begin a migration under any policy that the stream could take, its present one included. While that migration is under way, they go on with it. Each refusal that asks for such a migration names the flag.
 
-**Test.** `testing/bugs/last/last-1.py` is expected to fail.
+**Not taken.** Carrying "was amended" through backups. It would mend only new backups, and only this reason to seal a stream afresh.
+
+**Tests.** `DestroyedQuarantineTest.noAssignmentTakesTheLivingWithTheErasedAndAMigrationKeepsThem`, which used to change a comment, and `RetirementTest.itsPresentPolicySealsAStreamAfreshOnlyOnRequest`.
+
+**Cost.** One option. A script that repeats it after the migration has ended begins another.

@@ -119,11 +119,11 @@ class DestroyedQuarantineTest {
     for (List<String> ids : List.of(List.of("cy"), List.of("di"), List.of("cy", "di"))) {
       var assignment = new QuarantineRoutes.Assignment(STREAM, 0, 1, ids);
       assertThatThrownBy(() -> site.call(QuarantineRoutes.ASSIGN, assignment))
-          .hasMessageContaining("migrate the stream again");
+          .hasMessageContaining("migrate run --again");
     }
 
     assertThat(site.names()).containsExactly("ADA", "BEN");
-    site.migrate(policy + "# again\n", Step.READERS, Step.RETIRE);
+    site.migrateAgain(policy);
     assertThat(quarantinedOffsets(site)).isEmpty();
     site.destroyQuarantineKey();
     assertThat(site.read().getLast().valueText()).contains("BEN").doesNotContain("555");

@@ -450,6 +450,14 @@ final class Site implements AdminCalls, JobHost {
     }
   }
 
+  /** As {@code migrate run --again} does. */
+  void migrateAgain(String policy) {
+    var again = new MigrationRoutes.Readers(STREAM, policy, ConsumerInfo.Reads.OPEN, true);
+    int generation = call(MigrationRoutes.READERS, again).generation();
+    assertThat(call(MigrationRoutes.READERS, again).generation()).isEqualTo(generation);
+    migrate(policy, Step.READERS, Step.RETIRE);
+  }
+
   void erase(String person, ErasureState until) {
     call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of(person), null, null));
     awaitErasure(person, until);

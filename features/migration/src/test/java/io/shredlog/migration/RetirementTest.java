@@ -149,6 +149,21 @@ class RetirementTest {
   }
 
   @Test
+  void itsPresentPolicySealsAStreamAfreshOnlyOnRequest() {
+    var quayside = new Quayside(56, 1);
+    List<Event> events = quayside.append(0, Orders.history(0, 100, 10));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().retire();
+    assertEquals(1, quayside.readers(Orders.POLICY).status().generation());
+
+    quayside.call(
+        MigrationRoutes.READERS, new MigrationRoutes.Readers(STREAM, Orders.POLICY, null, true));
+
+    assertEquals(
+        2, quayside.readers(Orders.POLICY).writers().backfill().cutover().retire().generation());
+    assertEquals(events, quayside.read("app", 0, 0));
+  }
+
+  @Test
   void aStreamThatWasBornSealedCanBeMigratedToAStricterPolicy() {
     var quayside =
         new Quayside(55, new Streams.NewStream(STREAM, 1, Contents.SEALED, Orders.POLICY, 0, 0));

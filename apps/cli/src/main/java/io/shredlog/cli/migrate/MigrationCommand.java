@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
 
 /** A command about one stream's migration. */
 abstract class MigrationCommand extends ClusterCommand {
+  static final String AGAIN = "Seal every event afresh, even if the stream has this policy.";
+
   @Parameters(index = "0", paramLabel = "STREAM", description = "The stream.")
   String stream = "";
 

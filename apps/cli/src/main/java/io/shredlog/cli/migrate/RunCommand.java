@@ -29,6 +29,9 @@ final class RunCommand extends MigrationCommand {
       description = "A limit on the backfill, for the whole cluster.")
   @Nullable Long maxRate;
 
+  @Option(names = "--again", description = MigrationCommand.AGAIN)
+  boolean again;
+
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Override
@@ -58,7 +61,8 @@ final class RunCommand extends MigrationCommand {
       case NONE, READERS ->
           client()
               .callPatiently(
-                  MigrationRoutes.READERS, new MigrationRoutes.Readers(stream, text, Reads.OPEN));
+                  MigrationRoutes.READERS,
+                  new MigrationRoutes.Readers(stream, text, Reads.OPEN, again ? true : null));
       case WRITERS -> client().callPatiently(MigrationRoutes.WRITERS, of());
       case BACKFILL ->
           client()

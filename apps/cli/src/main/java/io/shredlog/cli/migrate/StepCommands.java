@@ -42,9 +42,12 @@ final class StepCommands {
         description = "Declare every known consumer that nobody has declared.")
     @Nullable Reads all;
 
+    @Option(names = "--again", description = MigrationCommand.AGAIN)
+    boolean again;
+
     @Override
     protected void run() {
-      var request = new MigrationRoutes.Readers(stream, policyIn(policy), all);
+      var request = new MigrationRoutes.Readers(stream, policyIn(policy), all, again ? true : null);
       confirmation.require("A policy can be amended, but never taken off '" + stream + "'.");
       take(Step.READERS, MigrationRoutes.READERS, request);
     }

@@ -60,7 +60,7 @@ final class Assignments {
   void requireRoomFor(Control.Assign assign) {
     if (!hasRoomFor(assign)) {
       throw Refusal.conflict(
-          "A partition's assigned events may take up to 16 MiB. Migrate the stream again, which makes room, or destroy the rest.");
+          "A partition's assigned events may take up to 16 MiB. Run `shredlog migrate run --again`, which makes room, or destroy the rest.");
     }
   }
 

@@ -19,8 +19,14 @@ public final class MigrationRoutes {
    *
    * @param policy the policy's YAML
    * @param all what every known consumer that nobody has declared is to read
+   * @param again whether to seal every event afresh, even if the stream has that policy already
    */
-  public record Readers(String stream, String policy, ConsumerInfo.@Nullable Reads all) {}
+  public record Readers(
+      String stream, String policy, ConsumerInfo.@Nullable Reads all, @Nullable Boolean again) {
+    public Readers(String stream, String policy, ConsumerInfo.@Nullable Reads all) {
+      this(stream, policy, all, null);
+    }
+  }
 
   /**
    * Begins or adjusts the backfill.

@@ -73,10 +73,12 @@ public final class MigrationAdmin {
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
     Policy policy = Policy.parse(request.policy()).requireSettled();
     boolean strict = node.settings().secure();
+    boolean again = Boolean.TRUE.equals(request.again());
     return take(
             by,
             request.stream(),
-            steps -> steps.readers(policy, request.all(), strict, node.streams().restoreGuard()))
+            steps ->
+                steps.readers(policy, again, request.all(), strict, node.streams().restoreGuard()))
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }
 

@@ -59,18 +59,23 @@ final class Steps {
 
   /** {@code undeclared} says what undeclared consumers read; {@code strict} forbids any. */
   void readers(
-      Policy policy, ConsumerInfo.@Nullable Reads undeclared, boolean strict, RestoreGuard guard) {
+      Policy policy,
+      boolean again,
+      ConsumerInfo.@Nullable Reads undeclared,
+      boolean strict,
+      RestoreGuard guard) {
     if (Restoring.find(tx) != null) {
       throw keptAsRestored();
     }
-    boolean attached = isAttached(policy);
+    boolean attached = isAttached(policy, again);
     if (stream.migrating() && !attached) {
       throw conflict(
           "is already being migrated under another policy. Give the same one, or amend it with `shredlog policy apply`.");
     }
 
     if (attached && Migration.find(tx, stream.id()) == null) {
-      throw conflict("is already sealed under this policy, so there is nothing to migrate.");
+      throw conflict(
+          "is already sealed under this policy, so there is nothing to migrate. To seal every event afresh, add --again.");
     }
     consumers(null).forEach(consumer -> ConsumerRoutes.requireTypes(consumer, policy.types()));
     declare(undeclared, strict);
@@ -435,23 +440,25 @@ final class Steps {
    * Whether giving that policy asks for nothing new. The one that the migration began with goes on
    * meaning that migration, so that a script which is run again does not undo the amendments. Once
    * it has ended, an amended policy asks for another, since some events were sealed before the
-   * amendment.
+   * amendment. So does any policy, if the operator asks for that {@code again}.
    */
-  private boolean isAttached(Policy policy) {
+  private boolean isAttached(Policy policy, boolean again) {
     OrderedPolicy ordered = OrderedPolicy.find(tx, stream.id());
     boolean first = ordered != null && policy.text().equals(ordered.beganWith());
     if (policy.text().equals(stream.policy())) {
       Migration last = Migration.find(tx, stream.id());
       boolean stale =
-          (ordered != null && ordered.amended()) || MisplacedValues.copyOf(tx, stream.id()) != null;
+          again
+              || (ordered != null && ordered.amended())
+              || MisplacedValues.copyOf(tx, stream.id()) != null;
       return !stale || (last != null && last.stage() != Stage.RETIRED);
     }
     if (first && stream.migrating()) {
       return true;
     }
-    if (first) {
+    if (first && !again) {
       throw conflict(
-          "was migrated with this policy, which has since been amended. Give the amended one or, to migrate back to this one, change a comment in it.");
+          "was migrated with this policy, which has since been amended. Give the amended one or, to migrate back to this one, add --again.");
     }
     return false;
   }

@@ -160,7 +160,7 @@ final class QuarantinedEvents {
                     "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
               } else if (!plan.isPartlyQuarantined(0) && takesTheLiving(plan, given)) {
                 throw Refusal.conflict(
-                    "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again with a policy that attributes the event.");
+                    "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again: `shredlog migrate run --again`, with a policy that attributes the event.");
               }
               return commit(offset, owners);
             })
