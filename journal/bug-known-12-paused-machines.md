@@ -20,7 +20,7 @@
 Confirming each partition's leadership was weighed instead. It costs a round for each partition, and misses a leader whose group could elect no other meanwhile.
 
 **Witnesses that were paused too.** At first any one witness was enough, and it might have been paused with the node. But no erasure or revocation outlasts a lease unless most of the keepers are awake. So before personal values, keys or admin requests, half of the keepers must now answer, or all that the node has heard in the last 6 s.
-Asking that of everything stalled commits and keyless reads for 6 s when the keepers were cut off, so those and appends still take any one witness.
+Asking that of everything stalled commits and keyless reads for 6 s when the keepers were cut off, so at first those and appends took any one witness.
 A large cluster's nodes space their rounds by 0.05 ms for each node, which bounds the keepers' load.
 
 **Tests.** `PausedMachineTest`, and `SealedReaderTest.aReaderWhoseClockStoodStillOpensNobodyErasedMeanwhile`. `cutOffItStopsOpeningWhenTheLeaseLapsesAndLaterWipesItsKeys` now has a reader that trusts its clock, since any other stops at once. It has still not been shown on virtual machines.
@@ -40,8 +40,19 @@ The test is `PausedMachineTest.norByOneInItsOwnZone`.
 **A resumed follower's vote.** It refuses votes for 0.9 s, but reported only each second, which left it a tenth of a second to vote in. Now a node that has missed a leader for 0.4 s reports again, every 0.4 s until it has one.
 The test is `ResumedSnapshotTest.itStopsBeforeItVotesIfItsWitnessIsInReach`.
 
-**Still open.** Both cases have a test that is expected to fail. In each test, the nodes that are in reach have the same state, and get the same messages, as in a case in which they must go on.
+**Two nodes in different zones, paused together.** They vouched for each other about appends, groups and reads of no personal values. They did so about personal values too, if the keepers that had stayed awake had since stopped or restarted, or had long been out of reach. A review of the known issues (a model) showed that the wait which had been ruled out is short and happens once.
 
-- Two nodes in different zones are paused together. They vouch for each other about appends, groups and reads of no personal values, until they hear a third, which they ask each second. To them, the keepers and the third node have just stopped, and commits must survive that. A wait of 6 s after every such loss would close it, at the price of a second witness's answer for each append. About personal values a node is misled only if every keeper that was not paused with it has stopped or restarted, or was out of reach before the pause.
+- There is one rule, and one `Wakefulness` for each node where there were two: half of the keepers answer, or all that the node has heard in the last 6 s.
+- A keeper that has stopped or restarted still counts as heard. The review's design only kept a stopped one, and a restart would still have lowered the count.
+- A node that has heard fewer than half has no lease on keys. Otherwise the one keeper in its reach could be paused with it.
+
+The tests are `PausedMachineTest.norByThatWitnessIfEveryKeeperHasStoppedMeanwhile`, `norIfEveryKeeperHasRestarted` and `aNodeThatIsToldTheTimeByFewerThanHalfOfTheKeepersHasNoLeaseOnKeys`. `whatMustGoOnWithoutTheKeepersNeverWaitsForThem` contradicted the fix, and now allows those 6 s.
+
+The cost: when most keepers vanish or restart together, commits and keyless reads wait once, for up to 6 s. An append waits for two keepers' answers in place of one node's.
+
+**Limits, which the threat model states.**
+
+- A node that has been without most keepers for 6 s goes by one witness in another zone, since commits must survive the keepers' loss. It has no lease on keys then, so it takes no append and opens nothing. If both are paused, it can honour a revoked right to other reads for the rest of a 5 s lease.
 - A resumed process votes while no witness that heard its later counts is in reach. Those counts are all that tells it from a sound follower whose leader has died. To meet one for certain, a vote would need half of the witnesses. Four of a node's six are keepers, so no group could elect without them. Comparing the candidate's clock tells nothing if that has restarted, which is the usual way to have fallen behind.
+  No protocol can close this. Take a follower that was paused, and one that acknowledged an entry and was then rewound to the instant before. With the leader dead, every surviving state is the same in both, so whatever elects in the first loses the entry in the second. Kafka loses it too. The expected-failure test, which demanded no election, is gone.
   With a witness in reach, a process that was leading, or had no leader, at its snapshot is believed for up to a second.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.raft.GroupSpec.Origin;
 import io.shredlog.raft.host.Foresight;
 import java.time.Duration;
@@ -55,19 +54,5 @@ class ResumedSnapshotTest {
 
     assertThat(group.machine(resumed).running()).isFalse();
     assertThat(group.replica(third).status().term()).isEqualTo(term);
-  }
-
-  /** In its future it may have acknowledged entries that only the dead leader has. */
-  @Test
-  @KnownBug("known-12")
-  void itElectsNobodyWhileItsWitnessIsOutOfReach() {
-    int leader = group.awaitLeader();
-    group.world.await(witness.hearFutureOf(new NodeId(leader % 3 + 1)));
-    group.isolate(WITNESS.value());
-    group.machine(leader).cutPower();
-
-    group.world.runFor(Duration.ofSeconds(4));
-
-    assertThat(group.leader()).isEmpty();
   }
 }

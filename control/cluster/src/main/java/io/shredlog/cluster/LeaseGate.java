@@ -22,6 +22,7 @@ public final class LeaseGate {
   private final Loop loop;
   private final BooleanSupplier isSoleController;
   private final List<Series> series = new CopyOnWriteArrayList<>();
+  private final List<Series> ofKeepers = new CopyOnWriteArrayList<>();
   private final List<Runnable> renewals = new CopyOnWriteArrayList<>();
 
   public LeaseGate(Env env, BooleanSupplier isSoleController) {
@@ -33,7 +34,9 @@ public final class LeaseGate {
   /** For a lease that the keepers gave, which was asked for at that time. */
   public boolean holds(long askedNanos, Duration length) {
     long now = clock.nanos();
-    return now - askedNanos < length.toNanos() && isWatched(askedNanos, now);
+    return now - askedNanos < length.toNanos()
+        && isWatched(series, askedNanos, now)
+        && isWatched(ofKeepers, askedNanos, now);
   }
 
   /**
@@ -43,7 +46,7 @@ public final class LeaseGate {
   public boolean holdsOnMetadata(long askedNanos, Duration length) {
     long now = clock.nanos();
     return now - askedNanos < length.toNanos()
-        && (isWatched(askedNanos, now) || isSoleController.getAsBoolean());
+        && (isWatched(series, askedNanos, now) || isSoleController.getAsBoolean());
   }
 
   /** Runs that on the control loop whenever a series has begun, and so a new lease would hold. */
@@ -58,8 +61,15 @@ public final class LeaseGate {
     return required;
   }
 
-  private boolean isWatched(long askedNanos, long now) {
-    for (Series one : series) {
+  /** The same, for only the leases that the keepers alone can give. */
+  Series requireOfKeepers(Duration silence) {
+    var required = new Series(silence.toNanos());
+    ofKeepers.add(required);
+    return required;
+  }
+
+  private static boolean isWatched(List<Series> required, long askedNanos, long now) {
+    for (Series one : required) {
       if (!one.covers(askedNanos, now)) {
         return false;
       }

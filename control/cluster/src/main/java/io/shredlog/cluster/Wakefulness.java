@@ -35,8 +35,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A witness may have been paused too, above all if it shares this node's machine. So one of a
  * round's witnesses must be in another zone, and only those keep the series of readings unbroken.
- * And no erasure or revocation outlasts a lease unless most of the keepers are awake, so for what
- * those guard, half of them must be among the witnesses, or all that this node has lately heard.
+ * And no erasure or revocation outlasts a lease unless most of the keepers are awake, so half of
+ * them must be among the witnesses, or all that this node has lately heard. One that has stopped or
+ * restarted since still counts, as it may have been awake in the pause. A node that has lately
+ * heard fewer than half has no lease from them.
  */
 public final class Wakefulness {
   private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
@@ -76,11 +78,15 @@ public final class Wakefulness {
   private final Env env;
   private final Metadata metadata;
   private final KeeperDirectory directory;
-  private final Vouchers vouchers;
   private final Loop loop;
   private final long leaseNanos;
   private final LeaseGate.Series series;
+  private final LeaseGate.Series keeperSeries;
   private final Map<NodeId, Reading> readings = new HashMap<>();
+
+  /** When each keeper was last asked for a reading that could be trusted. */
+  private final Map<NodeId, Long> keeperHeardNanos = new HashMap<>();
+
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<NodeId> witnesses = List.of();
   private List<NodeId> keepers = List.of();
@@ -98,17 +104,8 @@ public final class Wakefulness {
   // later round's, begins the next. If a late answer did too, the rounds would multiply.
   private long awaited = NO_ROUND;
 
-  /** Who must answer a round. */
-  public enum Vouchers {
-    /** For what must go on without the keepers. */
-    ANY_WITNESS,
-    /** For what an erasure or a revocation must have stopped. */
-    HALF_OF_THE_KEEPERS
-  }
-
   /** {@code lease} is the longest that this node holds. */
-  public Wakefulness(NodeContext node, Duration lease, Vouchers vouchers) {
-    this.vouchers = vouchers;
+  public Wakefulness(NodeContext node, Duration lease) {
     env = node.env();
     metadata = node.metadata();
     directory = node.leaders().keepers();
@@ -116,9 +113,11 @@ public final class Wakefulness {
     leaseNanos = lease.toNanos();
     doubtedUntilNanos = env.clock().nanos();
     begunNanos = doubtedUntilNanos;
-    series = metadata.leases().require(Duration.ofNanos(longestLeasedSilence()));
+    var silence = Duration.ofNanos(longestLeasedSilence());
+    series = metadata.leases().require(silence);
+    keeperSeries = metadata.leases().requireOfKeepers(silence);
     if (!isToldTheTime(metadata.image())) {
-      series.excuse();
+      excuse();
     }
     loop.execute(this::chooseAndAsk);
     loop.every(ASK_ALL_EVERY, this::chooseAndAsk);
@@ -191,14 +190,13 @@ public final class Wakefulness {
   }
 
   /**
-   * The keepers, the nearest by id in other zones, and one more that changes for as long as it is
-   * silent. Where any witness will do, the keepers are added only while none of the rest can vouch.
+   * The keepers, the nearest by id in other zones, and one more that changes while it is silent.
    */
   private void chooseAndAsk() {
     Image image = metadata.image();
     NodeInfo self = NodeInfo.find(image, env.self());
     if (self == null || !isToldTheTime(image)) {
-      series.excuse();
+      excuse();
       return;
     }
     List<NodeId> others =
@@ -218,12 +216,9 @@ public final class Wakefulness {
       }
       chosen.add(rest.get(spare % rest.size()));
     }
-    List<NodeId> hosts = vouchers == Vouchers.ANY_WITNESS ? List.of() : directory.hosts();
-    Predicate<NodeId> isFar = farFrom(self.zone(), image);
-    boolean enough = chosen.stream().filter(isFar).anyMatch(this::canVouch);
-    List<NodeId> more = enough ? hosts : directory.hosts();
-    witnesses = Stream.concat(chosen.stream(), more.stream()).distinct().toList();
-    List<NodeId> far = witnesses.stream().filter(isFar).toList();
+    List<NodeId> hosts = directory.hosts();
+    witnesses = Stream.concat(chosen.stream(), hosts.stream()).distinct().toList();
+    List<NodeId> far = witnesses.stream().filter(farFrom(self.zone(), image)).toList();
     synchronized (this) {
       keepers = hosts;
       inOtherZones = far;
@@ -252,7 +247,8 @@ public final class Wakefulness {
   }
 
   private void askIfQuiet() {
-    if (series.silentNanos(env.clock().nanos()) > QUIET_NANOS) {
+    long now = env.clock().nanos();
+    if (Math.max(series.silentNanos(now), keeperSeries.silentNanos(now)) > QUIET_NANOS) {
       ask(witnesses, beginRound());
     }
   }
@@ -260,10 +256,6 @@ public final class Wakefulness {
   private synchronized boolean isSilent(NodeId witness) {
     Reading last = readings.get(witness);
     return last == null || env.clock().nanos() - last.askedNanos > QUIET_NANOS;
-  }
-
-  private synchronized boolean canVouch(NodeId witness) {
-    return !isSilent(witness) && isInTouch(readings.get(witness), env.clock().nanos());
   }
 
   private synchronized long beginRound() {
@@ -282,18 +274,16 @@ public final class Wakefulness {
               (theirs, error) -> {
                 if (error == null) {
                   heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null));
-                } else if (RpcEndpoint.showsStopped(error)) {
-                  forget(witness);
                 } else if (RpcEndpoint.showsUnserved(error)) {
-                  series.excuse();
+                  excuse();
                 }
               });
     }
   }
 
-  /** One that has stopped is not waited for. */
-  private synchronized void forget(NodeId witness) {
-    readings.remove(witness);
+  private void excuse() {
+    series.excuse();
+    keeperSeries.excuse();
   }
 
   /** Gives those who need wait no longer. */
@@ -310,6 +300,7 @@ public final class Wakefulness {
     if (afresh) {
       freshNanos = now;
       readings.clear();
+      keeperHeardNanos.clear();
       series.begin(now);
     }
     if (isFar) {
@@ -318,6 +309,7 @@ public final class Wakefulness {
     if (afresh || last == null || theirs.run() != last.theirs.run()) {
       boolean believed = now - freshNanos < LeaseGate.GATHER_FOR.toNanos();
       readings.put(witness, new Reading(theirs, asked, round, believed ? -1 : rounds, now));
+      noteKeepers(now);
       return List.of();
     }
     readings.put(witness, new Reading(theirs, asked, round, last.firstRound, last.firstNanos));
@@ -329,16 +321,17 @@ public final class Wakefulness {
       }
       doubtedUntilNanos = now + leaseNanos;
     }
+    noteKeepers(now);
     if (!isTrusted(last, now) || now - doubtedUntilNanos < 0 || round <= confirmed) {
       return List.of();
     }
     List<NodeId> ofKeepers = vouchersAmong(keepers, round, now);
     List<NodeId> far = vouchersAmong(inOtherZones, round, now);
-    long inTouch = keepers.stream().filter(one -> isInTouch(readings.get(one), now)).count();
-    if (far.isEmpty() || ofKeepers.size() < Math.min(inTouch, Math.ceilDiv(keepers.size(), 2))) {
+    if (far.isEmpty() || ofKeepers.size() < Math.min(keepersHeard(now).size(), halfOfKeepers())) {
       return List.of();
     }
     confirmed = round;
+    noteKeepers(now);
     quickest =
         Stream.concat(
                 ofKeepers.stream(),
@@ -351,6 +344,36 @@ public final class Wakefulness {
     }
     askSoon();
     return ready;
+  }
+
+  private void noteKeepers(long now) {
+    for (NodeId keeper : keepers) {
+      Reading last = readings.get(keeper);
+      if (last != null && isTrusted(last, now)) {
+        keeperHeardNanos.put(keeper, last.askedNanos);
+      }
+    }
+    List<Long> ages = keepersHeard(now);
+    if (ages.size() >= halfOfKeepers()) {
+      if (keeperSeries.isBroken(now)) {
+        keeperSeries.begin(now);
+      }
+      keeperSeries.heard(keepers.isEmpty() ? now : now - ages.get(halfOfKeepers() - 1));
+    }
+  }
+
+  /** How long ago each of the keepers that were lately heard was asked, the latest first. */
+  private List<Long> keepersHeard(long now) {
+    return keepers.stream()
+        .flatMap(keeper -> Stream.ofNullable(keeperHeardNanos.get(keeper)))
+        .map(asked -> now - asked)
+        .filter(age -> age < longestLeasedSilence())
+        .sorted()
+        .toList();
+  }
+
+  private int halfOfKeepers() {
+    return Math.ceilDiv(keepers.size(), 2);
   }
 
   private boolean isTrusted(Reading reading, long now) {

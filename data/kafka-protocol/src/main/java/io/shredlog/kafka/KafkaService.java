@@ -92,7 +92,7 @@ public final class KafkaService implements AutoCloseable {
       throw new IllegalArgumentException("a secure cluster's listener needs TLS");
     }
     var guard = new Guard(node.metadata(), grants);
-    var coordinator = new EmbeddedCoordinator(node, guard, partitions::confirmAwakeByAnyWitness);
+    var coordinator = new EmbeddedCoordinator(node, guard, partitions::confirmAwake);
     var offsets = new CommittedOffsets(node, coordinator);
     Imports imports = startImports.apply(offsets);
     var gate = new GroupGate(coordinator, guard, imports.voucher(), node.streams());

@@ -35,17 +35,15 @@ public final class LogService implements Partitions {
   private final Wakefulness wakefulness;
   private final Replicas replicas;
   private final AppendPath appends;
-  private final Wakefulness byKeepers;
   private final FetchPath fetches;
 
   private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producers) {
     this.keys = keys;
     ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
     replicas = new Replicas(node, keys, segmentBytes, producers);
-    wakefulness = new Wakefulness(node, LedgerCalls.LEASE, Wakefulness.Vouchers.ANY_WITNESS);
-    byKeepers = new Wakefulness(node, LedgerCalls.LEASE, Wakefulness.Vouchers.HALF_OF_THE_KEEPERS);
+    wakefulness = new Wakefulness(node, LedgerCalls.LEASE);
     appends = new AppendPath(node, keys, replicas, wakefulness);
-    fetches = new FetchPath(node, replicas, wakefulness, byKeepers, appends::recentAppendNanos);
+    fetches = new FetchPath(node, replicas, wakefulness, appends::recentAppendNanos);
   }
 
   /** Starts the service. The partitions placed on the node open soon afterwards. */
@@ -93,11 +91,6 @@ public final class LogService implements Partitions {
 
   @Override
   public CompletableFuture<Void> confirmAwake() {
-    return byKeepers.confirm();
-  }
-
-  @Override
-  public CompletableFuture<Void> confirmAwakeByAnyWitness() {
     return wakefulness.confirm();
   }
 

@@ -32,13 +32,10 @@ public interface Partitions {
   CompletableFuture<Void> learnOfErasures();
 
   /**
-   * Succeeds once another node has shown that this one's clock, and so its leases, can be believed.
-   * Whatever shows personal values waits for this after its request has come.
+   * Succeeds once other nodes have shown that this one's clock, and so its leases, can be believed.
+   * Whatever rests on a lease waits for this after its request has come.
    */
   CompletableFuture<Void> confirmAwake();
-
-  /** The same on less evidence, for what must go on without the keepers. */
-  CompletableFuture<Void> confirmAwakeByAnyWitness();
 
   /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A leader sleeps through an erasure, and a fetch reaches it before any other node does. */
 class PausedMachineTest {
   private static final List<NodeId> ONE_MACHINE = List.of(new NodeId(1), new NodeId(101));
+  private static final List<NodeId> TWO_ZONES = List.of(new NodeId(1), new NodeId(2));
 
   @Test
   void aLeaderWhoseClockWentOnServesNobodyErasedMeanwhile() {
@@ -102,6 +102,8 @@ class PausedMachineTest {
 
     assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
         .hasMessageContaining("paused");
+    assertThatThrownBy(() -> log.world.await(log.partitions(2).confirmAwake()))
+        .hasMessageContaining("paused");
   }
 
   /** The keeper is on the node's machine, so it is the first to answer. */
@@ -177,7 +179,7 @@ class PausedMachineTest {
         .network()
         .intercept((from, _, _, _) -> Duration.ofMillis(ONE_MACHINE.contains(from) ? 0 : 5));
     log.world.runFor(Duration.ofSeconds(3));
-    log.world.await(log.partitions(1).confirmAwakeByAnyWitness());
+    log.world.await(log.partitions(1).confirmAwake());
     return log;
   }
 
@@ -189,7 +191,12 @@ class PausedMachineTest {
   }
 
   private static void expectPauseOfThatMachineNoticed(LogWorld log, Runnable meanwhile) {
-    List<SimMachine> paused = ONE_MACHINE.stream().map(log.world::machine).toList();
+    expectPauseNoticed(log, ONE_MACHINE, meanwhile);
+  }
+
+  private static void expectPauseNoticed(LogWorld log, List<NodeId> nodes, Runnable meanwhile) {
+    log.world.runFor(Duration.ofSeconds(3));
+    List<SimMachine> paused = nodes.stream().map(log.world::machine).toList();
     paused.forEach(SimMachine::pause);
     paused.forEach(machine -> machine.driftClock(1e-6));
     log.world.runFor(Duration.ofSeconds(10));
@@ -199,20 +206,55 @@ class PausedMachineTest {
     paused.forEach(SimMachine::resume);
 
     for (int second = 0; second < 2; second++) {
-      var byAny = log.partitions(1).confirmAwakeByAnyWitness();
-      var byKeepers = log.partitions(1).confirmAwake();
-      assertThatThrownBy(() -> log.world.await(byAny)).hasMessageContaining("paused");
-      assertThatThrownBy(() -> log.world.await(byKeepers)).hasMessageContaining("paused");
+      assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
+          .hasMessageContaining("paused");
     }
   }
 
   @Test
-  @KnownBug("known-12")
-  void norByOneInAnotherZoneForWhatMustGoOnWithoutTheKeepers() {
-    var log = afterTwoNodesPausedTogether();
+  void norByThatWitnessIfEveryKeeperHasStoppedMeanwhile() {
+    var log = LogWorld.sealed(1);
 
-    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwakeByAnyWitness()))
-        .hasMessageContaining("paused");
+    expectPauseNoticed(log, TWO_ZONES, () -> stopAllButTwoZones(log));
+  }
+
+  @Test
+  void norIfEveryKeeperHasRestarted() {
+    var log = LogWorld.sealed(1);
+
+    expectPauseNoticed(
+        log,
+        TWO_ZONES,
+        () -> {
+          stopAllButTwoZones(log);
+          log.cluster.startAll();
+        });
+  }
+
+  /** The one that it hears could be paused with it, while the others finish an erasure. */
+  @Test
+  void aNodeThatIsToldTheTimeByFewerThanHalfOfTheKeepersHasNoLeaseOnKeys() {
+    var log = LogWorld.sealed(1);
+    log.world
+        .network()
+        .intercept(
+            (from, to, method, _) ->
+                from.value() == 1 && to.value() > 101 && method.equals("clock.steady")
+                    ? null
+                    : Duration.ZERO);
+    log.world.runFor(Duration.ofSeconds(7));
+
+    assertThat(log.keys(1).leased()).isFalse();
+    log.world.await(log.partitions(1).confirmAwake());
+  }
+
+  private static void stopAllButTwoZones(LogWorld log) {
+    log.cluster.machine(3).kill();
+    keepers(log).forEach(SimMachine::kill);
+  }
+
+  private static List<SimMachine> keepers(LogWorld log) {
+    return Stream.of(101, 102, 103, 104).map(log.cluster::machine).toList();
   }
 
   /** Leases are renewed more often than the time is asked, so the last renewal may be the later. */
@@ -290,8 +332,6 @@ class PausedMachineTest {
 
     assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwake()))
         .hasMessageContaining("paused");
-    assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwakeByAnyWitness()))
-        .hasMessageContaining("paused");
   }
 
   private static LogWorld afterTwoNodesPausedTogether() {
@@ -332,14 +372,15 @@ class PausedMachineTest {
   }
 
   @Test
-  void whatMustGoOnWithoutTheKeepersNeverWaitsForThem() {
+  void whatMustGoOnWithoutTheKeepersWaitsOnlyUntilTheirLeasesHaveRunOut() {
     var log = LogWorld.sealed(1);
     log.world.runFor(Duration.ofSeconds(3));
-    Stream.of(101, 102, 103, 104).map(log.cluster::machine).forEach(SimMachine::pause);
+    keepers(log).forEach(SimMachine::pause);
+    log.world.runFor(Duration.ofSeconds(6));
 
     for (int step = 0; step < 80; step++) {
       log.world.runFor(Duration.ofMillis(100));
-      log.world.await(log.partitions(1).confirmAwakeByAnyWitness());
+      log.world.await(log.partitions(1).confirmAwake());
     }
   }
 

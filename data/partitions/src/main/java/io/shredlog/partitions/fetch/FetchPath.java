@@ -29,7 +29,6 @@ public final class FetchPath {
   final NodeContext node;
   final Replicas replicas;
   final Wakefulness wakefulness;
-  final Wakefulness byKeepers;
   final Loop loop;
   final FetchPacing lanes;
   final Naps naps;
@@ -46,13 +45,8 @@ public final class FetchPath {
 
   /** {@code appendNanos} gives the longest that an append has lately taken. */
   public FetchPath(
-      NodeContext node,
-      Replicas replicas,
-      Wakefulness wakefulness,
-      Wakefulness byKeepers,
-      LongSupplier appendNanos) {
+      NodeContext node, Replicas replicas, Wakefulness wakefulness, LongSupplier appendNanos) {
     this.wakefulness = wakefulness;
-    this.byKeepers = byKeepers;
     this.appendNanos = appendNanos;
     this.node = node;
     this.replicas = replicas;
@@ -75,7 +69,7 @@ public final class FetchPath {
   public CompletableFuture<Fetch.Answer> fetch(Fetch fetch) {
     var answer = new CompletableFuture<Fetch.Answer>();
     long arrivedNanos = nanos();
-    var mark = new PendingFetch.Marks(wakefulness.mark(), byKeepers.mark());
+    long mark = wakefulness.mark();
     naps.start(fetch, () -> new PendingFetch(this, fetch, mark, answer).start(arrivedNanos));
     return answer;
   }

@@ -56,10 +56,6 @@ record PartitionAnswer(
     return !cuts.isEmpty() || outcome == Outcome.OFFSET_OUT_OF_RANGE;
   }
 
-  boolean showsPersonalValues() {
-    return !cuts.isEmpty() && policies > 0 && !route.stored();
-  }
-
   /** The part that may be sent now, under the route that the consumer has now. */
   Released release(Consumers.Route routeNow, Fetch.Reader reader, Meter meter, long nanos) {
     PartitionState state = partition.state();

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the pages that are lacking, or waits for the next beat. It belongs to the loop.
  */
 final class PendingFetch {
-  /** When it came, by each of the node's checks of its clock. */
-  record Marks(long byAnyWitness, long byKeepers) {}
-
   /** Longer waits would let a consumer outlast a change of its grants or route by too much. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
@@ -38,7 +35,7 @@ final class PendingFetch {
   private final FetchPath path;
   private final CompletableFuture<Fetch.Answer> answer;
   private final Fetch fetch;
-  private final Marks arrival;
+  private final long arrivalMark;
 
   /** One for each want; null where this node has no replica. */
   private final List<@Nullable PartitionGatherer> cursors = new ArrayList<>();
@@ -61,8 +58,9 @@ final class PendingFetch {
   private long lastBeat;
   private boolean retryDue;
 
-  PendingFetch(FetchPath path, Fetch fetch, Marks arrival, CompletableFuture<Fetch.Answer> answer) {
-    this.arrival = arrival;
+  PendingFetch(
+      FetchPath path, Fetch fetch, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
+    this.arrivalMark = arrivalMark;
     this.answer = answer;
     this.path = path;
     this.fetch = fetch;
@@ -290,10 +288,8 @@ final class PendingFetch {
       return;
     }
     List<@Nullable PartitionAnswer> none = Collections.nCopies(portions.size(), null);
-    boolean personal = portions.stream().anyMatch(one -> one != null && one.showsPersonalValues());
-    (personal
-            ? path.byKeepers.confirmSince(arrival.byKeepers)
-            : path.wakefulness.confirmSince(arrival.byAnyWitness))
+    path.wakefulness
+        .confirmSince(arrivalMark)
         .whenComplete(
             (_, doubt) ->
                 answer.complete(new GatheredAnswer(path, fetch, doubt == null ? portions : none)));
