@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.keyshards.Keys;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
@@ -44,6 +45,9 @@ public interface Partition {
 
   /** The cluster's hasher of ids. Refuses until the keepers or another node have given it. */
   PersonHasher hasher();
+
+  /** The node's keys, for work that opens some stored events by itself. */
+  Keys keys();
 
   /** The plug-in that was made for this replica. */
   PartitionHistory history();

@@ -184,8 +184,7 @@ class DestroyedQuarantineTest {
   }
 
   @Test
-  @KnownBug("heirs-5")
-  void norOneOfAMigrationThatWasAmendedAfterACutover() {
+  void anEventThatWasAttributedAfterACutoverStaysInTheClusterAsInItsBackup() {
     Site owner = Site.owner(7, null).visit("ada");
     call(owner, "BEN");
     assertThat(owner.names()).as("a consumer to move").containsExactly("ADA", "BEN");
@@ -193,11 +192,29 @@ class DestroyedQuarantineTest {
     amend(owner, WITH_CALLS);
     owner.backUp(store);
     owner.migrate(WITH_CALLS, Step.RETIRE, Step.RETIRE);
-    owner.checkDestruction();
-    owner.destroyQuarantineKey();
-    assertThat(owner.names()).containsExactly("ADA", "gone");
 
-    assertThat(owner.attached().restore(store).names()).as("drill").containsExactly("ADA", "gone");
+    assertThatThrownBy(owner::searchQuarantine).hasMessageContaining("--again");
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "BEN");
+    owner.migrateAgain(WITH_CALLS);
+    owner.backUp(store);
+    owner.checkDestruction();
+    owner.searchQuarantine();
+    owner.destroyQuarantineKey();
+    assertThat(owner.names()).containsExactly("ADA", "BEN");
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void afterATakeoverTooTheKeyStaysUntilSuchAnEventIsSealedAfresh() {
+    Site heir = takenOverWithoutDi(amendedAfterACall(10));
+
+    assertThatThrownBy(heir::searchQuarantine).hasMessageContaining("offset 1 ");
+
+    heir.migrateAgain(WITH_CALLS);
+    heir.searchQuarantine();
+    heir.destroyQuarantineKey();
+    assertThat(heir.names()).containsExactly("ADA", "BEN");
   }
 
   private static Site amendedAfterACall(long seed) {

@@ -45,6 +45,7 @@ import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.KeyService;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.MigrationService;
@@ -59,6 +60,8 @@ import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.View;
+import io.shredlog.partitions.holds.DeletionCheck;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -482,6 +485,14 @@ final class Site implements AdminCalls, JobHost {
             .streams()
             .restoreGuard()
             .requireBackupWithoutQuarantine(rows, StreamInfo.require(rows, STREAM)));
+  }
+
+  /** Makes the search of the events that {@code quarantine destroy} does. */
+  void searchQuarantine() {
+    Rows rows = world.await(node().metadata().latest());
+    var keys = KeyIds.of(Quarantines.listed(rows).stream().map(Quarantines::keyOf).toList());
+    var check = new DeletionCheck(node(), new LegalHolds(node()));
+    world.await(check.checkUnder(StreamInfo.require(rows, STREAM), keys));
   }
 
   /** Destroys the stream's first quarantine key, with no check. */

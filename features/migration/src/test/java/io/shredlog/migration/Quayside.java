@@ -61,6 +61,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -87,6 +88,9 @@ final class Quayside {
 
   /** Whether audits can tell where their keys came from. Those of release 0.1.0 could not. */
   boolean tracing = true;
+
+  /** Whether every look-up of keys fails. */
+  boolean keysAreAway;
 
   /** Each log node's view of the key registry. */
   final Map<NodeId, Keys> keys = new HashMap<>();
@@ -125,7 +129,8 @@ final class Quayside {
             AlteredNodes.withAccess(node, (_, grant, _) -> !lacking.contains(grant)),
             withHearsay(keys));
     Partitions partitions =
-        LogService.start(withRoutingFaults(node), keys, migration.histories(), SEGMENT_BYTES);
+        LogService.start(
+            withRoutingFaults(node), withHearsay(keys), migration.histories(), SEGMENT_BYTES);
     migration.start(partitions);
     return Optional.of(partitions);
   }
@@ -165,6 +170,8 @@ final class Quayside {
               case "confirm" ->
                   keys.confirm((KeyBatch) arguments[0])
                       .thenApply(answers -> hearsay.apply(answers));
+              case String name when keysAreAway && name.equals("resolve") ->
+                  CompletableFuture.failedFuture(Refusal.unavailable("The keys are away."));
               case "trace" -> tracing ? keys.trace() : (Supplier<Optional<?>>) Optional::empty;
               default -> {
                 try {

@@ -85,7 +85,7 @@ final class QuarantineHandler {
         .thenCompose(
             _ ->
                 holds.eraseAfter(
-                    () -> requireNoHold(stream, ids, request),
+                    () -> requireNothingToKeep(stream, ids, request),
                     ids,
                     Ledger.QUARANTINE_REF + name,
                     principal))
@@ -107,8 +107,8 @@ final class QuarantineHandler {
                     .forEach(key -> Quarantines.noteDestruction(tx, stream, key)));
   }
 
-  /** Some of these events name a person too. Of the rest nobody can tell, so any hold may count. */
-  private CompletableFuture<?> requireNoHold(
+  /** The policy may say whose some events are. Of the rest nobody can tell, so any hold counts. */
+  private CompletableFuture<?> requireNothingToKeep(
       @Nullable StreamInfo stream, KeyIds ids, PolicyRoutes.Destroy request) {
     return (stream == null
             ? Futures.done()

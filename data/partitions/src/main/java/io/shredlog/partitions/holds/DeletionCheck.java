@@ -14,14 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses to delete events that are, or may be, about someone under a legal hold. */
 public final class DeletionCheck implements Streams.DeletionGuard {
   private static final Duration PER_TRY = HoldSearch.ANSWER_WITHIN.plusSeconds(3);
   private static final Duration LIMIT = PER_TRY.plusSeconds(4);
-  private static final Found UNREADABLE = new Found(true, List.of(), true, null);
+  private static final Found UNREADABLE = new Found(true, List.of(), true, null, null);
 
   private final NodeContext node;
   private final LegalHolds holds;
@@ -34,32 +34,12 @@ public final class DeletionCheck implements Streams.DeletionGuard {
   @Override
   public CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds) {
     return GuessedKeys.listNoted(node, stream)
-        .thenCompose(_ -> check(stream, whole(stream, null), overrideHolds));
+        .thenCompose(_ -> check(stream, whole(stream, null), overrideHolds, "stream delete"));
   }
 
-  CompletableFuture<Boolean> check(StreamInfo stream, List<Stretch> doomed, boolean overrideHolds) {
-    return search(stream, doomed, (held, found) -> judge(stream, held, found, overrideHolds));
-  }
-
-  /**
-   * Refuses if an event under one of the stream's quarantine keys names someone who is held. It
-   * looks twice, the second time at what was appended during the first.
-   */
-  public CompletableFuture<Void> checkUnder(StreamInfo stream, KeyIds keys) {
-    List<Stretch> doomed = whole(stream, keys);
-    BiConsumer<LegalHolds.Held, List<Found>> judge =
-        (held, found) -> judgeQuarantine(stream, held, found);
-    return search(stream, doomed, judge)
-        .thenCompose(_ -> search(stream, doomed, judge))
-        .thenAccept(_ -> {});
-  }
-
-  private static List<Stretch> whole(StreamInfo stream, @Nullable KeyIds under) {
-    return stream.groups().stream().map(g -> new Stretch(g, Long.MAX_VALUE, under)).toList();
-  }
-
-  private CompletableFuture<Boolean> search(
-      StreamInfo stream, List<Stretch> doomed, BiConsumer<LegalHolds.Held, List<Found>> judge) {
+  /** Says whether anyone is held. The command is the one that could override the holds. */
+  CompletableFuture<Boolean> check(
+      StreamInfo stream, List<Stretch> doomed, boolean overrideHolds, String command) {
     if (!stream.mayHoldPersonalData()) {
       return CompletableFuture.completedFuture(false);
     }
@@ -69,12 +49,29 @@ public final class DeletionCheck implements Streams.DeletionGuard {
             held ->
                 held.people().isEmpty()
                     ? CompletableFuture.completedFuture(false)
-                    : Futures.all(doomed.stream().map(this::search).toList())
-                        .thenAccept(found -> judge.accept(held, found))
+                    : Futures.all(doomed.stream().map(this::searchIfReadable).toList())
+                        .thenAccept(found -> judge(stream, held, found, overrideHolds, command))
                         .thenApply(_ -> true));
   }
 
-  private static void judgeQuarantine(StreamInfo stream, LegalHolds.Held held, List<Found> found) {
+  /**
+   * Refuses if an event under one of the stream's quarantine keys names someone who is held, or is
+   * one that the policy no longer quarantines. It looks twice, the second time at what was appended
+   * during the first.
+   */
+  public CompletableFuture<Void> checkUnder(StreamInfo stream, KeyIds keys) {
+    Supplier<CompletableFuture<Void>> look =
+        () ->
+            Futures.all(whole(stream, keys).stream().map(this::search).toList())
+                .thenAccept(found -> judgeQuarantine(stream, found));
+    return look.get().thenCompose(_ -> look.get());
+  }
+
+  private static List<Stretch> whole(StreamInfo stream, @Nullable KeyIds under) {
+    return stream.groups().stream().map(g -> new Stretch(g, Long.MAX_VALUE, under)).toList();
+  }
+
+  private static void judgeQuarantine(StreamInfo stream, List<Found> found) {
     for (int partition = 0; partition < found.size(); partition++) {
       Found one = found.get(partition);
       if (!one.refs().isEmpty()) {
@@ -86,18 +83,33 @@ public final class DeletionCheck implements Streams.DeletionGuard {
                     LegalHolds.describe(one.refs()),
                     stream.name()));
       }
+      if (one.attributed() != null) {
+        throw Refusal.conflict(
+            "The policy now attributes or clears the quarantined event at offset %d of partition %d, and this key would take it too. First run `shredlog migrate run %s --policy FILE --again` with the present policy, which keeps such events."
+                .formatted(one.attributed(), partition, stream.name()));
+      }
     }
-    judge(stream, held, found, true);
+    if (!found.stream().allMatch(Found::finished)) {
+      throw Refusal.timedOut(
+          "Stream '%s' is still being searched for quarantined events that must be kept. Try again in a while."
+              .formatted(stream.name()));
+    }
   }
 
   private CompletableFuture<Found> search(Stretch stretch) {
-    return node.leaders()
-        .call(stretch.group(), HoldSearch.SEARCH, stretch, PER_TRY, LIMIT)
-        .exceptionally(_ -> UNREADABLE);
+    return node.leaders().call(stretch.group(), HoldSearch.SEARCH, stretch, PER_TRY, LIMIT);
+  }
+
+  private CompletableFuture<Found> searchIfReadable(Stretch stretch) {
+    return search(stretch).exceptionally(_ -> UNREADABLE);
   }
 
   private static void judge(
-      StreamInfo stream, LegalHolds.Held held, List<Found> found, boolean overrideHolds) {
+      StreamInfo stream,
+      LegalHolds.Held held,
+      List<Found> found,
+      boolean overrideHolds,
+      String command) {
     List<String> refs = found.stream().flatMap(one -> one.refs().stream()).toList();
     if (!refs.isEmpty()) {
       throw Refusal.conflict(
@@ -111,8 +123,8 @@ public final class DeletionCheck implements Streams.DeletionGuard {
     }
     if (!overrideHolds && found.stream().anyMatch(Found::unattributed)) {
       throw Refusal.conflict(
-          "Stream '%s' may have events of people under %s: it has no policy, events that name nobody, or a partition that can't be read. If you know that it has none, use `shredlog stream` with `--override-holds`, which is audited."
-              .formatted(stream.name(), held.refs()));
+          "Stream '%s' may have events of people under %s: it has no policy, events that name nobody, or a partition that can't be read. If you know that it has none, run `shredlog %3$s %1$s` with --override-holds, which is audited."
+              .formatted(stream.name(), held.refs(), command));
     }
   }
 }

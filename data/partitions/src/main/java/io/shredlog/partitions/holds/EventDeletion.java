@@ -81,7 +81,11 @@ public final class EventDeletion {
         .thenCompose(
             doomed ->
                 holds
-                    .check(stream, List.of(doomed), Boolean.TRUE.equals(asked.overrideHolds()))
+                    .check(
+                        stream,
+                        List.of(doomed),
+                        Boolean.TRUE.equals(asked.overrideHolds()),
+                        "stream trim")
                     .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT))
                     .thenCompose(
                         start ->

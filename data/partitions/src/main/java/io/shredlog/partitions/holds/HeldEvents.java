@@ -1,5 +1,6 @@
 package io.shredlog.partitions.holds;
 
+import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.Partition;
@@ -16,6 +17,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.policy.Amendment;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -30,9 +32,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks held people's events out of a stretch of a partition that has a policy. It opens nothing: a
- * sealed event names its people by their key ids, and by the ids that it has in the clear. Used by
- * one thread at a time.
+ * Picks held people's events out of a stretch of a partition that has a policy. A sealed event
+ * names its people by their key ids, and by the ids that it has in the clear. It is opened only if
+ * the policy may find others in it. Used by one thread at a time.
  */
 public final class HeldEvents {
   private static final int PAGE_BYTES = 512 << 10;
@@ -60,6 +62,8 @@ public final class HeldEvents {
   private long pickedBytes;
   private boolean leftAny;
   private boolean anyUnattributed;
+  private boolean lackedKeys;
+  private @Nullable Long firstAttributed;
 
   /** Starts at an offset of the oldest generation, given each held person's references. */
   public HeldEvents(Partition partition, Map<KeyId, List<String>> held, long from) {
@@ -104,44 +108,63 @@ public final class HeldEvents {
                             limit ->
                                 partition
                                     .readStored(generation, next, PAGE_BYTES, limit)
-                                    .thenApplyAsync(page -> sift(page, to, limit), workers)))
+                                    .thenComposeAsync(
+                                        page -> sift(page, to, limit, workers), workers)))
         .thenApply(_ -> this);
   }
 
   private boolean hasEnough() {
-    return pickedBytes >= MOST_PICKED_BYTES || readBytes >= MOST_READ_BYTES;
+    return firstAttributed != null
+        || pickedBytes >= MOST_PICKED_BYTES
+        || readBytes >= MOST_READ_BYTES;
   }
 
-  private boolean sift(StoredPage page, long to, int largestEventBytes) {
+  private CompletableFuture<Boolean> sift(
+      StoredPage page, long to, int largestEventBytes, Workers workers) {
     var stored = new StoredEvents(page, next, to, largestEventBytes);
-    while (stored.hasMore()) {
-      sift(stored.decode(events.clear(), PAGE_BYTES));
-      next = stored.position();
-    }
-    next = stored.position();
-    page.batches().forEach(batch -> readBytes += batch.bytes().remaining());
-    return true;
+    return Repeat.on(
+            workers,
+            () ->
+                stored.hasMore()
+                    ? sift(stored.decode(events.clear(), PAGE_BYTES), workers)
+                        .thenRun(() -> next = stored.position())
+                        .thenApply(_ -> true)
+                    : Repeat.STOP)
+        .thenApply(
+            _ -> {
+              next = stored.position();
+              page.batches().forEach(batch -> readBytes += batch.bytes().remaining());
+              return true;
+            });
   }
 
-  private void sift(Form form) {
+  private CompletableFuture<Void> sift(Form form, Workers workers) {
     var wanted = new BitSet();
     var passedOver = new BitSet();
-    boolean sealed = form == Form.SEALED;
-    if (sealed) {
-      opening.collect(events, people.clear());
-      KeyId quarantineKey = partition.rules(policies.getFirst()).quarantineKey();
-      for (int event = 0; event < events.count(); event++) {
-        List<KeyId> owners = opening.owners(event);
-        boolean nameless = owners.contains(quarantineKey);
-        anyUnattributed |= nameless;
-        passedOver.set(event, !under.isEmpty() && Collections.disjoint(under, owners));
-        wanted.set(event, !passedOver.get(event) && anyHeld(owners));
-        if (nameless && !wanted.get(event) && events.offset(event) >= namelessFrom) {
-          wanted.set(event);
-          pickedNameless = true;
-        }
-      }
+    var nameless = new BitSet();
+    if (form == Form.SEALED) {
+      findByKeys(wanted, passedOver, nameless);
     }
+    findByClearIds(form, wanted, passedOver);
+    BitSet doubtful = form == Form.SEALED ? doubtful(nameless, passedOver) : new BitSet();
+    return (doubtful.isEmpty() ? Futures.done() : findBySealedIds(doubtful, wanted, workers))
+        .thenRun(() -> pick(wanted, nameless));
+  }
+
+  private void findByKeys(BitSet wanted, BitSet passedOver, BitSet nameless) {
+    opening.collect(events, people.clear());
+    KeyId quarantineKey = partition.rules(policies.getFirst()).quarantineKey();
+    for (int event = 0; event < events.count(); event++) {
+      List<KeyId> owners = opening.owners(event);
+      nameless.set(event, owners.contains(quarantineKey));
+      passedOver.set(event, !under.isEmpty() && Collections.disjoint(under, owners));
+      wanted.set(event, !passedOver.get(event) && anyHeld(owners));
+    }
+    anyUnattributed |= !nameless.isEmpty();
+  }
+
+  private void findByClearIds(Form form, BitSet wanted, BitSet passedOver) {
+    boolean sealed = form == Form.SEALED;
     for (AttachedPolicy policy : policies) {
       plan.scan(partition.rules(policy), events, sealed ? Form.MASKED : form, people.clear());
       if (sealed) {
@@ -153,6 +176,63 @@ public final class HeldEvents {
         if (!passedOver.get(event) && anyHeld(plan.named(event))) {
           wanted.set(event);
         }
+      }
+    }
+  }
+
+  /** The sealed events in which the policy may find someone whom their stored form doesn't show. */
+  private BitSet doubtful(BitSet nameless, BitSet passedOver) {
+    var doubtful = new BitSet();
+    if (events.count() == 0 || (held.isEmpty() && under.isEmpty())) {
+      return doubtful;
+    }
+    doubtful.or(nameless);
+    if (sealedIn() < policies.getLast().generation()
+        || amended().reattribution() != null
+        || partition.history().mayBeMissealed()) {
+      doubtful.set(0, events.count());
+    }
+    doubtful.andNot(passedOver);
+    return doubtful;
+  }
+
+  private int sealedIn() {
+    return Math.max(generation, partition.state().generationAt(events.offset(0)));
+  }
+
+  private Amendment.Effect amended() {
+    return partition.amendedAt(sealedIn(), events.offset(0));
+  }
+
+  private CompletableFuture<Void> findBySealedIds(BitSet doubtful, BitSet wanted, Workers workers) {
+    var opened = new OpenedEvents(partition.keys(), events, doubtful);
+    return workers
+        .compose(() -> opened.open(workers))
+        .whenComplete((_, error) -> lackedKeys = error != null)
+        .thenRunAsync(
+            () -> {
+              for (AttachedPolicy policy : policies) {
+                opened.forEach(
+                    partition.rules(policy),
+                    (event, named) -> wanted.set(event, anyHeld(named) || wanted.get(event)));
+              }
+              if (!under.isEmpty() && firstAttributed == null) {
+                opened
+                    .firstAttributed(
+                        partition.rules(policies.getLast()),
+                        !amended().equals(Amendment.Effect.NONE))
+                    .ifPresent(offset -> firstAttributed = offset);
+              }
+            },
+            workers);
+  }
+
+  private void pick(BitSet wanted, BitSet nameless) {
+    nameless.andNot(wanted);
+    for (int event : nameless.stream().toArray()) {
+      if (events.offset(event) >= namelessFrom) {
+        wanted.set(event);
+        pickedNameless = true;
       }
     }
     leftAny |= wanted.cardinality() < events.count();
@@ -202,6 +282,16 @@ public final class HeldEvents {
 
   @Nullable Long firstPicked() {
     return offsets.ceiling(0L);
+  }
+
+  /** With {@link #onlyUnder}, the offset of an event that a migration would keep more of. */
+  @Nullable Long firstAttributed() {
+    return firstAttributed;
+  }
+
+  /** Whether a read failed because events could not be opened. */
+  boolean lackedKeys() {
+    return lackedKeys;
   }
 
   /** The offsets of the picked events. */

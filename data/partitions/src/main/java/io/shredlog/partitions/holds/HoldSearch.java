@@ -1,7 +1,9 @@
 package io.shredlog.partitions.holds;
 
 import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Repeat;
@@ -33,8 +35,14 @@ public final class HoldSearch {
    * @param refs some holds that an event is under, or none
    * @param unattributed whether there are events of which nobody can tell whose they are
    * @param offset that event's
+   * @param attributed the offset of an event under the keys that the policy no longer quarantines
    */
-  record Found(boolean finished, List<String> refs, boolean unattributed, @Nullable Long offset) {}
+  record Found(
+      boolean finished,
+      List<String> refs,
+      boolean unattributed,
+      @Nullable Long offset,
+      @Nullable Long attributed) {}
 
   /** A partition's events below an offset: all, or those that are sealed under one of some keys. */
   record Stretch(GroupId group, long before, @Nullable KeyIds under) {}
@@ -53,7 +61,8 @@ public final class HoldSearch {
       Method.of("log.find-held", Method.Lane.BULK, Stretch.class, Found.class);
   static final Duration ANSWER_WITHIN = Duration.ofSeconds(8);
 
-  private static final Found UNFINISHED = new Found(false, List.of(), false, null);
+  private static final Found UNFINISHED = new Found(false, List.of(), false, null, null);
+  private static final Duration POLICY_WAIT = Duration.ofSeconds(2);
 
   private final NodeContext node;
   private final Partitions partitions;
@@ -75,13 +84,34 @@ public final class HoldSearch {
             SEARCH,
             (_, stretch) ->
                 settle(partitions.requireLed(stretch.group()))
-                    .thenCompose(_ -> holds.latest())
-                    .thenCompose(held -> answer(stretch, held)));
+                    .thenCompose(
+                        hasPolicy ->
+                            hasPolicy
+                                ? holds.latest().thenCompose(held -> answer(stretch, held))
+                                : CompletableFuture.completedFuture(UNFINISHED)));
   }
 
-  /** After this, a stream that is {@link Closing} has all the events that it will have. */
-  private CompletableFuture<Void> settle(Partition partition) {
-    return node.metadata().latest().thenCompose(_ -> partition.commands().settle());
+  /**
+   * After this, a stream that is {@link Closing} has all the events that it will have. Says whether
+   * the partition has the stream's policy too.
+   */
+  private CompletableFuture<Boolean> settle(Partition partition) {
+    return node.metadata()
+        .latest()
+        .thenCompose(_ -> partition.commands().settle())
+        .thenCompose(
+            _ ->
+                Repeat.until(
+                        partition.replica().loop(), POLICY_WAIT, () -> hasPolicy(partition), "")
+                    .handle((_, error) -> error == null));
+  }
+
+  private boolean hasPolicy(Partition partition) {
+    StreamInfo stream = StreamInfo.withId(node.metadata().image(), partition.streamId());
+    AttachedPolicy attached = partition.state().policy();
+    return stream == null
+        || stream.policy() == null
+        || (attached != null && attached.text().equals(stream.policy()));
   }
 
   private synchronized CompletableFuture<Found> answer(Stretch stretch, LegalHolds.Held held) {
@@ -112,7 +142,9 @@ public final class HoldSearch {
     private CompletableFuture<?> running = Futures.done();
     private List<String> refs = List.of();
     private @Nullable Long offset;
+    private @Nullable Long attributed;
     private boolean unattributed;
+    private boolean lacksKeys;
     private long next;
 
     Search(Question question) {
@@ -126,15 +158,38 @@ public final class HoldSearch {
       long end = Math.min(question.before, state.endOffset());
       if (state.policy() == null) {
         return CompletableFuture.completedFuture(
-            new Found(true, List.of(), state.startOffset() < end, null));
+            new Found(true, List.of(), state.startOffset() < end, null, null));
+      }
+      if (question.held.isEmpty() && !mayHaveOutgrownItsStorage(state)) {
+        return CompletableFuture.completedFuture(new Found(true, List.of(), false, null, null));
       }
       CompletableFuture<Found> found =
           running
-              .handle((_, _) -> end)
+              .handle((_, _) -> lookAgain())
               .thenCompose(_ -> Repeat.on(bulk, () -> step(end)))
-              .thenApply(_ -> new Found(true, refs, unattributed, offset));
+              .thenApply(_ -> new Found(true, refs, unattributed, offset, attributed))
+              // A partition that can't be read may be overridden. One that lacks keys may not.
+              .exceptionallyCompose(
+                  error ->
+                      lacksKeys
+                          ? CompletableFuture.completedFuture(UNFINISHED)
+                          : CompletableFuture.failedFuture(error));
       running = found;
       return found;
+    }
+
+    /** Whether its policy is, or in the cluster that it was restored from was, an amended one. */
+    private boolean mayHaveOutgrownItsStorage(PartitionState state) {
+      return state.versionsOf(question.generation).size() > 1
+          || LostOffsets.marked(node.metadata().image(), partition.streamId());
+    }
+
+    /** The event that was attributed may since have been erased or deleted. */
+    private long lookAgain() {
+      next = attributed == null ? next : Math.min(next, attributed);
+      attributed = null;
+      lacksKeys = false;
+      return next;
     }
 
     private CompletableFuture<Boolean> step(long end) {
@@ -145,17 +200,19 @@ public final class HoldSearch {
         next = 0;
       }
       next = Math.max(next, state.startOffset());
-      if (next >= end || !refs.isEmpty()) {
+      if (next >= end || !refs.isEmpty() || attributed != null) {
         return Repeat.STOP;
       }
-      return new HeldEvents(partition, question.held, next)
-          .onlyUnder(question.under)
+      HeldEvents events = new HeldEvents(partition, question.held, next).onlyUnder(question.under);
+      return events
           .readTo(end, bulk)
+          .whenComplete((_, _) -> lacksKeys = events.lackedKeys())
           .thenApply(
               read -> {
                 next = read.endOffset();
                 refs = List.copyOf(read.refs());
                 offset = read.firstPicked();
+                attributed = read.firstAttributed();
                 unattributed |= read.anyUnattributed();
                 return true;
               });

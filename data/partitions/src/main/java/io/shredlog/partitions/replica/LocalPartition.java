@@ -11,6 +11,7 @@ import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Deletions;
@@ -426,6 +427,11 @@ public final class LocalPartition implements Partition {
   @Override
   public PersonHasher hasher() {
     return host.keys.hasherForReads();
+  }
+
+  @Override
+  public Keys keys() {
+    return host.keys;
   }
 
   @Override
