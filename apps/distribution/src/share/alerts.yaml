@@ -63,3 +63,8 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "No node gives complete cluster metrics, so the other rules are blind."}
+      - alert: ShredlogStreamsHidden
+        expr: min(shredlog_streams_hidden) > 0
+        for: 10m
+        labels: {severity: ticket, promise: P4}
+        annotations: {summary: "Some streams' lag is not watched. Run `shredlog grant USER monitor --stream '*'` for the user that scrapes."}

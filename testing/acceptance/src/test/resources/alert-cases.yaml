@@ -162,3 +162,16 @@ tests:
           - exp_labels: {severity: ticket, promise: P3}
             exp_annotations: {summary: "Erasures keep waiting over 10 s for their keys' destruction. See `shredlog keeper status`."}
       - {alertname: ShredlogErasuresSlow, eval_time: 8m, exp_alerts: []}
+
+  - name: a scraper that lacks its grant
+    interval: 1m
+    input_series:
+      - {series: 'shredlog_streams_hidden{instance="a"}', values: "1x11 0"}
+    alert_rule_test:
+      - {alertname: ShredlogStreamsHidden, eval_time: 9m, exp_alerts: []}
+      - alertname: ShredlogStreamsHidden
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: ticket, promise: P4}
+            exp_annotations: {summary: "Some streams' lag is not watched. Run `shredlog grant USER monitor --stream '*'` for the user that scrapes."}
+      - {alertname: ShredlogStreamsHidden, eval_time: 12m, exp_alerts: []}

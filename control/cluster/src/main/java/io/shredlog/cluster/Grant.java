@@ -8,5 +8,7 @@ public enum Grant {
   QUARANTINE,
   EXPORT,
   ERASE,
-  ADMIN
+  ADMIN,
+  /** Seeing a stream in the metrics, and nothing else. */
+  MONITOR
 }

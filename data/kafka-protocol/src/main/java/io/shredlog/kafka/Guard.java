@@ -74,12 +74,7 @@ public final class Guard implements Passwords {
 
   /** Whether the sender may learn that a stream exists, its shape and its offsets. */
   public boolean maySee(Request<?> request, String stream) {
-    return sender(
-        request,
-        user ->
-            user.has(Grant.READ, stream)
-                || user.has(Grant.WRITE, stream)
-                || user.has(Grant.ADMIN, null));
+    return sender(request, user -> user.maySee(stream));
   }
 
   /** Whether the sender may join a consumer group, look at it and move its offsets. */

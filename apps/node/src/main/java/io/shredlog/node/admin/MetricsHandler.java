@@ -11,8 +11,11 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
@@ -88,8 +91,9 @@ public final class MetricsHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
+    String principal;
     try {
-      tokens.principalOf(exchange);
+      principal = tokens.principalOf(exchange);
     } catch (Refusal | Tokens.Unknown failure) {
       Tokens.refuse(exchange, failure);
       return;
@@ -97,7 +101,7 @@ public final class MetricsHandler implements HttpHandler {
     var scrape = new Scrape();
     String timed = "";
     if (exchange.getRequestURI().getPath().equals(PATH + "/cluster")) {
-      scrape.cluster();
+      scrape.cluster(principal);
     } else {
       scrape.node();
       timed = timers.scrape();
@@ -132,7 +136,7 @@ public final class MetricsHandler implements HttpHandler {
       gauge("disk_size_bytes", "The size of that disk", node.env().disk().totalBytes());
     }
 
-    void cluster() {
+    void cluster(String principal) {
       ask(call(StatusRoutes.STATUS, Nothing.NOTHING), this::status);
       ask(node.alarms().list(), this::alarms);
       var watermarks =
@@ -148,12 +152,26 @@ public final class MetricsHandler implements HttpHandler {
             gauge("erasures", help, progress.keyDestroyed(), "state", "key-destroyed");
             gauge("erasures", help, progress.erased(), "state", "erased");
           });
-      node.metadata().image().all(StreamInfo.TABLE).stream()
-          .limit(MOST_STREAMS)
-          .forEach(this::stream);
+      streamsSeenBy(principal);
       long failed =
           asked.stream().filter(answer -> answer.handle((_, e) -> e != null).join()).count();
       gauge("scrape_failures", "Parts of this scrape that got no answer", failed);
+    }
+
+    private void streamsSeenBy(String principal) {
+      Image image = node.metadata().image();
+      User user = image.get(User.TABLE, principal);
+      List<StreamInfo> all = image.all(StreamInfo.TABLE);
+      List<StreamInfo> seen =
+          all.stream()
+              .filter(
+                  stream ->
+                      user != null
+                          && (user.has(Grant.MONITOR, stream.name()) || user.maySee(stream.name())))
+              .toList();
+      seen.stream().limit(MOST_STREAMS).forEach(this::stream);
+      String help = "1 if the scrape's user lacks the monitor grant on some stream";
+      gauge("streams_hidden", help, seen.size() < all.size() ? 1 : 0);
     }
 
     /** Requests reach a state in order, so the two around its watermark tell both times. */

@@ -18,10 +18,13 @@ public record User(
   /** By name. */
   public static final Table<User> TABLE = new Table<>("users", User.class);
 
-  /** A user with every grant on everything, such as a cluster's first. */
+  /** A user who may do everything, such as a cluster's first. Release 0.3.0 can read its row. */
   public static User administrator(String name, Secrets.Verifiers verifiers) {
     List<Right> rights =
-        Arrays.stream(Grant.values()).map(grant -> new Right(grant, Right.EVERYTHING)).toList();
+        Arrays.stream(Grant.values())
+            .filter(grant -> grant != Grant.MONITOR)
+            .map(grant -> new Right(grant, Right.EVERYTHING))
+            .toList();
     return new User(name, verifiers, rights, List.of(Right.EVERYTHING));
   }
 
@@ -33,6 +36,11 @@ public record User(
       }
     }
     return false;
+  }
+
+  /** Whether it may learn that a stream exists, its shape and its offsets. */
+  public boolean maySee(String stream) {
+    return has(Grant.READ, stream) || has(Grant.WRITE, stream) || has(Grant.ADMIN, null);
   }
 
   /** Whether it may join a consumer group, look at it and move its offsets. */

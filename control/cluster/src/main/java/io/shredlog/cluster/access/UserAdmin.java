@@ -5,6 +5,7 @@ import static io.shredlog.env.Nothing.NOTHING;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -16,6 +17,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Words;
 import java.util.EnumSet;
 import java.util.List;
@@ -174,6 +176,9 @@ public final class UserAdmin {
     return commit(
         change.user(),
         tx -> {
+          if (rights.stream().anyMatch(right -> right.grant() == Grant.MONITOR)) {
+            Releases.require(tx, Release.V0_4, "The monitor grant");
+          }
           User user = require(tx, change.user());
           return store(tx, with(user, plus(user.rights(), rights), plus(user.groups(), groups)));
         });

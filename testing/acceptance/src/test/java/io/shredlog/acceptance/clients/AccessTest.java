@@ -111,6 +111,19 @@ class AccessTest {
   }
 
   @Test
+  void theMetricsNameOnlyTheStreamsThatTheirUserMaySee() throws Exception {
+    String token = cluster.shredlog().json("user", "add", "scraper").get("token").asString();
+    assertThat(http.get(token, "/metrics/cluster"))
+        .contains("shredlog_streams_hidden 1.0", "shredlog_nodes")
+        .doesNotContain("stream=");
+
+    cluster.shredlog().run("grant", "scraper", "monitor", "--stream", "*");
+
+    assertThat(http.get(token, "/metrics/cluster"))
+        .contains("shredlog_streams_hidden 0.0", "stream=\"orders\"");
+  }
+
+  @Test
   void everyKafkaRequestNeedsExactlyItsGrants() throws Exception {
     var requests = new Requests("orders", "shared");
     List<String> users = new ArrayList<>(List.of("all", "none", "only-group", "no-" + GROUP));

@@ -75,6 +75,10 @@ final class AdminHttp {
     return post(adminToken, path, body);
   }
 
+  String get(String token, String path) throws Exception {
+    return send(token, request(path)).body();
+  }
+
   JsonNode openApi() throws Exception {
     return JsonMapper.shared().readTree(send(adminToken, request("/v1/openapi")).body());
   }
