@@ -27,3 +27,28 @@ So upgraded nodes take no migration tasks until the switch.
 - Handing out no tasks was not enough. An old worker brought its result to a new leader, which stored the note in its own form, and the old replica stopped on it. A new leader now records no result until the switch.
 
 **Left as it is.** A 0.1.0 replica that catches up from a new leader's snapshot reads the count of audited live events as 0, so that count can end up too low.
+
+## Only from the release before (0.4.0)
+
+**Problem.** A design review (a model) counted 85 lines that asked whether the cluster had switched to 0.2.0 or 0.3.0, and found mixed releases or earlier releases' data behind 12 of 80 sampled bugs.
+Four leads needed a running node of 0.2.0; [their page](bug-lead-16-beside-release-0.2.0.md) lists them.
+
+**Decision.** A build takes the previous release for granted, and talks to nothing older. Every reader of old bytes stays.
+
+The hard case is a cluster that runs 0.3.0 on some nodes and never switched. Those nodes name 0.3.0 but act as 0.2.0 does, and a follower of 0.3.0 that becomes leader would pass a new entry on to a node of 0.2.0. These options were compared by reasoning.
+
+| option | why not |
+|---|---|
+| Accept any peer that names 0.3.0 | It is that bridge. |
+| A node serves nothing until its cluster has switched | A dead node holds the switch up, and removing it needs a node that serves. So does recovering a controller from old images. |
+| Go by the level in the caller's greeting | A node on an empty folder greets with the lowest level, in any cluster. |
+| A node whose metadata is from before 0.3.0 talks only to its own release, and records the switch to 0.3.0 as it enrols | Chosen. It needs only the controller's majority, and from then on nodes of 0.3.0 turn the older ones away themselves. |
+
+Keepers are exempt from the stricter rule. Once another cluster has taken them over, their own metadata stands still at whatever release it had, and they could never have been upgraded one at a time again.
+
+**A trap that reading found.** The switch told whether a borrowed keeper was upgraded by whether it knew a call that 0.3.0 had added. A keeper of 0.3.0 would have passed, and been cut off by the switch. Keepers are now asked for their release.
+
+**Naming an older node.** A member calls its peers, and so says what it runs. A borrowed keeper may never call, and closes a connection whose greeting it doesn't know without a word.
+So the alarm for one goes by three such closings in a row, and says "if".
+
+**What stays.** Members of messages that 0.3.0 sends, such as `older` and `witnessing`, since an unknown member is an error. Sealing can still read an event as 0.2.0 did, which the search for its mistakes needs.

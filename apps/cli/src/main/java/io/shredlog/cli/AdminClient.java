@@ -24,6 +24,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -94,16 +95,18 @@ public final class AdminClient {
     }
   }
 
-  /** A node of release 0.1.0 would misread many requests, so it gets only those that both share. */
+  /**
+   * A node from before the previous release may misread a request, so it is only asked how it is.
+   */
   private <R> R send(Route<?, R> route, byte[] body, boolean toAnyRelease) {
-    boolean someAreOlder = false;
+    String older = null;
     var nodes = new ArrayList<>(profile.admin());
     Collections.rotate(nodes, -current);
     var search = new NodeSearch(nodes, this::probe, THREADS);
     for (var found = search.next(); found.isPresent(); found = search.next()) {
       String node = found.get().node();
-      if (found.get().release() == null && !toAnyRelease) {
-        someAreOlder = true;
+      if (Release.isLeftBehind(found.get().release()) && !toAnyRelease) {
+        older = Objects.requireNonNullElse(found.get().release(), Release.V0_1.version());
         continue;
       }
       current = profile.admin().indexOf(node);
@@ -116,13 +119,13 @@ public final class AdminClient {
         }
       }
     }
-    if (someAreOlder && (route.equals(StatusRoutes.STATUS) || route.equals(StatusRoutes.ALARMS))) {
+    if (older != null && (route.equals(StatusRoutes.STATUS) || route.equals(StatusRoutes.ALARMS))) {
       return send(route, body, true);
     }
-    if (someAreOlder) {
+    if (older != null) {
       throw Refusal.conflict(
-          "This command is release %s, and the nodes that answer run 0.1.0. Use their own command until they are upgraded."
-              .formatted(Release.CURRENT.version()));
+          "This command is release %s, and the nodes that answer run %s. Use their own command, or stop every node and start it from this package."
+              .formatted(Release.CURRENT.version(), older));
     }
     String cause =
         search.failures().stream().anyMatch(SSLHandshakeException.class::isInstance)

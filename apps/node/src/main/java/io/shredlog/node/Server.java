@@ -3,12 +3,12 @@ package io.shredlog.node;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
@@ -45,6 +45,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -88,7 +89,8 @@ public final class Server {
     var threads = new SystemThreads(cores, Server::halt);
     var entropy = new SystemEntropy();
     NodeId self = config.node().id();
-    var releases = new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME));
+    var releases =
+        new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME), new OnceJoining());
     this.network =
         new PeerNetwork(
             new PeerIdentity(self, config.peerSecret(), tls, releases),
@@ -220,13 +222,20 @@ public final class Server {
 
   private Release oldestPeer() {
     ClusterMember joined = member;
-    if (joined == null) {
-      return Release.PREVIOUS;
+    return joined == null ? Release.PREVIOUS : joined.oldestPeer();
+  }
+
+  /** The network is made before the member that has the alarms. */
+  private final class OnceJoining implements OlderPeers {
+    @Override
+    public void turnedAway(NodeId node, Release release) {
+      Optional.ofNullable(member).ifPresent(one -> one.olderPeers().turnedAway(node, release));
     }
-    // A keeper's own metadata stands still once another cluster has taken it over.
-    return config.node().has(Role.KEEPER)
-        ? Releases.inUse(joined.image())
-        : Releases.oldestPeer(joined.image());
+
+    @Override
+    public void hangsUp(NodeId node) {
+      Optional.ofNullable(member).ifPresent(one -> one.olderPeers().hangsUp(node));
+    }
   }
 
   private @Nullable InetSocketAddress addressOf(NodeId id) {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How nodes know each other. A connection opens with a greeting: the caller's id, the id that it
- * means to reach, its lane, the level of the release that the cluster has switched to, and the
- * cluster's secret. So a node that is older than that is sent nothing. With TLS, each end's
- * certificate must name its id.
+ * means to reach, its lane, the level of the oldest release that a peer may run, and the cluster's
+ * secret. So a node that is older than that is sent nothing. With TLS, each end's certificate must
+ * name its id.
  */
 public record PeerIdentity(
     NodeId self, String secret, @Nullable NodeTls tls, ReleaseGate releases) {
@@ -34,9 +34,9 @@ public record PeerIdentity(
 
   Frame greeting(NodeId to, Method.Lane lane) {
     long ids = (long) self.value() << 32 | Integer.toUnsignedLong(to.value());
-    // Release 0.1.0 has no lane for signals, so theirs begins as a second one for control.
+    // The lane for signals begins as a second one for control, which is all that 0.3.0 expects.
     Method.Lane named = lane == Method.Lane.SIGNALS ? Method.Lane.CONTROL : lane;
-    String protocol = protocol(releases.inUse().get().level(), named);
+    String protocol = protocol(releases.oldestPeer().get().level(), named);
     return new Frame(Frame.Type.ONE_WAY, ids, protocol, secret.getBytes(UTF_8));
   }
 

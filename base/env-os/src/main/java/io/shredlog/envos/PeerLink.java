@@ -50,6 +50,9 @@ final class PeerLink {
   /** Beyond this round trip, that window would carry less than 50 MB a second. */
   private static final long NEARBY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** A process that is ending may close a connection or two unread. */
+  private static final int HANG_UPS_TO_REPORT = 3;
+
   private final NodeId to;
   private final LongAccumulator quickestConnect;
   private final Method.Lane lane;
@@ -66,6 +69,9 @@ final class PeerLink {
   private long failedAtNanos = System.nanoTime() - REDIAL_NANOS;
   private long unansweredSinceNanos;
   private boolean unanswered;
+
+  /** How many connections have ended since the node last sent anything. */
+  private int hangUps;
 
   /** {@code quickestConnect} is shared by all lanes to the node, and stands for its distance. */
   PeerLink(
@@ -96,6 +102,7 @@ final class PeerLink {
     long now = System.nanoTime();
     Channel open = channel;
     if (open != null && unanswered && now - unansweredSinceNanos > SILENCE_NANOS) {
+      hangUps = 0;
       open.close();
       closed(open);
       open = null;
@@ -187,6 +194,9 @@ final class PeerLink {
     if (gone.equals(channel)) {
       channel = null;
       endpoint.disconnected(to, lane);
+      if (++hangUps >= HANG_UPS_TO_REPORT) {
+        identity.releases().olderPeers().hangsUp(to);
+      }
     }
   }
 
@@ -207,6 +217,7 @@ final class PeerLink {
   private final class Replies extends SimpleChannelInboundHandler<Frame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      hangUps = 0;
       if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.REFUSAL) {
         endpoint.received(to, frame, _ -> {});
       }

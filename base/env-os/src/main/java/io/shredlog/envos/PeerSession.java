@@ -84,11 +84,11 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     }
   }
 
-  /** Release 0.1.0 mixes its signals with other calls, which must stay off the Raft loop. */
+  /** A connection for signals is greeted as one for control. Only a refused caller mixes them. */
   private boolean turnsOutToCarrySignals(Frame frame) {
     return !carriesSignals
         && release != null
-        && release.covers(Release.V0_2)
+        && release.covers(Release.PREVIOUS)
         && endpoint.isOn(Method.Lane.SIGNALS, frame);
   }
 
@@ -103,8 +103,9 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     }
     if (!refused) {
       refused = true;
-      LOG.warn("Node {} is turned away: {}", from, refusal.getMessage());
+      LOG.warn("Node {} runs release {}, and is turned away.", from, release.version());
     }
+    identity.releases().olderPeers().turnedAway(from, release);
     RpcEndpoint.refuse(frame, refusal, answer -> answer(channel, answer));
   }
 

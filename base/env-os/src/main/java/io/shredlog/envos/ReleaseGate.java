@@ -3,6 +3,7 @@ package io.shredlog.envos;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Frame;
+import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.util.Set;
@@ -10,14 +11,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps out nodes that are older than the release to which the cluster has switched. A caller names
- * its release just after its greeting. One that names none runs 0.1.0.
+ * Keeps out nodes whose release is too old for the cluster. A caller names its release just after
+ * its greeting. One that names none runs 0.1.0.
  *
+ * @param oldestPeer the oldest release that a peer may run
  * @param alwaysAnswered the calls without which a node would never come to report the refusal
  */
-public record ReleaseGate(Supplier<Release> inUse, Set<String> alwaysAnswered) {
+public record ReleaseGate(
+    Supplier<Release> oldestPeer, Set<String> alwaysAnswered, OlderPeers olderPeers) {
   /** For nodes that all run this build. */
-  public static final ReleaseGate CURRENT = new ReleaseGate(() -> Release.CURRENT, Set.of());
+  public static final ReleaseGate CURRENT =
+      new ReleaseGate(() -> Release.CURRENT, Set.of(), new OlderPeers() {});
 
   private static final String NAMING = "release";
 
@@ -37,7 +41,7 @@ public record ReleaseGate(Supplier<Release> inUse, Set<String> alwaysAnswered) {
     if (caller.covers(Release.CURRENT)) {
       return null;
     }
-    Release needed = inUse.get();
+    Release needed = oldestPeer.get();
     return caller.covers(needed) || alwaysAnswered.contains(frame.method())
         ? null
         : caller.tooOldFor(needed);

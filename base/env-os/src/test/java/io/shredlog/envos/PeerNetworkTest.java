@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -93,6 +96,36 @@ class PeerNetworkTest {
     client.call(SERVER, control, new byte[] {4}, Duration.ofSeconds(60)).join();
 
     assertThat(heard).containsExactly("raft1", "raft2", "raft3", "peer4");
+  }
+
+  @Test
+  void aNodeThatHangsUpAtEachGreetingIsReportedAndOneThatAnswersIsNot() {
+    var reported = new CopyOnWriteArrayList<NodeId>();
+    var listener =
+        new OlderPeers() {
+          @Override
+          public void hangsUp(NodeId node) {
+            reported.add(node);
+          }
+        };
+    var next = new Release(Release.CURRENT.level() + 1, "next");
+    for (Release oldest : List.of(Release.PREVIOUS, next)) {
+      var gate = new ReleaseGate(() -> oldest, Set.of(), listener);
+      var identity = new PeerIdentity(new NodeId(2), "secret", null, gate);
+      networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+      assertThat(reported).isEmpty();
+      for (int call = 0; call < 10; call++) {
+        networks
+            .getLast()
+            .rpc()
+            .call(SERVER, ECHO, new byte[1], Duration.ofSeconds(60))
+            .handle((_, _) -> true)
+            .join();
+      }
+    }
+
+    assertThat(handled).hasValue(10);
+    assertThat(reported).containsOnly(SERVER);
   }
 
   @Test

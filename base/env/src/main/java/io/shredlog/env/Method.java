@@ -30,9 +30,9 @@ public record Method<Q, R>(
     LIVE,
     /** Snapshots, the backfill's key look-ups and other background calls. */
     BULK,
-    /** Range files, which can keep a connection full. Release 0.1.0 has no such lane. */
+    /** Range files, which can keep a connection full. */
     FILES,
-    /** Probes, which need a connection that carries nothing else. Release 0.1.0 lacks it too. */
+    /** Probes, which need a connection that carries nothing else. */
     PROBES,
     /** Raft's heartbeats and votes, which are read by the thread that acts on them. */
     SIGNALS

@@ -1,5 +1,7 @@
 package io.shredlog.env;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A release that added stored formats or calls between nodes.
  *
@@ -23,10 +25,15 @@ public record Release(int level, String version) {
     return level >= other.level;
   }
 
-  /** What a node of this release is told by a cluster that has switched to a later one. */
-  public Refusal tooOldFor(Release inUse) {
+  /** Whether a version is from before {@link #PREVIOUS}. Release 0.1.0 names none. */
+  public static boolean isLeftBehind(@Nullable String version) {
+    return version == null || version.equals(V0_2.version);
+  }
+
+  /** What a node of this release is told by peers that need a later one. */
+  public Refusal tooOldFor(Release needed) {
     return Refusal.conflict(
-        "This node runs release %s, and its cluster has switched to %s. Upgrade it."
-            .formatted(version, inUse.version));
+        "This node runs release %s, and its cluster needs %s or later. Upgrade it."
+            .formatted(version, needed.version));
   }
 }

@@ -2,7 +2,6 @@ package io.shredlog.env;
 
 import java.time.Duration;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -98,8 +97,6 @@ public final class RpcEndpoint implements Rpc {
     var result = new CompletableFuture<R>();
     CompletableFuture<R> answered =
         call(to, STEADY_TIME, Nothing.NOTHING, timeout)
-            .thenApply(time -> OptionalLong.of(time.nanos()))
-            .exceptionally(RpcEndpoint::ofEarlierRelease)
             .thenCompose(
                 theirs -> {
                   long left = endNanos - clock.nanos();
@@ -107,20 +104,11 @@ public final class RpcEndpoint implements Rpc {
                     throw noAnswerFrom(to);
                   }
                   Errand.beforeChange();
-                  Long due = theirs.isEmpty() ? null : theirs.getAsLong() + left - left / 10;
+                  long due = theirs.nanos() + left - left / 10;
                   return request(to, method, body, Duration.ofNanos(left), due);
                 });
     Futures.forward(answered, result);
     return result;
-  }
-
-  /** A node that doesn't tell the time can't read a limit either. */
-  private static OptionalLong ofEarlierRelease(Throwable failure) {
-    Refusal refusal = Refusal.of(failure);
-    if (!refusal.getMessage().equals(NOT_SERVED)) {
-      throw refusal;
-    }
-    return OptionalLong.empty();
   }
 
   private static Refusal noAnswerFrom(NodeId node) {

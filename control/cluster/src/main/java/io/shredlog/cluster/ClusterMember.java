@@ -39,7 +39,9 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.LogStore;
@@ -96,6 +98,7 @@ public final class ClusterMember {
         new LeaderFinder(
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
     this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
+    Releases.answer(env.rpc());
     introduce(settings.founders());
     this.health =
         new HealthReporter(
@@ -186,6 +189,17 @@ public final class ClusterMember {
   /** The keepers that this node knows of, though they may be another cluster's. */
   public List<NodeInfo> keepers() {
     return leaders.keepers().all();
+  }
+
+  /** The oldest release that this node may talk to. */
+  public Release oldestPeer() {
+    // A keeper's own metadata stands still once another cluster has taken it over.
+    return setup.self().has(Role.KEEPER) ? Releases.inUse(image()) : Releases.oldestPeer(image());
+  }
+
+  /** Raises an alarm for each node that is too old. */
+  public OlderPeers olderPeers() {
+    return new OlderPeerAlarms(this::image, leaders.keepers(), health);
   }
 
   /** Completes once the cluster knows this node by its disk. Waits as long as that takes. */

@@ -2,12 +2,16 @@ package io.shredlog.cluster;
 
 import io.shredlog.cluster.placement.Founding;
 import io.shredlog.env.DiskId;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.Rpc;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -29,7 +33,16 @@ public final class Releases {
   private static final Table<Release> CLUSTER = new Table<>("release", Release.class);
   private static final String IN_USE = "in-use";
 
+  /** Release 0.3.0 lacks this call. */
+  public static final Method<Nothing, Release> ASK =
+      Method.of("node.release", Method.Lane.CONTROL, Nothing.class, Release.class);
+
   private Releases() {}
+
+  /** Tells this node's release to a cluster that borrows it, and so has no record of it. */
+  static void answer(Rpc rpc) {
+    rpc.serve(ASK, (_, _) -> CompletableFuture.completedFuture(Release.CURRENT));
+  }
 
   /** Whether every node can read that release's formats and answer its calls. Cheap. */
   public static boolean allows(Rows rows, Release release) {

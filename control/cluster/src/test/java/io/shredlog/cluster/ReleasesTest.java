@@ -13,11 +13,16 @@ import io.shredlog.env.Rpc;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReleasesTest {
   private static final Table<Release> IN_USE = new Table<>("release", Release.class);
   private static final int KEEPER = 104;
+
+  private record Since(String cluster, long version) {}
+
+  private record Stamp(long version, String leader) {}
 
   private final SimWorld world = new SimWorld(5);
   private final SimCluster<Tallies> cluster = new SimCluster<>(world, Tallies::new);
@@ -79,10 +84,15 @@ class ReleasesTest {
     var keepers = NodeInfo.withRole(cluster.context(KEEPER).metadata().image(), Role.KEEPER);
     var settings = ClusterSettings.local("heir", 3, 0, 9092, false).borrowing(keepers, 3);
     NodeContext heir = new SimCluster<>(world, settings, Tallies::new).context(1);
-    // It runs, and knows none of this release's calls.
+    // It runs, and knows the calls of the previous release.
     cluster.machine(KEEPER).kill();
-    cluster.machine(KEEPER).boot();
-
+    cluster
+        .machine(KEEPER)
+        .boot()
+        .rpc()
+        .serve(
+            Method.of("metadata.stamp", Method.Lane.CONTROL, Since.class, Stamp.class),
+            (_, _) -> CompletableFuture.completedFuture(new Stamp(0, null)));
     world.await(heir.metadata().update(tx -> tx.put(IN_USE, "in-use", Release.PREVIOUS)));
     world.runFor(ofSeconds(70));
 

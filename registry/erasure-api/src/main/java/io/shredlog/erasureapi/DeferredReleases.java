@@ -87,7 +87,7 @@ record DeferredReleases(Env env, LedgerClient ledger, People people, PeopleComma
 
     @Override
     public void run() {
-      if (running.isDone() && releases.ledger.knowsPeople()) {
+      if (running.isDone()) {
         boolean anyway = ++looks % LOOKS_PER_FULL_SWEEP == 0;
         running =
             releases

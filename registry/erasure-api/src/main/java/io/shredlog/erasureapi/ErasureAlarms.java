@@ -9,7 +9,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Rpc;
-import io.shredlog.env.RpcEndpoint;
 import io.shredlog.env.Words;
 import io.shredlog.keeper.TombstoneRoom;
 import io.shredlog.keeper.client.LedgerClient;
@@ -130,7 +129,7 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
     return node.env()
         .rpc()
         .call(host, Rpc.STEADY_TIME, Nothing.NOTHING, ANSWERS_WITHIN)
-        .handle((_, error) -> error != null && !RpcEndpoint.showsUnserved(error));
+        .handle((_, error) -> error != null);
   }
 
   private boolean isDown(NodeId host, List<Alarm> raised) {

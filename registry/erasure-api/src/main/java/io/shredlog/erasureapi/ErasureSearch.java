@@ -86,7 +86,7 @@ public final class ErasureSearch {
   }
 
   private CompletableFuture<List<Match>> repeats(String text) {
-    return text.isEmpty() || !ledger.knowsPeople()
+    return text.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
         : ledger
             .call(LedgerQueries.REPEATS, new LedgerCalls.Named(ledger.cluster(), text))

@@ -81,12 +81,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   private CompletableFuture<Done> erasePart(Named named, @Nullable String ref, String principal) {
     return notices
         .contextFor(named)
-        .thenCompose(
-            context ->
-                ledger.knowsPeople()
-                    ? erase(named, ref, principal, context, Map.of())
-                    : byIds()
-                        .erase(named, new Command.Erase(named.ids(), ref, principal, context)));
+        .thenCompose(context -> erase(named, ref, principal, context, Map.of()));
   }
 
   // Only the ledger knows who is held at the commit, so it says whose spellings it must keep.
@@ -114,21 +109,11 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> hold(Named named, String ref, String principal) {
-    return inParts(
-        named,
-        part ->
-            ledger.knowsPeople()
-                ? submit(new Command.HoldPeople(part.grouped(), ref, principal))
-                : byIds().submit(part, new Command.Hold(part.ids(), ref, principal)));
+    return inParts(named, part -> submit(new Command.HoldPeople(part.grouped(), ref, principal)));
   }
 
   CompletableFuture<Done> release(Named named, @Nullable String ref, @Nullable Long asOf) {
-    if (!ledger.knowsPeople()) {
-      return notices
-          .contextFor(named)
-          .thenCompose(
-              context -> byIds().submit(named, new Command.Release(named.ids(), ref, context)));
-    }
+
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)
         .thenApply(now -> asOf == null ? now : Math.clamp(asOf, 0, now))
@@ -140,9 +125,5 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
 
   private CompletableFuture<Done> submit(Command.Request request) {
     return ledger.submit(request).thenApply(Done::of);
-  }
-
-  private IdCommands byIds() {
-    return new IdCommands(ledger, people);
   }
 }

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -17,11 +16,6 @@ record References(LedgerClient ledger) {
     if (ref == null || after > 0) {
       return CompletableFuture.completedFuture(NOTHING);
     }
-    return ledger.knowsPeople()
-        ? ledger.call(LedgerQueries.REFERENCE, new LedgerCalls.Named(ledger.cluster(), ref))
-        : LegalHolds.summary(ledger)
-            .thenApply(
-                holds -> holds.kept().stream().anyMatch(kept -> ref.equals(kept.asker().ref())))
-            .thenApply(anyKept -> new Reference(anyKept, null));
+    return ledger.call(LedgerQueries.REFERENCE, new LedgerCalls.Named(ledger.cluster(), ref));
   }
 }

@@ -82,11 +82,7 @@ public final class LegalHolds {
 
   /** Counts the holds, and the requests that they keep. */
   public static CompletableFuture<HoldSummary> summary(LedgerClient ledger) {
-    return ledger.knowsPeople()
-        ? summaryAfter(ledger, null, new ArrayList<>())
-        : ledger
-            .call(LedgerQueries.HOLDS, Nothing.NOTHING)
-            .thenApply(all -> HoldSummary.of(all.people()));
+    return summaryAfter(ledger, null, new ArrayList<>());
   }
 
   private static CompletableFuture<HoldSummary> summaryAfter(
@@ -104,14 +100,7 @@ public final class LegalHolds {
 
   /** Asks the keepers now. They send the holds only if any has changed since the last answer. */
   public CompletableFuture<Held> latest() {
-    if (ledger.knowsPeople()) {
-      return latest(MOST_READINGS);
-    }
-    long askedAtNanos = clock.nanos();
-    return ledger
-        .call(LedgerQueries.HOLDS, Nothing.NOTHING)
-        .thenApply(all -> add(HeldGroup.of(all.people()), new HashMap<>()))
-        .thenApply(people -> new Held(learn(null, people), askedAtNanos));
+    return latest(MOST_READINGS);
   }
 
   // Several pages take long, so they are of use only once the keepers have confirmed their edition.
@@ -162,9 +151,7 @@ public final class LegalHolds {
    */
   public CompletableFuture<Void> eraseAfter(
       Supplier<CompletableFuture<?>> check, KeyIds ids, String ref, String principal) {
-    if (!ledger.knowsPeople()) {
-      return check.get().thenCompose(_ -> ledger.erase(ids, ref, principal)).thenAccept(_ -> {});
-    }
+
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)
         .thenCompose(

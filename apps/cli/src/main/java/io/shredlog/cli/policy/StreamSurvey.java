@@ -90,10 +90,7 @@ final class StreamSurvey {
         throw Refusal.conflict(
             "The stream was replaced while it was being read. Run the command again.");
       }
-      if (page.survey().types().values().stream().anyMatch(type -> type.rows() == null)) {
-        throw Refusal.conflict(
-            "A node runs release 0.1.0, which gathers no evidence. Upgrade it, or give --sample.");
-      }
+
       all.merge(page.survey());
       next = page.nextOffset();
     }

@@ -48,7 +48,7 @@ public final class HealthCalls {
   /**
    * A node's last report, and whether it is recent.
    *
-   * @param older whether it named no release. The report can't tell, as an older leader drops that.
+   * @param older means nothing, but a controller of 0.3.0 sends it
    */
   public record NodeHealth(NodeId node, boolean up, Report report, boolean older) {}
 

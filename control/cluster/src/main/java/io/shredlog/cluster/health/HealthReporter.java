@@ -20,7 +20,6 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
-import io.shredlog.env.RpcEndpoint;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
@@ -172,8 +171,7 @@ public final class HealthReporter implements Alarms {
   private CompletableFuture<Boolean> isWholeNow(NodeHealth node) {
     return env.rpc()
         .call(node.node(), HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD)
-        .exceptionally(
-            error -> node.report().release() == null && RpcEndpoint.showsUnserved(error));
+        .exceptionally(_ -> false);
   }
 
   private Stream<Alarm> alarmsOf(NodeHealth health) {

@@ -15,7 +15,6 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -143,7 +142,7 @@ public final class StatusRoutes {
                   node.roles(),
                   node.zone(),
                   node.host(),
-                  node.disk() == null ? null : releaseOf(image, node, last).version(),
+                  node.disk() == null ? null : Releases.of(image, node).version(),
                   last == null ? NodeState.UNKNOWN : last.up() ? NodeState.UP : NodeState.DOWN,
                   node.draining(),
                   replicas.getOrDefault(node.id(), 0),
@@ -152,12 +151,6 @@ public final class StatusRoutes {
                   last == null ? 0 : last.report().totalBytes());
             })
         .toList();
-  }
-
-  /** A node that was put back to 0.1.0 leaves the record of its later release in place. */
-  private static Release releaseOf(Image image, NodeInfo node, @Nullable NodeHealth last) {
-    Release recorded = Releases.of(image, node);
-    return last != null && last.older() && recorded.covers(Release.V0_3) ? Release.V0_1 : recorded;
   }
 
   private static List<GroupView> groups(Image image, Map<GroupId, Leader> leaders) {

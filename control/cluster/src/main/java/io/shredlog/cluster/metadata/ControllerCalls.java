@@ -116,7 +116,7 @@ public final class ControllerCalls {
   static final Method<Proposal, Outcome> COMMIT =
       Method.of("metadata.commit", Lane.LIVE, Proposal.class, Outcome.class);
 
-  /** The same, and every node is sent the change at once. Release 0.1.0 has no such call. */
+  /** The same, and every node is sent the change at once. */
   static final Method<Proposal, Outcome> COMMIT_HURRIED =
       Method.of("metadata.commit-hurried", Lane.LIVE, Proposal.class, Outcome.class);
 

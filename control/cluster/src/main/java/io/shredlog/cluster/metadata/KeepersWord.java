@@ -5,11 +5,14 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.Collections;
@@ -83,10 +86,13 @@ public record KeepersWord(Env env, String cluster) {
             keepers.stream()
                 .map(
                     keeper ->
-                        stampOf(keeper.id())
+                        env.rpc()
+                            .call(keeper.id(), Releases.ASK, Nothing.NOTHING, ASK_LIMIT)
                             .handle(
-                                (_, error) -> {
-                                  if (error != null && RpcEndpoint.showsUnserved(error)) {
+                                (release, error) -> {
+                                  if (error == null
+                                      ? !release.covers(Release.CURRENT)
+                                      : RpcEndpoint.showsUnserved(error)) {
                                     older.add(keeper.name());
                                   }
                                   return error == null;

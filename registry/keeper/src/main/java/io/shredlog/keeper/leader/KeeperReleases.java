@@ -11,17 +11,13 @@ import io.shredlog.keeper.ledger.Command;
 record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
   void requireFor(Command.Request request) {
     Release needed = releaseOf(request);
-    // Keepers of 0.2.0 don't name their release, but only they or later ones record extents.
-    if (term.setup().inUse().get().covers(needed)
-        || (Release.V0_2.covers(needed) && term.state().hasExtents())) {
+    if (term.setup().inUse().get().covers(needed)) {
       return;
     }
     if (term.keepers().stream().anyMatch(keeper -> keepers.isUnheard(keeper.id()))) {
       throw Refusal.unavailable("The ledger's new leader is still calling the keepers. Try again.");
     }
-    reporter
-        .status()
-        .require(needed.covers(Release.V0_3) ? needed : Release.V0_3, "This change to the ledger");
+    reporter.status().require(needed, "This change to the ledger");
   }
 
   private static Release releaseOf(Command.Request request) {
@@ -34,10 +30,10 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
           Command.DestroySlots _,
           Command.Note _,
           Command.TakeOver _,
-          Command.WriteOffShares _ ->
-          Release.V0_1;
-      case Command.Witness _, Command.RecoverShards _ -> Release.V0_2;
-      case Command.ErasePeople _,
+          Command.WriteOffShares _,
+          Command.Witness _,
+          Command.RecoverShards _,
+          Command.ErasePeople _,
           Command.HoldPeople _,
           Command.ReleasePeople _,
           Command.EraseUnlessHeld _ ->

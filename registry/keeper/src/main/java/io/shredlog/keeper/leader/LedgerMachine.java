@@ -48,7 +48,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerQueries.PROGRESS, LedgerRpcHandler::progress);
     serve(LedgerQueries.FIND, LedgerRpcHandler::find);
     serve(LedgerQueries.STORIES, LedgerRpcHandler::stories);
-    serve(LedgerQueries.HOLDS, LedgerRpcHandler::holds);
+
     serve(LedgerQueries.HELD, LedgerRpcHandler::held);
     serve(LedgerQueries.HOLD_SUMMARY, LedgerRpcHandler::holdSummary);
     serve(LedgerQueries.VERSION, LedgerRpcHandler::version);

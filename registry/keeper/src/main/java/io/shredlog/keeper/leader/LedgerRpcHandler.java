@@ -245,10 +245,6 @@ final class LedgerRpcHandler {
         });
   }
 
-  CompletableFuture<LedgerQueries.AllHolds> holds(Nothing unused) {
-    return confirmed(() -> new LedgerQueries.AllHolds(holds.all()));
-  }
-
   CompletableFuture<LedgerQueries.HeldPage> held(LedgerQueries.HoldsAfter after) {
     return confirmed(() -> new HoldPages(holds, term.number()).held(after));
   }

@@ -25,10 +25,6 @@ public final class LedgerQueries {
   public static final Method<After, Stories> STORIES =
       Method.of("ledger.stories", LIVE, After.class, Stories.class);
 
-  /** All in one reply, which is all that keepers from before release 0.3.0 can give. */
-  public static final Method<Nothing, AllHolds> HOLDS =
-      Method.of("ledger.holds", LIVE, Nothing.class, AllHolds.class);
-
   public static final Method<HoldsAfter, HeldPage> HELD =
       Method.of("ledger.held", LIVE, HoldsAfter.class, HeldPage.class);
   public static final Method<HoldsAfter, SummaryPage> HOLD_SUMMARY =
@@ -94,8 +90,6 @@ public final class LedgerQueries {
 
   /** If there are more, they come after {@code next}. */
   public record Stories(List<Erasures.Story> stories, @Nullable Long next) {}
-
-  public record AllHolds(List<Holds.HeldId> people) {}
 
   /** Two answers of one edition have the same holds. */
   public record Edition(long term, long changes) {}

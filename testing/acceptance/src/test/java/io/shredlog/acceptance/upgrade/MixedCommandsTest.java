@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Once one log node of 0.2.0 is upgraded, the new command works whichever node answers it. */
+/** Once one log node is upgraded, the new command works whichever node answers it. */
 class MixedCommandsTest {
   /** In these, N is the number of the node that is asked, and HERE a scratch folder. */
   private static final List<String> COMMANDS =
@@ -57,7 +57,7 @@ class MixedCommandsTest {
 
   @Test
   void everyDailyCommandWorksThroughAnOldNodeAndThroughANewOne() throws IOException {
-    try (var cluster = LocalCluster.start(EarlierRelease.require("0.2.0").launcher(), List.of())) {
+    try (var cluster = LocalCluster.start(EarlierRelease.previous().launcher(), List.of())) {
       Fixture.write(cluster, PLAIN);
       Fixture.write(cluster, HALFWAY);
       cluster.shredlog().run("backup", "create", cluster.scratch().resolve("backup"));

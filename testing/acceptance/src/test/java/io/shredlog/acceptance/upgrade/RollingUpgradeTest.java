@@ -29,29 +29,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Upgrades each earlier release one node at a time, under load and in mid-backfill. */
-@ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+/** Upgrades the previous release one node at a time, under load and in mid-backfill. */
 class RollingUpgradeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String TAIL = "archive";
   private static final int STEP = 20;
 
-  private final EarlierRelease release;
+  private final EarlierRelease release = EarlierRelease.previous();
   private final Set<Integer> erased = new HashSet<>();
   private LocalCluster cluster;
   private Shredlog shredlog;
   private boolean anyLogNodeIsUpgraded;
-  private final String formerVersion;
-
-  RollingUpgradeTest(String version) {
-    formerVersion = version;
-    release = EarlierRelease.require(version);
-  }
+  private final String formerVersion = Release.PREVIOUS.version();
 
   @ParameterizedTest
   @ValueSource(
@@ -69,10 +61,8 @@ class RollingUpgradeTest {
       former.run("migrate", "backfill", HALFWAY, "--max-rate", 5, "--no-wait", "--yes");
       former.run("hold", "add", Fixture.HELD, "--ref", Fixture.HOLD, "--yes");
       assertThat(switchedTo()).isEqualTo(formerVersion);
-      if (isFromFirstRelease()) {
-        assertThat(shredlog.attempt("erase", 1, "--yes").text()).contains("run 0.1.0");
-      }
-      Process tail = startTail("live", TAIL);
+
+      Process tail = startTail(release, "live", TAIL);
       var done = new AtomicBoolean();
       var load = CompletableFuture.supplyAsync(() -> appendUntil(done), Thread::startVirtualThread);
       try {
@@ -87,12 +77,16 @@ class RollingUpgradeTest {
 
         UpgradeTest.assertHolds(cluster, events, erased);
         assertOpensAll("live", events);
-        tail.destroyForcibly();
-        shredlog.run("consumer", "set", "replay", "--stream", HALFWAY, "--reads", "sealed");
-        tail = startTail("replay", "replay");
-        assertOpensAll("replay", events);
+        for (String version : List.of("0.1.0", "0.2.0", formerVersion)) {
+          tail.destroyForcibly();
+          String name = "replay-" + version;
+          shredlog.run("consumer", "set", name, "--stream", HALFWAY, "--reads", "sealed");
+          tail = startTail(EarlierRelease.require(version), name, name);
+          assertOpensAll(name, events);
+        }
         assertThat(shredlog.json("alarms").findValuesAsString("kind"))
-            .doesNotContain("damaged-range", "unreadable", "mismatch", "disk-unvouched");
+            .doesNotContain(
+                "damaged-range", "unreadable", "mismatch", "disk-unvouched", "release-too-old");
         assertLogsAreQuiet();
       } catch (AssertionError | RuntimeException failure) {
         cluster.keepFiles();
@@ -115,10 +109,7 @@ class RollingUpgradeTest {
   }
 
   private void upgrade(String name, boolean last) {
-    if (last && isFromFirstRelease()) {
-      assertThat(command().json("migrate", "status", HALFWAY).get("events_verified").asInt())
-          .isLessThan(HISTORY);
-    }
+
     stop(name);
     startAllThatAreDown();
     anyLogNodeIsUpgraded |= name.startsWith("node");
@@ -132,16 +123,7 @@ class RollingUpgradeTest {
       assertThat(status.get("version").asString()).isEqualTo(formerVersion);
       assertThat(status.get("nodes").findValuesAsString("version"))
           .contains(formerVersion, Release.CURRENT.version());
-      if (isFromFirstRelease()) {
-        Path policy = cluster.scratch().resolve("policy.yaml");
-        assertThat(shredlog.attempt("stream", "create", "new", "--policy", policy).text())
-            .contains("on every node");
-      }
     }
-  }
-
-  private boolean isFromFirstRelease() {
-    return formerVersion.equals(Release.V0_1.version());
   }
 
   private Shredlog command() {
@@ -158,7 +140,7 @@ class RollingUpgradeTest {
   }
 
   private String switchedTo() {
-    return shredlog.json("cluster", "status").path("version").asString(Release.V0_1.version());
+    return shredlog.json("cluster", "status").get("version").asString();
   }
 
   /** Starts it on a folder that this build has used, and then on an empty one. */
@@ -211,13 +193,14 @@ class RollingUpgradeTest {
     shredlog.run("local", "start", cluster.folder());
   }
 
-  private Process startTail(String output, String consumer) throws IOException, URISyntaxException {
+  private Process startTail(EarlierRelease library, String output, String consumer)
+      throws IOException, URISyntaxException {
     var classes = Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
     return new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
             "-XX:TieredStopAtLevel=1",
             "-cp",
-            release.folder().resolve("lib") + "/*:" + classes,
+            library.folder().resolve("lib") + "/*:" + classes,
             SealedTail.class.getName(),
             cluster.profile().file().toString(),
             HALFWAY,
@@ -227,7 +210,7 @@ class RollingUpgradeTest {
         .start();
   }
 
-  /** The former release's reader has opened every event, but for the values of the erased. */
+  /** An earlier release's reader has opened every event, but for the values of the erased. */
   private void assertOpensAll(String output, int events) {
     Path file = cluster.scratch().resolve(output);
     await(
