@@ -1,19 +1,16 @@
 package io.shredlog.cluster;
 
-import java.util.Comparator;
-import java.util.List;
-
 /**
  * The offsets that deleted streams of one name have used. A fetch names only a topic and an offset,
  * so a new stream of that name goes on past them, and a consumer that still stands at one misses
  * nothing.
  *
  * @param end no partition of those streams got further
- * @param order higher for a later deletion
+ * @param order means nothing, but release 0.3.0 keeps only the thousand highest
  */
 public record UsedOffsets(String name, long end, long order) {
-  /** Only so many names are remembered, those deleted last, and as many that had no event. */
-  public static final int MOST_NAMES = 1_000;
+  /** Above any that release 0.3.0 has counted up to. */
+  private static final long ORDER = Integer.MAX_VALUE;
 
   private static final Table<UsedOffsets> TABLE = new Table<>("used-offsets", UsedOffsets.class);
 
@@ -75,17 +72,6 @@ public record UsedOffsets(String name, long end, long order) {
 
   /** Records how far a stream had got, in the transaction that deletes it. */
   public static void add(Transaction tx, String name, long end) {
-    long furthest = Math.max(end, of(tx, name));
-    List<UsedOffsets> others =
-        tx.all(TABLE).stream()
-            .filter(used -> !used.name.equals(name))
-            .sorted(Comparator.comparingLong(UsedOffsets::order).reversed())
-            .toList();
-    others.stream()
-        .filter(used -> (used.end == 0) == (furthest == 0))
-        .skip(MOST_NAMES - 1)
-        .forEach(used -> tx.delete(TABLE, used.name));
-    long order = others.isEmpty() ? 0 : others.getFirst().order + 1;
-    tx.put(TABLE, name, new UsedOffsets(name, furthest, order));
+    tx.put(TABLE, name, new UsedOffsets(name, Math.max(end, of(tx, name)), ORDER));
   }
 }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Consumers that stand where there is no event for them. */
@@ -69,6 +70,53 @@ class SkippingTest {
     var log = trimmedBehindAConsumer();
 
     assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
+    assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void itDoesSoHoweverManyOffsetsOneTrimTakes() {
+    var log = LogWorld.sealed(21);
+    log.declare("refunds", OPEN, 1, "refund");
+    long far = 5_000_000;
+    var events =
+        List.of(batchOf(at(0, 1, event("refund", "ada"))), batchOf(at(far, 2, order("ada"))));
+    var load = new Appender.Load(log.streamId(), ORDERS, 0, events, far + 1, false);
+    assertThat(log.world.await(log.appender().load(load)).outcome()).isEqualTo(Outcome.OK);
+    log.append(event("refund", "ben"));
+
+    log.world.await(log.replica(log.leader()).commands().dropBefore(far + 1));
+
+    assertThat(log.read("refunds", 1)).map(e -> e.offset()).containsExactly(far + 1);
+    assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aTrimWaitsWhileItCannotReadWhatItDeletes() {
+    var log = LogWorld.sealed(22);
+    log.declare("refunds", OPEN, 1, "refund");
+    log.append(event("refund", "ada"));
+    IntStream.range(0, 60).forEach(_ -> log.append(order("ada")));
+    log.append(event("refund", "ben"));
+    log.world.runFor(Duration.ofSeconds(5));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).kill());
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(10));
+    var disk = log.cluster.machine(log.leader()).disk();
+    String folder = log.replica(log.leader()).replica().id().logFolder() + "/";
+    String first =
+        disk.contents().keySet().stream()
+            .filter(path -> path.startsWith(folder) && path.endsWith(".log"))
+            .findFirst()
+            .orElseThrow();
+    disk.flipBit(first, 4L * disk.contents().get(first).length);
+
+    var trim = log.replica(log.leader()).commands().dropBefore(61);
+    log.world.runUntil("the trim ends", trim::isDone);
+    assertThat(trim).isCompletedExceptionally();
+    log.world.runFor(Duration.ofSeconds(30));
+    log.world.await(log.replica(log.leader()).commands().dropBefore(61));
+
+    assertThat(log.read("refunds", 1)).map(e -> e.offset()).containsExactly(61L);
     assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }
 
@@ -148,6 +196,25 @@ class SkippingTest {
       assertThat(valuesFrom(log, offset)).containsExactly("first", "second", "third");
     }
     assertThat(log.replica(log.leader()).state().startOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void aNameIsRememberedHoweverManyAreDeletedAfterIt() {
+    var log = LogWorld.plaintext(23);
+    log.append("old", "older");
+    Streams streams = log.cluster.context(1).streams();
+    log.world.await(streams.delete("orders"));
+    log.world.await(
+        log.cluster
+            .context(1)
+            .metadata()
+            .update(tx -> IntStream.range(0, 1500).forEach(n -> UsedOffsets.add(tx, "s" + n, 1))));
+    log.world.await(
+        streams.create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(Duration.ofSeconds(5));
+    log.append("first", "second", "third");
+
+    assertThat(valuesFrom(log, 2)).containsExactly("first", "second", "third");
   }
 
   @Test

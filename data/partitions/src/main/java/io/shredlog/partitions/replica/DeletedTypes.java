@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes in the log where the last event of each wanted type lies, among those that are about to be
@@ -21,13 +22,16 @@ import java.util.concurrent.CompletableFuture;
 final class DeletedTypes {
   private static final int PAGE_BYTES = 1 << 20;
 
-  /** More than a file holds. It keeps the first trim of a long history from reading it all. */
-  private static final long MOST_OFFSETS = 2_000_000;
+  /** How far a search has come, and for each type the offset after its last event so far. */
+  private record Progress(int generation, long from, long next, Map<String, Long> found) {}
 
   private final NodeContext node;
   private final LocalPartition partition;
   private final PartitionMachine machine;
   private final Sequencer sequencer;
+
+  /** Of the last search that spared nothing, so that a long one needn't start again. */
+  private volatile @Nullable Progress progress;
 
   DeletedTypes(
       NodeContext node, LocalPartition partition, PartitionMachine machine, Sequencer sequencer) {
@@ -38,35 +42,37 @@ final class DeletedTypes {
   }
 
   /**
-   * Notes that the events from one offset up to another will be dropped, but for some. If they
-   * can't be read, all is forgotten, and such consumers are told that they are out of range.
+   * Notes that the events from one offset up to another will be dropped, but for some. It fails
+   * while they can't be read, and the deletion must then wait. Calls come one at a time.
    */
   CompletableFuture<Void> note(long from, long to, Set<Long> kept) {
     Image image = node.metadata().image();
     PartitionState state = partition.state();
     Control.Absent known = machine.absent();
-    long unread = Math.max(Math.max(known.to(), state.expiredOffset()), to - MOST_OFFSETS);
+    long unread = Math.max(known.to(), state.expiredOffset());
     Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
     Map<String, Long> fromByType = new TreeMap<>();
     image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
         .flatMap(consumer -> consumer.types().stream())
         .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
-    long first = Math.max(from, to - MOST_OFFSETS);
-    if (first >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
+    if (from >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
       return Futures.done();
     }
-    return search(new View(state.oldestGeneration(), false, false), first, to, kept, fromByType)
-        .handle((_, error) -> error == null ? fromByType : Map.<String, Long>of())
+    return search(state.oldestGeneration(), from, to, kept, fromByType)
         .thenComposeAsync(
-            found -> sequencer.propose(new Control.Absent(found, Math.max(unread, to))),
+            _ -> sequencer.propose(new Control.Absent(fromByType, Math.max(unread, to))),
             partition.replica().loop())
         .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> search(
-      View view, long from, long to, Set<Long> kept, Map<String, Long> found) {
+      int generation, long from, long to, Set<Long> kept, Map<String, Long> found) {
+    long[] next = {kept.isEmpty() ? resume(generation, from, to, found) : from};
+    if (found.isEmpty() || next[0] >= to) {
+      return Futures.done();
+    }
+    var view = new View(generation, false, false);
     var page = new EventPage();
-    long[] next = {from};
     return Repeat.on(
         node.env().threads().bulk(),
         () ->
@@ -85,7 +91,26 @@ final class DeletedTypes {
                       if (page.ticket() instanceof UnknownSchemaTicket) {
                         found.replaceAll((_, last) -> Math.max(last, page.endOffset()));
                       }
+                      if (kept.isEmpty()) {
+                        progress = new Progress(generation, from, next[0], Map.copyOf(found));
+                      }
                       return next[0] < to;
                     }));
+  }
+
+  /**
+   * Takes up what the last search found, if it stands for this one's start. Gives where to go on.
+   */
+  private long resume(int generation, long from, long to, Map<String, Long> found) {
+    Progress last = progress;
+    if (last == null
+        || last.generation != generation
+        || last.from != from
+        || last.next > to
+        || !last.found.keySet().containsAll(found.keySet())) {
+      return from;
+    }
+    last.found.forEach((type, end) -> found.computeIfPresent(type, (_, own) -> Math.max(own, end)));
+    return last.next;
   }
 }
