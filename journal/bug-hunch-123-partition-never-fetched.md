@@ -1,14 +1,17 @@
-# hunch-123: a partition that a consumer never fetches is not watched for it
+# hunch-123, screens-2: a partition that a consumer never fetched was not watched for it
 
-**Found by** a tester (a model), by reading. A test then showed it.
+**Found by** a tester (a model), by reading. The tester of the console (a model) then saw it.
 
-**How it showed.** During a migration, events waited for a declared consumer on a partition that it had never fetched. No alarm was raised.
+**How it showed.** A consumer read all of a stream and stopped. The stream gained a partition with 5,000 events, and the console showed a green 0. In a migration no alarm was raised. A consumer that had never fetched had the same dashes as one that was caught up.
 
-**Cause.** A leader judges a consumer by its position, which comes from its first fetch.
+**Cause.** A leader judged a consumer by its position, which came from its first fetch there.
 
-**Tried and undone.** Counting a declared consumer from the partition's start until it fetches. The test below passed, the alarm still stood after five minutes, and two other tests of `WatchTest` failed.
+**Tried and undone.** Counting every declared consumer from the partition's start. It raised lasting alarms for consumers that had yet to be deployed, and would for those that read some partitions on purpose, and for each member of a group with a `client.id` of its own. The bug was then left open, as nothing declared which partitions a consumer wants, or tied it to a group.
 
-**Still open.** A leader hears nothing from a consumer that is stuck, and nothing from one that doesn't want its partition. So that try would raise a lasting alarm for each consumer that reads only some partitions on purpose, and for each member of a group that has a `client.id` of its own. Nothing declares which partitions a consumer wants, or ties it to a group.
-No event is lost by it: the partition's offsets stay the same through the migration.
+**Fix.** Both now exist. The first leader that a consumer fetches from records a `Readership`, and from then on every leader expects it: at [its group's commit](bug-estate-2-lag-ignored-commits.md), or else at the partition's start. `--some-partitions` turns that off. Undeclared consumers are treated alike, since one that stops is as stranded. The console names those that have never fetched.
 
-**Test.** `WatchTest.aPartitionThatADeclaredConsumerNeverFetchesIsReported` is expected to fail.
+Consumers that stand at one offset with the same types share one search of what waits, so many absent ones don't use up the reads.
+
+**Tests.** `WatchTest.aPartitionThatADeclaredConsumerNeverFetchesIsReported`, whose consumer now fetches the other partition first, and `ConsoleLagTest.aNewPartitionWaitsForAStoppedConsumerAndOneThatNeverFetchedIsNamed`.
+
+**Cost.** One metadata row for each consumer. One that reads some partitions on purpose has a false lag until it is declared so.

@@ -2,35 +2,49 @@ import { alarms } from "./alarms.js";
 import { call } from "./api.js";
 import { MOST_ROWS, count, duration, element, matches, stream, table, tile } from "./view.js";
 
+/** Clients commit every 5 s by default, so younger events are not late. */
+const LATE_SECONDS = 10;
+const MOST_NAMED = 5;
+
 /** How one consumer stands with one entity type, and any alarm about the two or about the whole type.
- * @param {any} consumer @param {string} type @param {any} lag @param {import("./alarms.js").Alarm | undefined} alarm
- * @param {boolean} partial whether some partitions gave no answer
- * @param {number} uncounted the consumer's offsets behind, if not all of those events have been counted by type */
-function standing(consumer, type, lag, alarm, partial, uncounted) {
+ * @param {any} consumer @param {string} type @param {import("./alarms.js").Alarm | undefined} alarm
+ * @param {any} whole its lag over all types, if it has fetched
+ * @param {boolean} unknown whether some partition or group gave no answer */
+function standing(consumer, type, alarm, whole, unknown) {
   if (consumer.types.length > 0 && !consumer.types.includes(type)) return { style: "", text: "", detail: "filtered out" };
-  if (partial) return { style: alarm ? "bad" : "quiet", text: "unknown", detail: alarm?.message ?? "unknown" };
-  if (uncounted > 0) {
-    const least = lag?.waiting > 0 ? `at least ${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : "unknown";
-    const detail = alarm?.message ?? `${count(uncounted)} offsets behind, not all of them counted by type`;
-    return { style: alarm ? "bad" : "warn", text: alarm ? `${alarm.kind}: ${least}` : least, detail };
-  }
-  const behind = lag?.waiting > 0 ? `${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : lag ? "0" : "-";
-  const style = alarm ? "bad" : !lag ? "quiet" : lag.waiting > 0 && lag.lag_seconds > 5 ? "warn" : "good";
-  const detail = alarm?.message ?? `${count(lag?.waiting ?? 0)} waiting, ${count(lag?.delivered ?? 0)} delivered`;
-  return { style, text: alarm ? `${alarm.kind}: ${behind}` : behind, detail };
+  if (unknown) return { style: alarm ? "bad" : "quiet", text: "unknown", detail: alarm?.message ?? "unknown" };
+  if (!whole) return { style: alarm ? "bad" : "quiet", text: alarm?.kind ?? "no fetch", detail: alarm?.message ?? "no fetch on record" };
+  const lag = whole.types.find((/** @type {any} */ one) => one.entity_type === type);
+  const waiting = lag?.waiting > 0 ? `${count(lag.waiting)} · ${duration(lag.lag_seconds)}` : "";
+  const groups = whole.groups.length > 0 ? `, by the commits of ${whole.groups.join(", ")}` : "";
+  const counted = `${count(lag?.waiting ?? 0)} waiting${groups}; ${count(lag?.delivered ?? 0)} delivered`;
+  const uncounted = `${count(whole.offsets_behind)} offsets behind${groups}, not all of them counted by type`;
+  const [late, text] = whole.counted
+    ? [lag?.waiting > 0 && lag.lag_seconds > LATE_SECONDS, waiting || "0"]
+    : whole.recent
+      ? [false, "under 15 s"]
+      : [true, waiting ? `at least ${waiting}` : "unknown"];
+  const detail = alarm?.message ?? (whole.counted ? counted : uncounted);
+  return { style: alarm ? "bad" : late ? "warn" : "good", text: alarm ? `${alarm.kind}: ${text}` : text, detail };
+}
+
+/** Names those that the search leaves. @param {string} what @param {string[]} all */
+function naming(what, all) {
+  const names = all.filter((name) => matches("consumers", name));
+  const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
+  return names.length > 0 ? ` ${what} ${names.slice(0, MOST_NAMED).join(", ")}${more}.` : "";
 }
 
 export async function consumers() {
-  /** @type {[any[], {consumers: any[], unreachable: number[], unseen: string[]}]} */
+  /** @type {[any[], {consumers: any[], unreachable: number[], unseen: string[], unknown: string[]}]} */
   const [known, lags] = await Promise.all([
     call("consumer/list", { stream: stream() }),
     call("consumer/lag", { stream: stream() }),
   ]);
   if (known.length === 0) return [element("p", "quiet", "No consumers.")];
-  /** @type {Map<string, any[]>} */
-  const lagsOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag.types]));
-  const uncountedOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag.counted ? 0 : lag.offsets_behind]));
-  const seen = [...lagsOf.values()].flat().map((lag) => lag.entity_type);
+  const lagOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag]));
+  const unknown = new Set(lags.unknown);
+  const seen = lags.consumers.flatMap((lag) => lag.types).map((lag) => lag.entity_type);
   const types = [...new Set([...seen, ...known.flatMap((c) => c.types)])].sort();
   const partial = lags.unreachable.length > 0;
   const place = (/** @type {unknown[]} */ ...names) => JSON.stringify(names);
@@ -39,10 +53,11 @@ export async function consumers() {
   const alarmAt = new Map(felt.map((a) => [place(a.consumer, a.entity_type), a]));
   const all = known
     .map((consumer) => {
-      const uncounted = uncountedOf.get(consumer.name) ?? 0;
+      const whole = lagOf.get(consumer.name);
+      const uncounted = !whole || whole.counted || whole.recent ? 0 : whole.offsets_behind;
       const cells = types.map((type) => {
-        const lag = lagsOf.get(consumer.name)?.find((l) => l.entity_type === type);
-        return standing(consumer, type, lag, alarmAt.get(place(consumer.name, type)) ?? alarmAt.get(place(null, type)), partial, uncounted);
+        const alarm = alarmAt.get(place(consumer.name, type)) ?? alarmAt.get(place(null, type));
+        return standing(consumer, type, alarm, whole, partial || unknown.has(consumer.name));
       });
       const having = (/** @type {string} */ style) => cells.filter((cell) => cell.style === style).length;
       return { consumer, cells, uncounted, trouble: having("bad") * (types.length + 1) + Math.max(having("warn"), Math.sign(uncounted)) };
@@ -61,10 +76,10 @@ export async function consumers() {
       ...cells.map((cell) => Object.assign(element("td", cell.style, cell.text), { title: cell.detail })),
     ]);
   const troubled = all.filter((row) => row.trouble > 0).length;
-  const unseen = lags.unseen.length > 0 ? ` No fetch is on record for ${count(lags.unseen.length)}.` : "";
+  const missing = naming("No fetch is on record for", lags.unseen) + naming("No group's coordinator answers for", lags.unknown);
   const key = partial
     ? `The lag is unknown: no leader answers for ${count(lags.unreachable.length)} of the stream's partitions.`
-    : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first.${unseen} Below: events waiting · age of the oldest.`;
+    : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first.${missing} Below: events waiting · age of the oldest.`;
   const headings = ["Consumer", "Reads", "Moved", ...types];
-  return [element("div", "map", ...map), element("p", partial ? "warn" : "quiet", key), element("div", "scroll", ...table(headings, rows, "No consumers match."))];
+  return [element("div", "map", ...map), element("p", partial || unknown.size > 0 ? "warn" : "quiet", key), element("div", "scroll", ...table(headings, rows, "No consumers match."))];
 }

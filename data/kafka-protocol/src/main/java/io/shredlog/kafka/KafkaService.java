@@ -12,6 +12,7 @@ import io.shredlog.kafka.groups.EmbeddedCoordinator;
 import io.shredlog.kafka.groups.FirstPositions;
 import io.shredlog.kafka.groups.GroupAdminApi;
 import io.shredlog.kafka.groups.GroupGate;
+import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.NowhereFetches;
 import io.shredlog.kafka.groups.OffsetsApi;
@@ -101,17 +102,18 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAdminApi(node, guard).apis());
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
+    var readers = new GroupReaders(node, coordinator);
     var nowhere = new NowhereFetches(node);
     var first = new FirstPositions(node, nowhere);
-    shared.addAll(new GroupAdminApi(node, gate, first).apis());
-    shared.addAll(new MembershipApi(node, gate, first).apis());
+    shared.addAll(new GroupAdminApi(node, gate, first, readers).apis());
+    shared.addAll(new MembershipApi(node, gate, first, readers).apis());
     var late = new LateChanges(node, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies, nowhere).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
-          apis.addAll(new OffsetsApi(node, gate, offsets, first).apis());
+          apis.addAll(new OffsetsApi(node, gate, offsets, first, readers).apis());
           apis.replaceAll(late::guard);
           return apis;
         };

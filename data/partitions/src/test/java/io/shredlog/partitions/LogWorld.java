@@ -290,6 +290,36 @@ final class LogWorld {
     world.await(node.metadata().awaitSpread());
   }
 
+  void change(String consumer, ConsumerInfo.Habits habits) {
+    NodeContext node = cluster.context(leader());
+    String key = ConsumerInfo.keyOf(streamId(), consumer);
+    ConsumerInfo was = Objects.requireNonNull(node.metadata().image().get(ConsumerInfo.TABLE, key));
+    var row =
+        new ConsumerInfo(
+            consumer,
+            was.streamId(),
+            true,
+            was.reads(),
+            was.types(),
+            was.maxStallMillis(),
+            was.generation(),
+            habits);
+    world.await(node.metadata().update(tx -> tx.put(ConsumerInfo.TABLE, key, row)));
+    world.await(node.metadata().awaitSpread());
+  }
+
+  /** Fetches partition 1, which is empty, from whichever node leads it. */
+  void fetchTheOtherPartition(String consumer) {
+    var wants = List.of(new Fetch.Want(new PartitionId("orders", 1), 0, 1 << 20));
+    var fetch = new Fetch(new Fetch.Reader(consumer, false), wants, 1, 1 << 20, Duration.ZERO);
+    assertThat(
+            NODES.stream()
+                .map(
+                    node ->
+                        world.await(partitions(node).fetch(fetch)).release().getFirst().outcome()))
+        .contains(Outcome.OK);
+  }
+
   void changeStream(UnaryOperator<StreamInfo> change) {
     NodeContext node = cluster.context(leader());
     StreamInfo changed = change.apply(StreamInfo.require(node.metadata().image(), "orders"));

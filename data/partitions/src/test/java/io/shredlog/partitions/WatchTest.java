@@ -10,14 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.TypeLag;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,15 +81,21 @@ class WatchTest {
   }
 
   @Test
-  @KnownBug("hunch-123")
   void aPartitionThatADeclaredConsumerNeverFetchesIsReported() {
     var log = migrating(7);
     log.append(event("refund", "ada"));
     log.read("all", 0);
+    log.declare("picky", OPEN, 0);
+    log.change("picky", new ConsumerInfo.Habits(null, true, false));
+    log.declare("orders", OPEN, 0, "order");
+    List.of("refunds", "picky", "orders").forEach(log::fetchTheOtherPartition);
 
-    log.world.runFor(Duration.ofSeconds(60));
+    log.world.runFor(Duration.ofSeconds(55));
 
     assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("refunds");
+    assertThat(ask(log, LogRoutes.LAG, new LogRoutes.OfConsumers("orders", null)).consumers())
+        .extracting(LogRoutes.Lag::consumer, LogRoutes.Lag::offsetsBehind)
+        .contains(tuple("refunds", 1L), tuple("picky", 0L));
   }
 
   @Test
@@ -229,36 +233,5 @@ class WatchTest {
         .extracting(LogRoutes.Lag::consumer, LogRoutes.Lag::offsetsBehind)
         .containsExactly(tuple("stopped", 2L));
     assertThat(lags.unseen()).containsExactly("absent");
-  }
-
-  @Test
-  void aConsumerThatKeepsResumingAtItsCommitIsStalledAndOneThatReplaysIsNot() {
-    var log = migrating(9);
-    log.declare("replayer", OPEN, 0);
-    log.append(order("a"), order("b"), order("c"));
-    var commits =
-        new OffsetRoutes.Committed[] {new OffsetRoutes.Committed("g", "orders", 0, 1, "")};
-    LogWorld.NODES.forEach(
-        node ->
-            log.cluster
-                .context(node)
-                .admin()
-                .serve(
-                    OffsetRoutes.LIST,
-                    (_, _) -> CompletableFuture.completedFuture(commits.clone())));
-
-    for (int life = 0; life < 20; life++) {
-      log.read("all", 1);
-      log.read("replayer", 0);
-      log.world.runFor(Duration.ofSeconds(3));
-    }
-    assertThat(stalls(log)).extracting(Alarm::consumer).containsExactly("all");
-    assertThat(ask(log, LogRoutes.LAG, new LogRoutes.OfConsumers("orders", "all")).consumers())
-        .extracting(LogRoutes.Lag::offsetsBehind)
-        .containsExactly(2L);
-
-    commits[0] = new OffsetRoutes.Committed("g", "orders", 0, 3, "");
-    log.world.runFor(Duration.ofSeconds(20));
-    assertThat(stalls(log)).isEmpty();
   }
 }

@@ -87,21 +87,25 @@ public final class LogCommands {
           lags,
           () ->
               (name == null || all.isEmpty() ? byConsumer(all) : byType(all.getFirst()))
-                  + (lags.unseen().isEmpty()
-                      ? ""
-                      : "No fetch is on record for: " + String.join(", ", lags.unseen()) + ".\n")
+                  + naming("No fetch is on record for", lags.unseen())
+                  + naming("Unknown, since a group's coordinator didn't answer", lags.unknown())
                   + leftOut(lags.unreachable()));
+    }
+
+    private static String naming(String what, List<String> consumers) {
+      return consumers.isEmpty() ? "" : what + ": " + String.join(", ", consumers) + ".\n";
     }
 
     private static String byConsumer(List<Lag> lags) {
       return Text.table(
-          List.of("CONSUMER", "DELIVERED", "OFFSETS BEHIND"),
+          List.of("CONSUMER", "DELIVERED", "OFFSETS BEHIND", "IN GROUPS"),
           lags,
           lag ->
               List.of(
                   lag.consumer(),
                   lag.types().stream().mapToLong(TypeLag::delivered).sum(),
-                  lag.offsetsBehind()));
+                  lag.offsetsBehind(),
+                  lag.groups()));
     }
 
     private static String byType(Lag lag) {

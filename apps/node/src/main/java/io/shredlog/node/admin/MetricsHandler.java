@@ -251,8 +251,7 @@ public final class MetricsHandler implements HttpHandler {
           });
       ask(
           ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
-              ? CompletableFuture.completedFuture(
-                  new LogRoutes.Lags(List.of(), List.of(), List.of()))
+              ? CompletableFuture.completedFuture(LogRoutes.Lags.NONE)
               : call(LogRoutes.LAG, new LogRoutes.OfConsumers(stream.name(), null)),
           lags -> lag(lags, named));
       if (stream.migrating()) {
@@ -261,8 +260,8 @@ public final class MetricsHandler implements HttpHandler {
     }
 
     private void lag(LogRoutes.Lags lags, String... named) {
-      // Without a partition, the lag would look smaller than it is.
-      if (lags.unreachable().isEmpty()) {
+      // Without a partition or a group, the lag would look smaller than it is.
+      if (lags.unreachable().isEmpty() && lags.unknown().isEmpty()) {
         gauge(
             "consumer_lag_offsets",
             "How far the furthest consumer is from the stream's ends",

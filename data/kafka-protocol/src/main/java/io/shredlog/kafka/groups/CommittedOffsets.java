@@ -353,7 +353,7 @@ public final class CommittedOffsets {
         .thenApply(error -> error == Errors.GROUP_ID_NOT_FOUND ? Errors.NONE : error);
   }
 
-  private static <R extends AbstractRequest> Request<R> ownRequest(R body) {
+  static <R extends AbstractRequest> Request<R> ownRequest(R body) {
     return new Request<>(
         new RequestHeader(body.apiKey(), body.version(), "shredlog", 0),
         body,

@@ -16,6 +16,7 @@ import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -28,10 +29,16 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -60,6 +67,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
           // A pattern also gains a stream when its user is granted one.
           "group.consumer.regex.refresh.interval.ms", 10_000);
 
+  private static final short OFFSET_FETCH_VERSION = 9;
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
   private final ShardLogs logs = new ShardLogs();
@@ -129,6 +137,32 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   GroupCoordinator kafka() {
     return kafka;
+  }
+
+  /**
+   * A group's positions in some partitions, for the cluster's own use.
+   *
+   * @param withUnsynced whether they include commits that are still on their way to the disks
+   */
+  CompletableFuture<List<OffsetFetchResponsePartitions>> positions(
+      String group, StreamInfo stream, List<Integer> partitions, boolean withUnsynced) {
+    var topic =
+        new OffsetFetchRequestTopics()
+            .setName(stream.name())
+            .setTopicId(Topics.idOf(stream))
+            .setPartitionIndexes(partitions);
+    var asked = new OffsetFetchRequestGroup().setGroupId(group).setTopics(List.of(topic));
+    var body =
+        OffsetFetchRequest.Builder.forTopicNames(
+                new OffsetFetchRequestData().setGroups(List.of(asked)), false)
+            .build(OFFSET_FETCH_VERSION);
+    return kafka
+        .fetchOffsets(CommittedOffsets.ownRequest(body), asked, withUnsynced)
+        .thenApply(
+            found -> {
+              Errors.forCode(found.errorCode()).maybeThrow();
+              return found.topics().stream().flatMap(one -> one.partitions().stream()).toList();
+            });
   }
 
   /** Whether committed offsets have used up their share of this node's memory. */

@@ -51,6 +51,10 @@ final class GroupAudit {
     this.node = node;
   }
 
+  static boolean isJavaAdminClient(Request<?> request) {
+    return request.clientId().startsWith(JAVA_ADMIN_CLIENT);
+  }
+
   /**
    * A tool's commit looks just like that of a consumer which picks its own partitions, and that may
    * commit many times a second. So after a connection's first for a group, those that may only be
@@ -67,7 +71,7 @@ final class GroupAudit {
       return commit.get();
     }
     CommitRun run = runs.get(Sender.of(request, data));
-    if (run == null || request.clientId().startsWith(JAVA_ADMIN_CLIENT)) {
+    if (run == null || isJavaAdminClient(request)) {
       return recorded(request, data, commit);
     }
     return stored

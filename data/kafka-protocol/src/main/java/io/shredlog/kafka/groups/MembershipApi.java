@@ -50,10 +50,13 @@ public final class MembershipApi {
   private final NodeContext node;
   private final GroupGate gate;
   private final FirstPositions first;
+  private final GroupReaders readers;
   private final GroupCoordinator kafka;
   private final ProtocolChanges changes;
 
-  public MembershipApi(NodeContext node, GroupGate gate, FirstPositions first) {
+  public MembershipApi(
+      NodeContext node, GroupGate gate, FirstPositions first, GroupReaders readers) {
+    this.readers = readers;
     this.first = first;
     this.node = node;
     this.gate = gate;
@@ -138,6 +141,12 @@ public final class MembershipApi {
                     reply -> {
                       if (reply.errorCode() == Errors.NONE.code()) {
                         first.joined(request, data.groupId());
+                        readers.joined(
+                            request,
+                            data.groupId(),
+                            topics.stream()
+                                .filter(name -> gate.guard().maySee(request, name))
+                                .toList());
                       }
                       return new JoinGroupResponse(reply, request.body().version()).data();
                     }));
@@ -229,6 +238,7 @@ public final class MembershipApi {
                         data.memberEpoch() == 0
                             ? changes.joinByNewerProtocol(request)
                             : kafka.consumerGroupHeartbeat(request, data))
+                .thenApply(reply -> readers.assigned(request, data.groupId(), reply))
                 .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
                 .thenApply(reply -> noteAssigned(data.groupId(), reply))
                 .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));

@@ -55,12 +55,19 @@ public final class OffsetsApi {
   private final Guard guard;
   private final GroupGate gate;
   private final FirstPositions first;
+  private final GroupReaders readers;
   private final CommittedOffsets book;
   private final GroupAudit audit;
   private final GroupCoordinator kafka;
 
   /** Each connection needs its own. */
-  public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book, FirstPositions first) {
+  public OffsetsApi(
+      NodeContext node,
+      GroupGate gate,
+      CommittedOffsets book,
+      FirstPositions first,
+      GroupReaders readers) {
+    this.readers = readers;
     this.first = first;
     this.node = node;
     this.guard = gate.guard();
@@ -121,6 +128,7 @@ public final class OffsetsApi {
         .thenApply(
             committed -> {
               first.stored(allowed, committed);
+              readers.committed(request, allowed, committed);
               return response.merge(committed).build().data();
             });
   }

@@ -32,15 +32,12 @@ public final class ConsumerProgress {
 
   private final UnwantedStretches unwanted = new UnwantedStretches();
   private long position = -1;
-  private long lastOffset = -1;
 
-  // Where it last went back to, when, and how many times in a row.
-  private long rewoundTo = -1;
-  private long rewoundNanos;
-  private int rewinds;
+  /** Where it began to fetch, or last sought to outside what it had been sent. */
+  private long began = -1;
 
-  /** The committed offset that it keeps starting again from, or -1. */
-  private long stuckAt = -1;
+  /** Whether its last fetch came to this node. */
+  private boolean fetchedHere;
 
   /** Every offset from here to the position was searched by this node, with no seek past any. */
   private long unbrokenFrom = Long.MAX_VALUE;
@@ -72,12 +69,10 @@ public final class ConsumerProgress {
    */
   synchronized long resume(long offset, List<String> types, int policies, long nanos) {
     fetchedNanos = nanos;
-    if (offset < lastOffset) {
-      rewinds = offset == rewoundTo ? rewinds + 1 : 1;
-      rewoundTo = offset;
-      rewoundNanos = nanos;
+    if (began < 0 || offset < began || (fetchedHere && offset > searchedTo)) {
+      began = offset;
     }
-    lastOffset = offset;
+    fetchedHere = true;
     position = unwanted.skipFrom(offset, types, policies);
     if (position > searchedTo) {
       unbrokenFrom = position;
@@ -141,16 +136,22 @@ public final class ConsumerProgress {
     return consumer;
   }
 
-  /** Takes the position that another node, the leader, has seen. */
-  public synchronized void standAt(long offset) {
-    position = offset < 0 ? position : offset;
-    stuckAt = -1;
-    rewinds = 0;
+  /** Takes what another node, the leader, has seen. */
+  public synchronized void standAt(long offset, long beganAt) {
+    if (offset >= 0) {
+      position = offset;
+      began = beganAt;
+    }
+    fetchedHere = false;
   }
 
   /** Takes a position from before this node started, unless it has a later word. */
-  public synchronized void standAtUnlessKnown(long offset) {
-    position = position < 0 ? offset : position;
+  public synchronized void standAtUnlessKnown(long offset, long beganAt) {
+    if (position < 0) {
+      standAt(offset, beganAt);
+    } else {
+      began = Math.min(began, beganAt);
+    }
   }
 
   /** The consumer has all that it wants before this offset; -1 if it has not fetched. */
@@ -158,21 +159,14 @@ public final class ConsumerProgress {
     return position;
   }
 
-  /**
-   * The offset that it keeps going back to, unless it has since gone on fetching that long; or -1.
-   */
-  public synchronized long restartsAt(long patienceNanos) {
-    return rewinds >= 2 && fetchedNanos - rewoundNanos < patienceNanos ? rewoundTo : -1;
+  /** Where its present run of fetches began; -1 if it has not fetched. */
+  public synchronized long began() {
+    return began;
   }
 
-  /** Notes that it gets no further than an offset, whatever it fetches, or with -1 that it does. */
-  public synchronized void stickAt(long offset) {
-    stuckAt = offset;
-  }
-
-  /** Its position, or the offset that it is stuck at. */
-  public synchronized long standing() {
-    return stuckAt >= 0 ? Math.min(stuckAt, position) : position;
+  /** The first offset, from one on, at which its fetches have not ruled out a wanted event. */
+  public synchronized long pastUnwanted(long offset, List<String> types, int policies) {
+    return unwanted.skipFrom(offset, policies == 0 ? List.of() : types, policies);
   }
 
   /** Events sent, by entity type. One that was fetched twice counts twice. */

@@ -12,24 +12,26 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Counts by entity type the events that wait for one consumer on one partition. It reads them from
- * the disk when asked, so appends and fetches pay nothing for it. Thread-safe.
+ * Counts by entity type the events that wait at one place in a partition. It reads them from the
+ * disk when asked, so appends and fetches pay nothing for it. Thread-safe.
  */
 final class Backlog {
   private static final int PAGE_BYTES = 128 << 10;
 
   record Waiting(long events, long oldestTimestamp) {}
 
+  /** Those who stand at one place have the same backlog. With no types, all are wanted. */
+  record Place(Partition partition, long offset, List<String> types) {}
+
   private final Partition partition;
   private final List<String> wanted;
   private final Map<String, Waiting> byType = new TreeMap<>();
   private volatile long next;
 
-  /** With no types, all are wanted. */
-  Backlog(Partition partition, long position, List<String> wanted) {
-    this.partition = partition;
-    this.wanted = wanted;
-    next = position;
+  Backlog(Place place) {
+    partition = place.partition();
+    wanted = place.types();
+    next = place.offset();
   }
 
   /** Every event before this offset has been counted. */

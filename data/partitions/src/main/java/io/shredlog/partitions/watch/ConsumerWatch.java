@@ -1,10 +1,9 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.Futures;
+import io.shredlog.cluster.Readerships;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -14,26 +13,22 @@ import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Replicas;
+import io.shredlog.partitions.watch.StallCheck.Standstill;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * During a migration, raises an alarm for each entity type that waits behind a consumer's position
- * on some partition, if that position has not moved for the consumer's limit. Each partition is
- * judged alone, so progress elsewhere hides nothing; a quiet type or a gap has no events to wait.
- * It also runs the {@link DeliveryCheck}.
+ * Keeps consumers' positions through restarts and changes of leader. During a migration, it also
+ * runs the {@link StallCheck} and the {@link DeliveryCheck}.
  */
 public final class ConsumerWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration ALARM_LASTS = Duration.ofSeconds(4);
   private static final int SHARE_EVERY_ROUNDS = 3;
 
   /** A node with more positions than this saves and shares them less often. */
@@ -42,60 +37,42 @@ public final class ConsumerWatch {
   /** Outside a migration, positions that have not changed are shared only this much less often. */
   private static final int RESHARE_ONE_IN = 20;
 
-  // Looking behind stalled consumers reads this much in a round at most.
-  private static final int LOOKS_PER_ROUND = 8;
-  private static final int PAGES_PER_LOOK = 16;
-
-  /** Once some type is known to wait, others are looked for only this many offsets ahead. */
-  private static final long FURTHEST_LOOK = 1_000_000;
-
   /**
    * A leader's record of consumers' positions, so that its successor misses no sleeper.
    *
-   * @param stoodNanos for how long each has stood there. Release 0.1.0 doesn't say.
+   * @param began where each began to fetch. Release 0.3.0 doesn't say.
+   * @param stoodNanos for how long each has stood still
+   * @param stoodAt where it has. In release 0.3.0 that is its position.
    */
   private record Positions(
       String streamId,
       PartitionId partition,
       Map<String, Long> byConsumer,
-      @Nullable Map<String, Long> stoodNanos) {}
+      @Nullable Map<String, Long> began,
+      Map<String, Long> stoodNanos,
+      @Nullable Map<String, Long> stoodAt) {}
 
-  private record Heard(Positions positions, long atNanos) {}
+  private record Heard(String streamId, Map<String, Standstill> standstills) {}
 
   private static final Method<Positions, Nothing> POSITIONS =
       Method.of("log.positions", Method.Lane.BULK, Positions.class, Nothing.class);
 
-  private record Key(
-      String streamId, PartitionId partition, String consumer, long position, List<String> types) {}
-
-  /** A consumer that has stood at one position, short of the end, since some time. */
-  private static final class Standstill {
-    final long sinceNanos;
-    final Backlog backlog;
-
-    long lookedInRound;
-
-    Standstill(long sinceNanos, Backlog backlog) {
-      this.sinceNanos = sinceNanos;
-      this.backlog = backlog;
-    }
-  }
-
-  private record Look(Standstill standstill, long endOffset) {}
+  /** One migrating stream, as this round has it. */
+  private record Watched(RecentCommits commits, Standings standings) {}
 
   private final NodeContext node;
   private final Replicas replicas;
   private final FetchPath fetches;
   private final Loop loop;
   private final DeliveryCheck deliveries;
-  private final RestartCheck restarts;
+  private final StallCheck stalls;
+  private final Readerships readerships;
   private final SavedPositions saved;
-  private Map<String, Map<String, Long>> remembered = Map.of();
+  private Map<String, SavedPositions.Known> remembered = Map.of();
   private long rememberInRound;
   private long remembrances;
   private final Map<PartitionId, Heard> fromLeaders = new ConcurrentHashMap<>();
-  private Map<Key, Standstill> standstills = new LinkedHashMap<>();
-  private CompletableFuture<?> looks = Futures.done();
+  private Map<String, Watched> watched = Map.of();
   private long round;
 
   public ConsumerWatch(NodeContext node, Replicas replicas, FetchPath fetches) {
@@ -103,7 +80,8 @@ public final class ConsumerWatch {
     this.replicas = replicas;
     this.fetches = fetches;
     deliveries = new DeliveryCheck(node.alarms());
-    restarts = new RestartCheck(node);
+    stalls = new StallCheck(node);
+    readerships = new Readerships(node);
     saved = new SavedPositions(node.env());
     loop = node.env().threads().sharedLoop();
   }
@@ -131,61 +109,98 @@ public final class ConsumerWatch {
   private void runRound() {
     round++;
     deliveries.startRound();
-    Map<Key, Standstill> standing = new LinkedHashMap<>();
-    List<Look> due = new ArrayList<>();
+    Map<String, Watched> migrating = new HashMap<>();
     for (LocalPartition partition : replicas.all()) {
-      if (partition.leads() && partition.state().migrating()) {
-        Map<Key, Standstill> here = new LinkedHashMap<>();
-        watch(partition, here, due);
-        standing.putAll(here);
-        fromLeaders.remove(partition.id());
-        if (round % SHARE_EVERY_ROUNDS == 0) {
-          share(partition, here);
+      if (partition.state().migrating()) {
+        // A follower asks for the commits too, so that it can judge as soon as it leads.
+        Watched stream = migrating.computeIfAbsent(partition.streamId(), _ -> refresh(partition));
+        if (partition.leads()) {
+          watch(partition, stream);
         }
       }
     }
-    standstills = standing;
+    watched = migrating;
+    stalls.endRound();
     if (round >= rememberInRound) {
       remember();
     }
     fromLeaders.keySet().removeIf(partition -> replicas.find(partition) == null);
-    if (looks.isDone()) {
-      due.sort(Comparator.comparingLong(look -> look.standstill().lookedInRound));
-      looks = Futures.all(due.stream().limit(LOOKS_PER_ROUND).map(this::look).toList());
+  }
+
+  private Watched refresh(LocalPartition partition) {
+    String streamId = partition.streamId();
+    Watched before = watched.get(streamId);
+    RecentCommits commits =
+        before == null
+            ? new RecentCommits(node, streamId, partition.id().stream())
+            : before.commits();
+    return new Watched(
+        commits, new Standings(node.metadata().image(), streamId, commits.refresh()));
+  }
+
+  private void watch(LocalPartition partition, Watched stream) {
+    Image image = node.metadata().image();
+    Map<String, Long> latest = partition.latestByType();
+    for (ConsumerProgress progress : fetches.audience(partition).all()) {
+      ConsumerInfo consumer = consumerOf(image, partition, progress);
+      if (consumer != null) {
+        deliveries.check(partition, latest, consumer, progress);
+      }
+    }
+    Heard heard = fromLeaders.remove(partition.id());
+    Map<String, Standstill> still =
+        stalls.check(
+            partition,
+            stream.standings().on(partition, fetches.audience(partition)),
+            stream.commits(),
+            heard != null && heard.streamId().equals(partition.streamId())
+                ? heard.standstills()
+                : Map.of());
+    if (round % SHARE_EVERY_ROUNDS == 0) {
+      share(partition, still);
     }
   }
 
-  /**
-   * Keeps every stream's positions through a restart or a change of leader, for {@code consumer
-   * lag} too.
-   */
+  /** None, unless it is known and has fetched the partition. */
+  private static @Nullable ConsumerInfo consumerOf(
+      Image image, LocalPartition partition, ConsumerProgress progress) {
+    return progress.position() < 0
+        ? null
+        : image.get(
+            ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
+  }
+
   private void remember() {
     Image image = node.metadata().image();
-    var all = new TreeMap<String, Map<String, Long>>();
+    var all = new TreeMap<String, SavedPositions.Known>();
     int count = 0;
     boolean again = ++remembrances % RESHARE_ONE_IN == 0;
     for (LocalPartition partition : replicas.all()) {
-      saved
-          .claim(partition)
-          .forEach((name, at) -> fetches.audience(partition).of(name).standAtUnlessKnown(at));
-      var known = new TreeMap<String, Long>();
+      SavedPositions.Known earlier = saved.claim(partition);
+      earlier
+          .positions()
+          .forEach(
+              (name, at) ->
+                  fetches
+                      .audience(partition)
+                      .of(name)
+                      .standAtUnlessKnown(at, earlier.began().getOrDefault(name, at)));
+      var known = new SavedPositions.Known(new TreeMap<>(), new TreeMap<>());
       for (ConsumerProgress progress : fetches.audience(partition).all()) {
-        ConsumerInfo consumer =
-            image.get(
-                ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
-        if (consumer != null && partition.leads()) {
-          restarts.check(partition.id(), consumer, progress);
-        }
-        if (consumer != null && progress.position() >= 0) {
-          known.put(consumer.name(), progress.standing());
+        if (consumerOf(image, partition, progress) != null) {
+          known.positions().put(progress.consumer(), progress.position());
+          known.began().put(progress.consumer(), progress.began());
+          if (partition.leads()) {
+            readerships.fetches(progress.consumer(), partition.streamId());
+          }
         }
       }
-      if (known.isEmpty()) {
+      if (known.positions().isEmpty()) {
         continue;
       }
       String key = SavedPositions.keyOf(partition);
       all.put(key, known);
-      count += known.size();
+      count += known.positions().size();
       if (partition.leads()
           && !partition.state().migrating()
           && (again || !known.equals(remembered.get(key)))) {
@@ -197,109 +212,46 @@ public final class ConsumerWatch {
     rememberInRound = round + Math.max(SHARE_EVERY_ROUNDS, count / POSITIONS_A_ROUND);
   }
 
-  private CompletableFuture<Void> look(Look look) {
-    look.standstill().lookedInRound = round;
-    return look.standstill().backlog.count(look.endOffset(), PAGES_PER_LOOK);
-  }
-
-  private void watch(LocalPartition partition, Map<Key, Standstill> standing, List<Look> due) {
-    Image image = node.metadata().image();
-    long now = node.env().clock().nanos();
-    Map<String, Long> latest = partition.latestByType();
-    long end = partition.state().endOffset();
-    for (ConsumerProgress progress : fetches.audience(partition).all()) {
-      long position = progress.standing();
-      ConsumerInfo consumer =
-          image.get(
-              ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), progress.consumer()));
-      if (consumer == null || position < 0) {
-        continue;
-      }
-      deliveries.check(partition, latest, consumer, progress);
-      if (position >= end) {
-        continue;
-      }
-      var key =
-          new Key(
-              partition.streamId(), partition.id(), consumer.name(), position, consumer.types());
-      Standstill standstill = standstills.get(key);
-      if (standstill == null) {
-        standstill =
-            new Standstill(
-                standingSince(key, now), new Backlog(partition, position, consumer.types()));
-      }
-      standing.put(key, standstill);
-      long stoodMillis = (now - standstill.sinceNanos) / 1_000_000;
-      // Looking starts early, so that the alarm need not wait for it.
-      if (stoodMillis >= consumer.maxStallMillis() / 2 && needsLook(standstill.backlog, key, end)) {
-        due.add(new Look(standstill, end));
-      }
-      if (stoodMillis >= consumer.maxStallMillis()) {
-        standstill.backlog.byType().keySet().forEach(type -> raise(key, type, stoodMillis));
-      }
-    }
-  }
-
-  /** A change of leader must not start the consumer's limit afresh. */
-  private long standingSince(Key key, long now) {
-    Heard heard = fromLeaders.get(key.partition());
-    if (heard == null) {
-      return now;
-    }
-    Positions said = heard.positions();
-    Map<String, Long> stood = said.stoodNanos();
-    boolean same =
-        said.streamId().equals(key.streamId())
-            && said.byConsumer().getOrDefault(key.consumer(), -1L) == key.position();
-    return same && stood != null && stood.containsKey(key.consumer())
-        ? heard.atNanos() - stood.getOrDefault(key.consumer(), 0L)
-        : now;
-  }
-
-  private static boolean needsLook(Backlog backlog, Key key, long endOffset) {
-    int found = backlog.byType().size();
-    boolean enough =
-        found > 0
-            && (found == key.types().size()
-                || backlog.countedTo() - key.position() > FURTHEST_LOOK);
-    return !enough && backlog.countedTo() < endOffset;
-  }
-
-  private void raise(Key key, String type, long stoodMillis) {
-    String message =
-        ("Consumer '%s' has stood at offset %d of %s for %d s, with '%s' events waiting. Check the"
-                + " consumer, or `shredlog consumer remove` it if it is gone.")
-            .formatted(key.consumer(), key.position(), key.partition(), stoodMillis / 1000, type);
-    Alarm alarm = Alarm.of("consumer-stalled", message).onStream(key.partition().stream());
-    node.alarms().raise(alarm.onConsumer(key.consumer()).onType(type), ALARM_LASTS);
-  }
-
-  private void share(LocalPartition partition, Map<Key, Standstill> standing) {
+  private void share(LocalPartition partition, Map<String, Standstill> still) {
     Map<String, Long> byConsumer = new LinkedHashMap<>();
-    fetches
-        .audience(partition)
-        .all()
-        .forEach(one -> byConsumer.put(one.consumer(), one.standing()));
+    Map<String, Long> began = new LinkedHashMap<>();
+    for (ConsumerProgress progress : fetches.audience(partition).all()) {
+      byConsumer.put(progress.consumer(), progress.position());
+      began.put(progress.consumer(), progress.began());
+    }
     Map<String, Long> stood = new LinkedHashMap<>();
+    Map<String, Long> stoodAt = new LinkedHashMap<>();
     long now = node.env().clock().nanos();
-    standing.forEach((key, one) -> stood.put(key.consumer(), now - one.sinceNanos));
-    var positions = new Positions(partition.streamId(), partition.id(), byConsumer, stood);
+    still.forEach(
+        (name, one) -> {
+          stood.put(name, now - one.sinceNanos());
+          stoodAt.put(name, one.mark());
+        });
+    var positions =
+        new Positions(partition.streamId(), partition.id(), byConsumer, began, stood, stoodAt);
     for (NodeId peer : partition.replica().status().membership().all()) {
-      if (!peer.equals(node.env().self()) && !byConsumer.isEmpty()) {
+      if (!peer.equals(node.env().self()) && !(byConsumer.isEmpty() && still.isEmpty())) {
         node.env().rpc().send(peer, POSITIONS, positions);
       }
     }
   }
 
-  private Nothing adopt(Positions positions) {
-    LocalPartition partition = replicas.find(positions.partition());
-    if (partition != null
-        && partition.streamId().equals(positions.streamId())
-        && !partition.leads()) {
-      fromLeaders.put(positions.partition(), new Heard(positions, node.env().clock().nanos()));
-      positions
-          .byConsumer()
-          .forEach((name, at) -> fetches.audience(partition).of(name).standAt(at));
+  private Nothing adopt(Positions said) {
+    LocalPartition partition = replicas.find(said.partition());
+    if (partition != null && partition.streamId().equals(said.streamId()) && !partition.leads()) {
+      long now = node.env().clock().nanos();
+      Map<String, Long> marks = Objects.requireNonNullElse(said.stoodAt(), said.byConsumer());
+      Map<String, Standstill> still = new HashMap<>();
+      said.stoodNanos()
+          .forEach(
+              (name, stood) ->
+                  still.put(name, new Standstill(marks.getOrDefault(name, -1L), now - stood)));
+      fromLeaders.put(said.partition(), new Heard(said.streamId(), still));
+      Map<String, Long> began = Objects.requireNonNullElse(said.began(), Map.of());
+      said.byConsumer()
+          .forEach(
+              (name, at) ->
+                  fetches.audience(partition).of(name).standAt(at, began.getOrDefault(name, at)));
     }
     return Nothing.NOTHING;
   }

@@ -3,7 +3,10 @@ package io.shredlog.partitions.watch;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations that look at partitions and their consumers. */
@@ -58,21 +61,51 @@ public final class LogRoutes {
    *
    * @param unseen the known consumers that have no position, so that nothing says how far behind
    *     they are
+   * @param unknown the consumers that are left out since their groups' coordinators didn't answer
    */
-  public record Lags(List<Lag> consumers, List<Integer> unreachable, List<String> unseen) {
-    /** A node of a release before 0.3.0 names none. */
+  public record Lags(
+      List<Lag> consumers, List<Integer> unreachable, List<String> unseen, List<String> unknown) {
+    public static final Lags NONE = new Lags(List.of(), List.of(), List.of(), List.of());
+
+    /** A node of release 0.3.0 names none as unknown. */
     public Lags {
-      unseen = Objects.requireNonNullElse(unseen, List.of());
+      unknown = Objects.requireNonNullElse(unknown, List.of());
     }
   }
 
   /**
-   * One consumer, over the partitions that it has fetched.
+   * What one consumer has yet to handle: by its groups' commits or, if it has none, its fetches.
    *
-   * @param offsetsBehind how far its positions are from the ends, events of other types included
+   * @param offsetsBehind how far it is from the ends, events of other types included
    * @param counted whether every waiting event was counted; if not, the counts are lower bounds
+   * @param recent whether all that waits is known to have come in the last 15 s
+   * @param groups those whose commits it is behind at
    */
-  public record Lag(String consumer, long offsetsBehind, boolean counted, List<TypeLag> types) {}
+  public record Lag(
+      String consumer,
+      long offsetsBehind,
+      boolean counted,
+      @Nullable Boolean recent,
+      List<String> groups,
+      List<TypeLag> types) {
+    /** A node of release 0.3.0 names no groups. */
+    public Lag {
+      groups = Objects.requireNonNullElse(groups, List.of());
+    }
+
+    Lag plus(Lag other) {
+      Map<String, TypeLag> byType = new TreeMap<>();
+      Stream.concat(types.stream(), other.types.stream())
+          .forEach(type -> byType.merge(type.entityType(), type, TypeLag::plus));
+      return new Lag(
+          consumer,
+          offsetsBehind + other.offsetsBehind,
+          counted && other.counted,
+          Boolean.TRUE.equals(recent) && Boolean.TRUE.equals(other.recent),
+          Stream.concat(groups.stream(), other.groups.stream()).distinct().sorted().toList(),
+          List.copyOf(byType.values()));
+    }
+  }
 
   /**
    * One consumer and entity type.

@@ -1,0 +1,46 @@
+package io.shredlog.partitions.watch;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Readership;
+import io.shredlog.env.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What some groups have committed on one stream.
+ *
+ * @param byGroup offsets by partition. A group whose coordinator didn't answer is left out.
+ */
+public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
+  public record Question(String streamId, String stream, List<String> groups) {}
+
+  /** A node asks this of itself, and its Kafka listener asks the groups' coordinators. */
+  public static final Method<Question, GroupCommits> ASK =
+      Method.of("groups.commits", Method.Lane.BULK, Question.class, GroupCommits.class);
+
+  /** How long the coordinators have to answer. */
+  public static final Duration LIMIT = Duration.ofSeconds(2);
+
+  public static final GroupCommits NONE = new GroupCommits(Map.of());
+
+  /** Asks for the groups of the stream's consumers. It never fails. */
+  static CompletableFuture<GroupCommits> ask(NodeContext node, String streamId, String stream) {
+    List<String> groups =
+        Readership.of(node.metadata().image(), streamId).stream()
+            .flatMap(row -> row.groups().stream())
+            .distinct()
+            .toList();
+    return groups.isEmpty()
+        ? CompletableFuture.completedFuture(NONE)
+        : node.env()
+            .rpc()
+            .call(
+                node.env().self(),
+                ASK,
+                new Question(streamId, stream, groups),
+                LIMIT.plusSeconds(1))
+            .exceptionally(_ -> NONE);
+  }
+}

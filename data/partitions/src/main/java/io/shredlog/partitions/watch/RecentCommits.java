@@ -1,0 +1,59 @@
+package io.shredlog.partitions.watch;
+
+import io.shredlog.cluster.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The last that was heard of the commits on one stream. While a coordinator is away, its groups'
+ * last answers stand.
+ */
+final class RecentCommits {
+  private static final Duration ASK_EVERY = Duration.ofSeconds(2);
+
+  private record Heard(Map<Integer, Long> offsets, long askedNanos) {}
+
+  private final NodeContext node;
+  private final String streamId;
+  private final String stream;
+  private final Map<String, Heard> arriving = new ConcurrentHashMap<>();
+  private Map<String, Heard> heard = Map.of();
+  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private long dueAtNanos;
+
+  RecentCommits(NodeContext node, String streamId, String stream) {
+    this.node = node;
+    this.streamId = streamId;
+    this.stream = stream;
+    dueAtNanos = node.env().clock().nanos();
+  }
+
+  /** Gives what is known, and asks again if that is due. One call at a time. */
+  GroupCommits refresh() {
+    long now = node.env().clock().nanos();
+    if (asking.isDone() && now - dueAtNanos >= 0) {
+      dueAtNanos = now + ASK_EVERY.toNanos();
+      asking =
+          GroupCommits.ask(node, streamId, stream)
+              .thenAccept(
+                  commits ->
+                      commits
+                          .byGroup()
+                          .forEach(
+                              (group, offsets) -> arriving.put(group, new Heard(offsets, now))));
+    }
+    heard = Map.copyOf(arriving);
+    Map<String, Map<Integer, Long>> byGroup = new HashMap<>();
+    heard.forEach((group, one) -> byGroup.put(group, one.offsets));
+    return new GroupCommits(byGroup);
+  }
+
+  /** A time at which the group's commits were still as {@link #refresh} last gave them. */
+  long heldAtNanos(String group) {
+    return Objects.requireNonNull(heard.get(group)).askedNanos;
+  }
+}

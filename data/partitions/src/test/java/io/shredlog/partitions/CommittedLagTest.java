@@ -1,0 +1,225 @@
+package io.shredlog.partitions;
+
+import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.partitions.LogWorld.POLICY;
+import static io.shredlog.partitions.LogWorld.event;
+import static io.shredlog.partitions.LogWorld.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Readerships;
+import io.shredlog.partitions.watch.GroupCommits;
+import io.shredlog.partitions.watch.LogRoutes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Lag and stalls of consumers that commit. The test stands in for the groups' coordinators. */
+class CommittedLagTest {
+  private final LogWorld log = LogWorld.plaintext(9);
+  private final Map<String, Map<Integer, Long>> commits = new TreeMap<>();
+
+  @BeforeEach
+  void beginMigrating() {
+    log.attach(1, POLICY);
+    log.startSealing(1);
+    log.declare("billing", OPEN, 0);
+    serveCommits();
+  }
+
+  private void serveCommits() {
+    for (int node : LogWorld.NODES) {
+      log.world.runUntil("it has joined", () -> log.cluster.joined(node));
+      log.cluster
+          .context(node)
+          .env()
+          .rpc()
+          .serve(
+              GroupCommits.ASK,
+              (_, _) -> CompletableFuture.completedFuture(new GroupCommits(commits)));
+    }
+  }
+
+  private void commit(String consumer, String group, int partition, long offset) {
+    commits.computeIfAbsent(group, _ -> new TreeMap<>()).put(partition, offset);
+    new Readerships(log.cluster.context(log.leader())).commits(consumer, log.streamId(), group);
+    pass(1);
+  }
+
+  private void pass(int seconds) {
+    log.world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  private LogRoutes.Lags lags(String consumer) {
+    var asked = new LogRoutes.OfConsumers("orders", consumer);
+    return log.world.await(
+        log.cluster.context(log.leader()).admin().call("admin", LogRoutes.LAG, asked));
+  }
+
+  private long behind(String consumer) {
+    return lags(consumer).consumers().getFirst().offsetsBehind();
+  }
+
+  private List<String> stalled() {
+    return log.alarms().stream()
+        .filter(alarm -> alarm.kind().equals("consumer-stalled"))
+        .map(Alarm::consumer)
+        .toList();
+  }
+
+  @Test
+  void oneThatFetchedAheadStandsAtItsCommitThoughItsLeaderChanges() {
+    log.append(order("a"), order("b"), order("c"));
+    log.read("billing", 0);
+    commit("billing", "g", 0, 1);
+    assertThat(behind("billing")).isEqualTo(2);
+    assertThat(lags("billing").consumers().getFirst().groups()).containsExactly("g");
+
+    pass(30);
+    log.cluster.machine(log.leader()).kill();
+    pass(22);
+
+    assertThat(stalled()).containsExactly("billing");
+    assertThat(behind("billing")).isEqualTo(2);
+  }
+
+  @Test
+  void aConsumerThatKeepsResumingAtItsCommitIsStalledAndOneThatReplaysIsNot() {
+    log.declare("replayer", OPEN, 0);
+    log.append(order("a"), order("b"), order("c"));
+    commit("billing", "g", 0, 1);
+
+    for (int life = 0; life < 20; life++) {
+      log.read("billing", 1);
+      log.read("replayer", 0);
+      pass(3);
+    }
+    assertThat(stalled()).containsExactly("billing");
+    assertThat(behind("billing")).isEqualTo(2);
+
+    commit("billing", "g", 0, 3);
+    pass(19);
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void aPartitionWithNoCommitWaitsFromWhereItsFetchesBeganEvenAfterARestart() {
+    log.declare("latest", OPEN, 0);
+    log.append(order("a"), order("b"));
+    log.read("billing", 0);
+    log.read("latest", 2);
+    commit("billing", "g", 1, 0);
+    commit("latest", "h", 1, 0);
+    log.append(order("c"));
+    log.read("billing", 2);
+    log.read("latest", 2);
+    pass(10);
+
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).cutPower());
+    log.cluster.startAll();
+    serveCommits();
+    pass(15);
+
+    assertThat(behind("billing")).isEqualTo(3);
+    assertThat(behind("latest")).isEqualTo(1);
+  }
+
+  @Test
+  void theLowestOfItsGroupsCountsUntilThatIsDeleted() {
+    log.append(order("a"), order("b"), order("c"));
+    log.read("billing", 0);
+    commit("billing", "stranded", 0, 1);
+    commit("billing", "well", 0, 3);
+    assertThat(behind("billing")).isEqualTo(2);
+
+    commits.put("stranded", Map.of());
+
+    assertThat(behind("billing")).isZero();
+  }
+
+  @Test
+  void membersWithNamesOfTheirOwnAreJudgedByTheirGroup() {
+    log.declare("other", OPEN, 0);
+    log.append(order("a"), order("b"));
+    log.fetch("billing", 0);
+    commit("billing", "g", 0, 1);
+    log.read("other", 1);
+    commit("other", "g", 0, 2);
+
+    pass(60);
+
+    assertThat(stalled()).isEmpty();
+    assertThat(behind("billing")).isZero();
+  }
+
+  @Test
+  void aCommitThatWaitsForARareTypeHasItsWholeLimitOnceThatComes() {
+    log.declare("billing", OPEN, 0, "refund");
+    log.append(event("refund", "a"), order("a"));
+    log.fetch("billing", 2);
+    commit("billing", "g", 0, 1);
+    pass(120);
+
+    log.append(event("refund", "b"));
+    log.read("billing", 2);
+    pass(35);
+    assertThat(stalled()).isEmpty();
+    pass(15);
+
+    assertThat(stalled()).containsExactly("billing");
+  }
+
+  @Test
+  void whatItsFetchesFoundUnwantedIsNoLag() {
+    log.declare("billing", OPEN, 0, "refund");
+    log.append(event("refund", "a"), order("a"), order("b"));
+    log.read("billing", 0);
+    commit("billing", "g", 0, 1);
+
+    assertThat(behind("billing")).isZero();
+  }
+
+  @Test
+  void aConnectSinkHasAMinuteMore() {
+    log.append(order("a"), order("b"));
+    log.read("billing", 0);
+    commit("billing", "connect-warehouse", 0, 1);
+
+    pass(65);
+    assertThat(stalled()).isEmpty();
+    pass(50);
+    assertThat(stalled()).containsExactly("billing");
+  }
+
+  @Test
+  void whileItsCoordinatorIsAwayItsLagIsUnknownAndItsTimeStands() {
+    log.append(order("a"), order("b"));
+    log.read("billing", 0);
+    commit("billing", "g", 0, 1);
+    pass(10);
+
+    commits.clear();
+    pass(60);
+
+    assertThat(lags("billing").consumers()).isEmpty();
+    assertThat(lags("billing").unknown()).containsExactly("billing");
+    assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void eventsThatCameLatelyAreToldFromOldOnes() {
+    log.append(order("a"));
+    log.read("billing", 0);
+    commit("billing", "g", 0, 1);
+    pass(6);
+
+    log.append(order("b"));
+    assertThat(lags("billing").consumers().getFirst().recent()).isTrue();
+    pass(15);
+    assertThat(lags("billing").consumers().getFirst().recent()).isFalse();
+  }
+}
