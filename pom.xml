@@ -38,12 +38,14 @@
     <module>testing/benchmark</module>
     <module>testing/env-sim</module>
     <module>testing/planted-fault</module>
+    <module>testing/queue</module>
     <module>testing/scenarios</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <build.folder>target</build.folder>
     <test.log>error</test.log>
     <kafka.version>4.4.0</kafka.version>
     <!-- Off: checks that object to byte arrays in records, and to futures that are chained, not returned. -->
@@ -76,6 +78,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin><artifactId>maven-compiler-plugin</artifactId><version>3.16.0</version></plugin>
@@ -86,12 +89,11 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>"@${maven.multiModuleProjectDirectory}/.mvn/test-jvm.options"</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>${test.log}</org.slf4j.simpleLogger.defaultLogLevel>
               <shredlog.root>${maven.multiModuleProjectDirectory}</shredlog.root>
-              <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <jqwik.database>target/jqwik-database</jqwik.database>
             </systemPropertyVariables>
           </configuration>

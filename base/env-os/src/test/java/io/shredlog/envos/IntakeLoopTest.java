@@ -34,9 +34,14 @@ class IntakeLoopTest {
   }
 
   @Test
-  void shortWorkStaysOnTheThreadUntilThatHasDoneItsShareOfATurn() throws Exception {
+  void shortWorkStaysOnTheThread() throws Exception {
     Workers nearby = intake.submit(threads::nearby).get(1, MINUTES);
     assertThat(nearby.submit(IntakeLoopTest::threadName).get(1, MINUTES)).startsWith("produce");
+  }
+
+  @Test
+  void workLeavesTheThreadOnceThatHasDoneItsShareOfATurn() throws Exception {
+    Workers nearby = intake.submit(threads::nearby).get(1, MINUTES);
 
     var afterLongWork =
         nearby.compose(
