@@ -7,6 +7,7 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,12 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A disk is imaged as its witnesses lose touch with it, and works on where they can't see. */
 class HiddenRunTest {
   private static final List<NodeId> WITNESS = List.of(new NodeId(TestGroup.WITNESS));
+  private static final List<NodeId> ALL = Stream.of(1, 2, 3, 9).map(NodeId::new).toList();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void imageFromWhenTheOnlyOtherWitnessWasCutOffIsNotBelieved(int secondsLater) {
-    TestGroup group = found(TestGroup.FOUNDERS);
-    group.isolate(3);
+  void imageFromWhenTheOtherWitnessesWereCutOffIsNotBelieved(int secondsLater) {
+    TestGroup group = found(ALL);
+    IntStream.of(3, 9).forEach(group::isolate);
     group.runSeconds(secondsLater);
 
     rollBackTwoAfterCommit(group);
@@ -53,7 +55,7 @@ class HiddenRunTest {
 
   @Test
   void twoAreKilledTogetherAndOneReturns() {
-    TestGroup group = found(TestGroup.FOUNDERS);
+    TestGroup group = found(ALL);
     IntStream.of(1, 2).forEach(node -> group.machine(node).kill());
     group.runSeconds(20);
 

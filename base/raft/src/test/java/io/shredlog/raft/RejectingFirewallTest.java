@@ -13,20 +13,21 @@ import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refused connection does not show that a disk has done nothing since. */
 class RejectingFirewallTest {
-  private final TestGroup group = new TestGroup(1, TestGroup.FOUNDERS);
+  private final TestGroup group = new TestGroup(1, Stream.of(1, 2, 3, 9).map(NodeId::new).toList());
   private boolean firewall;
 
   @Test
   void aFirewallRejectsTheWitnessesConnections() {
     found();
     firewall = true;
-    group.isolate(3);
+    IntStream.of(3, 9).forEach(group::isolate);
     SimDisk image = group.machine(2).disk().copy();
 
     commitAndRollBackTo(image);
@@ -41,7 +42,7 @@ class RejectingFirewallTest {
     group.start(2, Origin.FOUNDER);
     group.runSeconds(10);
     firewall = true;
-    group.isolate(3);
+    IntStream.of(3, 9).forEach(group::isolate);
     SimDisk image = group.machine(2).disk().copy();
     group.runSeconds(10);
     group.commit("acknowledged");
@@ -83,6 +84,8 @@ class RejectingFirewallTest {
     IntStream.of(1, 2).forEach(node -> group.start(node, Origin.FOUNDER));
     group.alteration = this::behindFirewall;
     group.start(3, Origin.FOUNDER);
+    group.machine(9).kill();
+    group.startHost(9);
     group.alteration = env -> env;
     group.commit("old");
     group.runSeconds(10);

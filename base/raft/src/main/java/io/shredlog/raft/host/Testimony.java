@@ -38,12 +38,9 @@ final class Testimony {
     this.lastRun = lastRun;
   }
 
-  /**
-   * Any two runs are heard by some witness in common, unless one absent witness would then stop
-   * them all.
-   */
+  /** Any two runs are heard by some witness in common. */
   static int answersNeeded(int witnesses) {
-    return witnesses <= 2 ? 1 : witnesses / 2 + 1;
+    return witnesses / 2 + 1;
   }
 
   void add(NodeId from, boolean witness, Witness.Answer answer) {
