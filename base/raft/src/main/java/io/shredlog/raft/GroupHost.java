@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -90,6 +91,12 @@ public interface GroupHost {
    * Otherwise the node stops.
    */
   void reopenWith(Predicate<GroupId> reopener);
+
+  /**
+   * Names who says which nodes a group is placed on. It is asked on the Raft loop. A candidate
+   * without a sound majority needs the consent of them all, and waits for the answer.
+   */
+  void findHostsWith(Function<GroupId, CompletableFuture<List<NodeId>>> finder);
 
   /** The open replica of a group. */
   Optional<Replica<?>> find(GroupId id);

@@ -24,6 +24,7 @@ import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.DiskEra;
 import io.shredlog.cluster.placement.Enrolment;
 import io.shredlog.cluster.placement.Founding;
+import io.shredlog.cluster.placement.HostFinder;
 import io.shredlog.cluster.placement.LeaderFinder;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.placement.ReplicaKeeper;
@@ -45,7 +46,6 @@ import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.LogStore;
-import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class ClusterMember {
   private final LeaderFinder leaders;
   private final MetadataClient metadata;
   private final HealthReporter health;
-  private final ControllerSeat controller;
+  private final ReplicaKeeper hosting;
 
   /** Starts the node's Raft host, and follows the controller. Blocks on the disk. */
   public ClusterMember(Env env, Setup setup) {
@@ -99,6 +99,7 @@ public final class ClusterMember {
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
     this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
     Releases.answer(env.rpc());
+    groups.findHostsWith(new HostFinder(metadata)::hostsOf);
     introduce(settings.founders());
     this.health =
         new HealthReporter(
@@ -112,8 +113,9 @@ public final class ClusterMember {
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
     var hosts = placed != null ? placed.hosts() : settings.foundersWith(Role.CONTROLLER);
-    this.controller =
+    var controller =
         new ControllerSeat(env, groups, settings.foundersWith(Role.CONTROLLER), metadata);
+    this.hosting = new ReplicaKeeper(env, groups, metadata, leaders, health, controller);
     if (hosts.contains(env.self())) {
       controller.open();
     }
@@ -130,7 +132,7 @@ public final class ClusterMember {
               loop.every(
                   HealthBoard.DOWN_AFTER,
                   () -> board.silentFor(HealthBoard.DOWN_AFTER).forEach(metadata::seedIfEmpty)));
-      LeaderlessWatch.start(env, groups, metadata, leaders, health);
+      LeaderlessWatch.start(env, groups, metadata, leaders, board, health);
     }
   }
 
@@ -280,19 +282,13 @@ public final class ClusterMember {
 
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
-    var hosting = new ReplicaKeeper(env, groups, metadata, leaders, health);
+    hosting.start();
     health.countLackingBy(hosting::lacking);
     if (setup.self().has(Role.KEEPER)) {
       leaders.keepers().answer(health::own);
     } else {
       leaders.keepers().follow(health);
     }
-    hosting.register(
-        GroupKind.CONTROLLER,
-        (_, _) -> {
-          Replica<?> replica = controller.open();
-          return () -> replica;
-        });
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health);
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);

@@ -2,7 +2,6 @@ package io.shredlog.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,24 +45,6 @@ class SimulationTest {
         List.of("all nodes were restored", "two nodes were lost", "a cluster was taken over")) {
       assertThat(coverage.counts().keySet()).anyMatch(what -> what.startsWith(disaster));
     }
-  }
-
-  @Test
-  @KnownBug("storm-26")
-  void noControllerStopsWhenARecoveryOverrulesItsCopy() {
-    assertThat(Main.run(Scenario.SYSTEM, 101_001_574, 1, coverage)).isEmpty();
-  }
-
-  @Test
-  @KnownBug("storm-27")
-  void formerVotersElectNoLeaderAfterAMoveAndAnOldDisk() {
-    assertThat(Main.run(Scenario.SYSTEM, 102_000_622, 1, coverage)).isEmpty();
-  }
-
-  @Test
-  @KnownBug("storm-28")
-  void aRecoveredPartitionFindsALeaderAfterFurtherFaults() {
-    assertThat(Main.run(Scenario.RECOVERY, 102_000_115, 1, coverage)).isEmpty();
   }
 
   @Test

@@ -7,10 +7,13 @@ import io.shredlog.raft.core.Message.Purpose;
 import io.shredlog.raft.core.Message.Sender;
 import io.shredlog.raft.core.Message.VoteReply;
 import io.shredlog.raft.core.Message.VoteRequest;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** One attempt to gather votes, or to learn whether they would be given. */
 final class Ballot implements ReplicaRole {
@@ -19,9 +22,8 @@ final class Ballot implements ReplicaRole {
   private final VoteRequest request;
   private final Map<NodeId, Sender> granted = new TreeMap<>();
 
-  // A lone voter that may have forgotten entries may also have forgotten that it is no longer
-  // alone. So it needs the consent of everyone else whom it knows of: these have yet to give it.
-  private final Set<NodeId> unheard = new TreeSet<>();
+  /** Those that are not voters, and have said that they would vote for it. */
+  private final Set<NodeId> consenting = new TreeSet<>();
 
   private boolean open;
 
@@ -29,10 +31,6 @@ final class Ballot implements ReplicaRole {
     this.context = context;
     RaftLog log = context.log();
     members = log.membership();
-    if (members.voters().size() == 1 && context.voteState().standing() != Standing.SOUND) {
-      unheard.addAll(log.knownMembers());
-      unheard.remove(context.self());
-    }
     request =
         new VoteRequest(context.voteState().term(), id, purpose, log.lastIndex(), log.lastTerm());
   }
@@ -52,7 +50,7 @@ final class Ballot implements ReplicaRole {
     ask();
   }
 
-  /** Asks the voters whose vote is missing, or might count for more by now. */
+  /** Asks the voters whose vote is missing, or might count for more by now, and then the others. */
   void ask() {
     for (NodeId voter : members.voters()) {
       Sender known = granted.get(voter);
@@ -61,21 +59,44 @@ final class Ballot implements ReplicaRole {
         context.voteState().send(voter, request);
       }
     }
-    unheard.forEach(member -> context.voteState().send(member, request));
+    if (!hasSoundMajority() && unanimous()) {
+      unheard().ifPresent(all -> all.forEach(other -> context.voteState().send(other, request)));
+    }
   }
 
   void on(NodeId from, VoteReply reply) {
     if (reply.ballot() == request.ballot() && reply.granted()) {
-      unheard.remove(from);
       if (members.voters().contains(from)) {
         granted.put(from, reply.sender());
+      } else {
+        consenting.add(from);
       }
     }
   }
 
   boolean won() {
-    boolean sound = context.voteState().standing() == Standing.SOUND;
-    return unanimous() || (sound && hasSoundMajority());
+    return hasSoundMajority()
+        ? context.voteState().standing() == Standing.SOUND || unanimous()
+        : unanimous() && unheard().filter(List::isEmpty).isPresent();
+  }
+
+  /**
+   * Voters that may have forgotten entries may also have forgotten that they are no longer the
+   * group. So they need the consent of every other node that may have a replica. These have yet to
+   * give it, once it is known where the group is placed.
+   */
+  private Optional<List<NodeId>> unheard() {
+    Set<NodeId> excused = lostOnlyLastWrites() ? context.voteState().longDead() : Set.of();
+    return context
+        .effects()
+        .placedHosts()
+        .map(
+            placed ->
+                Stream.concat(context.log().knownMembers().stream(), placed.stream())
+                    .distinct()
+                    .filter(node -> !members.voters().contains(node))
+                    .filter(node -> !consenting.contains(node) && !excused.contains(node))
+                    .toList());
   }
 
   boolean hasSoundMajority() {
@@ -90,20 +111,23 @@ final class Ballot implements ReplicaRole {
   // If every voter votes, the winner has whatever any disk still has. That is all that was ever
   // committed, unless a whole majority has forgotten.
   private boolean unanimous() {
-    return unheard.isEmpty()
-        && (granted.size() == members.voters().size()
-            ? count(Standing.BEHIND) < members.quorum()
-            : allOfTheLivingVoted());
+    return granted.size() == members.voters().size()
+        ? count(Standing.BEHIND) < members.quorum()
+        : allOfTheLivingVoted();
   }
 
-  // A power cut can leave logs ending in bad bytes. The long dead can't have what those held.
   private boolean allOfTheLivingVoted() {
     Set<NodeId> longDead = context.voteState().longDead();
-    return count(Standing.TORN) > 0
-        && count(Standing.SOUND) + count(Standing.TORN) == granted.size()
+    return lostOnlyLastWrites()
         && granted.size() >= members.quorum()
         && members.voters().stream()
             .allMatch(voter -> granted.containsKey(voter) || longDead.contains(voter));
+  }
+
+  // A power cut can leave logs ending in bad bytes. The long dead can't have what those held.
+  private boolean lostOnlyLastWrites() {
+    return count(Standing.TORN) > 0
+        && count(Standing.SOUND) + count(Standing.TORN) == granted.size();
   }
 
   private long count(Standing standing) {

@@ -3,6 +3,7 @@ package io.shredlog.raft.core;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.Entry;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -56,6 +57,14 @@ public interface Effects {
    * An operator recovered the group from another replica, which lacks what this one has committed.
    */
   void superseded();
+
+  /**
+   * The nodes that the group is placed on, by a recent word from outside it. If there is none, this
+   * asks for a later call.
+   */
+  default Optional<List<NodeId>> placedHosts() {
+    return Optional.of(List.of());
+  }
 
   /** Whether this replica's log may be elected by voters that could have forgotten a leader. */
   default boolean mayWinWithoutSoundMajority() {

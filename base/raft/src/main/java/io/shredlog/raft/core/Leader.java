@@ -250,6 +250,9 @@ public final class Leader implements ReplicaRole {
       log.commit(index);
       var committed = new Committed(term, index);
       peers.keySet().forEach(node -> context.effects().send(node, committed));
+      if (!log.membership().learners().isEmpty()) {
+        peers.values().forEach(PeerProgress::replicate);
+      }
     }
   }
 

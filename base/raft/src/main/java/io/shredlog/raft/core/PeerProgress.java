@@ -140,12 +140,13 @@ final class PeerProgress {
 
   /** Sends what the window allows. */
   void replicate() {
-    while (!probing && !loading && nextIndex <= log.lastIndex() && inFlightBytes < WINDOW_BYTES) {
+    long end = lastToSend();
+    while (!probing && !loading && nextIndex <= end && inFlightBytes < WINDOW_BYTES) {
       if (nextIndex < log.firstIndex()) {
         probe();
         return;
       }
-      List<Entry> entries = log.recent(nextIndex, log.lastIndex(), MESSAGE_BYTES);
+      List<Entry> entries = log.recent(nextIndex, end, MESSAGE_BYTES);
       if (entries.isEmpty()) {
         load();
         return;
@@ -156,7 +157,7 @@ final class PeerProgress {
 
   /** Asks a peer that has gone quiet what it has, since a message may have been lost. */
   void tick() {
-    if (nextIndex > log.lastIndex()) {
+    if (nextIndex > lastToSend()) {
       allSentNanos = context.now();
     }
     if (context.now() - progressNanos < Timing.RESEND_NANOS) {
@@ -164,7 +165,7 @@ final class PeerProgress {
     }
     if (probing || nextIndex < log.firstIndex()) {
       probe();
-    } else if (matchIndex < log.lastIndex()) {
+    } else if (matchIndex < lastToSend()) {
       progressNanos = context.now();
       context.effects().send(node, append(List.of()));
       replicate();
@@ -196,6 +197,14 @@ final class PeerProgress {
     stopped = true;
   }
 
+  /**
+   * A learner is sent only what is committed. An entry that every voter then lost would otherwise
+   * have it refuse its consent to all of them, and it can't be elected itself.
+   */
+  private long lastToSend() {
+    return log.membership().learners().contains(node) ? log.commitIndex() : log.lastIndex();
+  }
+
   private void probe() {
     probing = true;
     inFlight.clear();
@@ -215,7 +224,7 @@ final class PeerProgress {
         .effects()
         .load(
             from,
-            log.lastIndex(),
+            lastToSend(),
             MESSAGE_BYTES,
             entries -> {
               loading = false;
@@ -241,7 +250,7 @@ final class PeerProgress {
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, bytes));
     inFlightBytes += bytes;
-    if (nextIndex > log.lastIndex()) {
+    if (nextIndex > lastToSend()) {
       allSentNanos = context.now();
     }
   }

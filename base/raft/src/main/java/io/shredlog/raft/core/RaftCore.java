@@ -211,6 +211,10 @@ public final class RaftCore {
       timeOut(now);
     } else if (role instanceof Ballot ballot) {
       ballot.ask();
+      // No message brings the word of where the group is placed.
+      if (!log.isBusy()) {
+        count(ballot);
+      }
     }
   }
 

@@ -1,7 +1,11 @@
 package io.shredlog.raft.host;
 
+import io.shredlog.env.NodeId;
 import io.shredlog.env.RecentTimes;
 import io.shredlog.raft.GroupId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** What all of a node's replicas share. */
@@ -11,4 +15,5 @@ record HostResources(
     ElectionLimit elections,
     FitnessExchange fitness,
     RecentTimes syncTimes,
-    Predicate<GroupId> reopener) {}
+    Predicate<GroupId> reopener,
+    Function<GroupId, CompletableFuture<List<NodeId>>> hostFinder) {}

@@ -28,6 +28,7 @@ import io.shredlog.raft.core.VoteRecord;
 import io.shredlog.raft.host.TermWaiters.Proposal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final LogReads reads;
   private final Upkeep upkeep;
   private final ReplacedEntries replaced;
+  private final PlacedHosts placed;
   private final boolean endedInDoubt;
   private final boolean begunAfterDisproof;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -116,6 +118,7 @@ final class HostedReplica<R> implements Replica<R> {
     snapshots = new Snapshots(env, files, store, core, machine, applier, executor);
     reads = new LogReads(env, spec.id(), store, core, snapshots, executor);
     replaced = new ReplacedEntries(env.clock(), machine, core, executor);
+    placed = new PlacedHosts(env.clock(), executor, () -> resources.hostFinder().apply(id()));
     upkeep = new Upkeep(env, this, files, store);
     publish();
   }
@@ -610,6 +613,11 @@ final class HostedReplica<R> implements Replica<R> {
     @Override
     public boolean successorMayLeaveNoSuccession() {
       return machine.someLeaveNoSuccession();
+    }
+
+    @Override
+    public Optional<List<NodeId>> placedHosts() {
+      return placed.recent();
     }
 
     @Override

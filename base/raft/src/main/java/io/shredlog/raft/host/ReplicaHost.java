@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -43,6 +44,8 @@ public final class ReplicaHost implements GroupHost {
   private final CommitMarks marks;
   private final Timer ticks;
   private volatile Predicate<GroupId> reopener = _ -> false;
+  private volatile Function<GroupId, CompletableFuture<List<NodeId>>> hostFinder =
+      _ -> CompletableFuture.completedFuture(List.of());
   private volatile long tickedAtNanos;
 
   /** Closed replicas' peers matter to the next start. */
@@ -64,7 +67,8 @@ public final class ReplicaHost implements GroupHost {
             new ElectionLimit(),
             new FitnessExchange(env, this::peers),
             new RecentTimes(env.clock()),
-            group -> reopener.test(group));
+            group -> reopener.test(group),
+            group -> hostFinder.apply(group));
     var witness = new Witness(env);
     counter = new DiskCounter(env, witnesses, outsiders, this::company);
     marks = new CommitMarks(env, this::noteCommitted);
@@ -147,6 +151,11 @@ public final class ReplicaHost implements GroupHost {
   @Override
   public void reopenWith(Predicate<GroupId> reopener) {
     this.reopener = reopener;
+  }
+
+  @Override
+  public void findHostsWith(Function<GroupId, CompletableFuture<List<NodeId>>> finder) {
+    hostFinder = finder;
   }
 
   // Whoever has closed a replica may hear of that before it has left the list.

@@ -71,6 +71,11 @@ public final class HealthBoard {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** The nodes that are down, or none if this node does not lead, and so can't tell. */
+  Set<NodeId> knownDown() {
+    return leading ? silentFor(DOWN_AFTER) : Set.of();
+  }
+
   /** The last report of each node that has made one. */
   public Map<NodeId, Report> reports() {
     return heard.keySet().stream()

@@ -6,11 +6,13 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.NodeId;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
@@ -38,23 +40,35 @@ public final class LeaderlessWatch {
   private final GroupHost groups;
   private final Metadata metadata;
   private final Leaders leaders;
+  private final HealthBoard board;
   private final Alarms alarms;
   private Map<GroupId, Long> missedSinceNanos = Map.of();
   private List<Alarm> raised = List.of();
 
   private LeaderlessWatch(
-      Env env, GroupHost groups, Metadata metadata, Leaders leaders, Alarms alarms) {
+      Env env,
+      GroupHost groups,
+      Metadata metadata,
+      Leaders leaders,
+      HealthBoard board,
+      Alarms alarms) {
     this.env = env;
     this.loop = env.threads().sharedLoop();
     this.groups = groups;
     this.metadata = metadata;
     this.leaders = leaders;
+    this.board = board;
     this.alarms = alarms;
   }
 
   public static void start(
-      Env env, GroupHost groups, Metadata metadata, Leaders leaders, Alarms alarms) {
-    var watch = new LeaderlessWatch(env, groups, metadata, leaders, alarms);
+      Env env,
+      GroupHost groups,
+      Metadata metadata,
+      Leaders leaders,
+      HealthBoard board,
+      Alarms alarms) {
+    var watch = new LeaderlessWatch(env, groups, metadata, leaders, board, alarms);
     watch.loop.every(PERIOD, watch::look);
   }
 
@@ -94,7 +108,7 @@ public final class LeaderlessWatch {
   }
 
   /** One alarm for the groups of a kind, or of a stream. */
-  private static Alarm alarm(Image image, List<Placement> same) {
+  private Alarm alarm(Image image, List<Placement> same) {
     Placement first = same.getFirst();
     StreamInfo stream =
         first.streamId() == null ? null : StreamInfo.withId(image, first.streamId());
@@ -112,9 +126,23 @@ public final class LeaderlessWatch {
           case CONTROLLER, AUDIT, LEDGER -> "the " + what;
           case KEY_SHARD, GROUP_SHARD, PARTITION -> what + (same.size() > 1 ? "s " : " ") + numbers;
         };
+    // A group with no sound majority waits even for a node that was only joining it.
+    Set<NodeId> down = board.knownDown();
+    String awaited =
+        same.stream()
+            .flatMap(placement -> placement.hosts().stream())
+            .filter(down::contains)
+            .distinct()
+            .sorted()
+            .limit(MOST_NAMED)
+            .map(node -> NodeInfo.nameOf(image, node))
+            .collect(Collectors.joining(", "));
     String message =
-        "No node leads %s%s. See `shredlog cluster status`, and start the replicas that are down."
-            .formatted(which, stream == null ? "" : " of stream '" + stream.name() + "'");
+        "No node leads %s%s. See `shredlog cluster status`, and start the replicas that are down%s."
+            .formatted(
+                which,
+                stream == null ? "" : " of stream '" + stream.name() + "'",
+                awaited.isEmpty() ? "" : ", on " + awaited);
     Alarm alarm = Alarm.of("no-leader", message).about(what);
     return stream == null ? alarm : alarm.onStream(stream.name());
   }

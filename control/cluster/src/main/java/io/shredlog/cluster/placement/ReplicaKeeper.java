@@ -11,6 +11,8 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
+import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.cluster.metadata.ControllerSeat;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -18,6 +20,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
+import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +50,7 @@ public final class ReplicaKeeper implements Hosting {
   private final GroupHost host;
   private final Metadata metadata;
   private final Alarms alarms;
+  private final ControllerSeat controller;
   private final LedgerExit ledgerExit;
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
@@ -58,18 +62,37 @@ public final class ReplicaKeeper implements Hosting {
   private boolean opening;
   private boolean openAgain;
   private boolean cleaning;
-  private boolean cleanAgain = true;
+  private boolean cleanAgain;
 
-  public ReplicaKeeper(Env env, GroupHost host, Metadata metadata, Leaders leaders, Alarms alarms) {
+  /** Until {@link #start}, it only opens the controller again if a recovery overrules it. */
+  public ReplicaKeeper(
+      Env env,
+      GroupHost host,
+      Metadata metadata,
+      Leaders leaders,
+      Alarms alarms,
+      ControllerSeat controller) {
     this.env = env;
     this.loop = env.threads().sharedLoop();
     this.host = host;
     this.metadata = metadata;
     this.alarms = alarms;
+    this.controller = controller;
     this.ledgerExit = new LedgerExit(env, host, leaders);
     host.reopenWith(this::reopenSoon);
-    metadata.watch(loop, this::imageChanged);
     loop.every(RETRY, this::tick);
+  }
+
+  /** Begins to follow the placements. Call it on the shared loop, once the node has joined. */
+  public void start() {
+    cleanAgain = true;
+    metadata.watch(loop, this::imageChanged);
+    register(
+        GroupKind.CONTROLLER,
+        (_, _) -> {
+          Replica<?> replica = controller.open();
+          return () -> replica;
+        });
   }
 
   @Override
@@ -166,7 +189,7 @@ public final class ReplicaKeeper implements Hosting {
 
   /** A keeper's state can't be made twice in one process, and it hosts nothing else. */
   private boolean reopenSoon(GroupId group) {
-    if (group.equals(LedgerExit.LEDGER) || !open.containsKey(group)) {
+    if (group.equals(LedgerExit.LEDGER)) {
       return false;
     }
     loop.execute(
@@ -180,13 +203,24 @@ public final class ReplicaKeeper implements Hosting {
 
   /** They are not deleted: a file that lies outside the log may be the last of its kind. */
   private CompletableFuture<?> closeSuperseded() {
+    boolean early =
+        superseded.contains(ControllerCalls.GROUP) && !open.containsKey(ControllerCalls.GROUP);
     List<Hosted> closing =
         open.keySet().stream()
             .filter(superseded::contains)
             .map(group -> Objects.requireNonNull(open.remove(group)).hosted())
             .toList();
     superseded.clear();
-    return inTurns(closing, hosted -> hosted.release().thenCompose(_ -> hosted.replica().close()));
+    return inTurns(closing, hosted -> hosted.release().thenCompose(_ -> hosted.replica().close()))
+        .thenCompose(_ -> early ? reopenController() : Futures.done());
+  }
+
+  /** It was opened before any placement was known, and none may be known until it votes again. */
+  private CompletableFuture<Void> reopenController() {
+    return host.find(ControllerCalls.GROUP)
+        .map(
+            replica -> replica.close().thenCompose(_ -> env.threads().disk().run(controller::open)))
+        .orElseGet(Futures::done);
   }
 
   private CompletableFuture<Void> openMissing() {
