@@ -3,6 +3,8 @@ package io.shredlog.partitions;
 /** How one partition's part of a request ended. */
 public enum Outcome {
   OK(0),
+  /** Not written now, but its events may be stored already. No client sends it again. */
+  PERHAPS_STORED(-1),
   /** The offset is below the log's start. Never used for a copy that lags. */
   OFFSET_OUT_OF_RANGE(1),
   /** The batch fails its checksum or cannot be decoded. */
@@ -35,9 +37,12 @@ public enum Outcome {
     this.kafkaCode = (short) kafkaCode;
   }
 
-  /** Whether a producer gives its batch up for this, since its events are at fault. */
+  /** Whether a producer gives its batch up for this. */
   public boolean isFinal() {
-    return this == TOO_LARGE || this == INVALID_TIMESTAMP || this == INVALID_RECORD;
+    return this == TOO_LARGE
+        || this == INVALID_TIMESTAMP
+        || this == INVALID_RECORD
+        || this == PERHAPS_STORED;
   }
 
   /** The Kafka error code that stock clients handle safely in this case. */

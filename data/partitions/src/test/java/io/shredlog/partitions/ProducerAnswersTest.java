@@ -135,7 +135,7 @@ class ProducerAnswersTest {
 
     assertThat(outcome(log, connection, batch(7, 0, 1, BAD))).isEqualTo(Outcome.TRY_AGAIN);
     assertThat(outcome(log, connection, batch(7, 0, 1, BAD))).isEqualTo(Outcome.INVALID_RECORD);
-    assertThat(outcome(log, connection, batch(7, 1, 0, order("ada")))).isEqualTo(Outcome.OK);
+    assertThat(outcome(log, connection, batch(7, 1, 0, order("ben")))).isEqualTo(Outcome.OK);
     assertThat(outcome(log, connection, batch(7, 1, 1, BAD))).isEqualTo(Outcome.INVALID_RECORD);
     for (int twice = 0; twice < 2; twice++) {
       assertThat(outcome(log, connection, batch(7, 1, 5, BAD))).isEqualTo(Outcome.TRY_AGAIN);
@@ -157,7 +157,7 @@ class ProducerAnswersTest {
   void epochsGoOnFromTheHighestToZero() {
     var log = LogWorld.plaintext(6);
     assertThat(log.offer(batch(7, 1, 0, "a")).outcome()).isEqualTo(Outcome.OK);
-    assertThat(log.offer(batch(7, 20_000, 0, "a")).outcome()).isEqualTo(Outcome.OK);
+    assertThat(log.offer(batch(7, 20_000, 0, "next")).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.offer(batch(7, 32_500, 0, "b")).outcome()).isEqualTo(Outcome.OK);
     assertThat(log.offer(batch(7, 3, 0, "c")).outcome()).isEqualTo(Outcome.OK);
 

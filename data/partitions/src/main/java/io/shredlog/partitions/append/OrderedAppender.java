@@ -1,5 +1,6 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.partitions.replica.Offer;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
@@ -115,7 +116,10 @@ final class OrderedAppender implements Appender {
         offers.add(CompletableFuture.completedFuture(true));
       } else {
         var settled = new CompletableFuture<Boolean>();
-        partition.replica().loop().executeTogether(() -> settled.complete(offer(batch, partition)));
+        partition
+            .replica()
+            .loop()
+            .executeTogether(() -> screen(batch, partition, List.of(), settled));
         offers.add(settled);
       }
     }
@@ -136,6 +140,40 @@ final class OrderedAppender implements Appender {
                   ? Futures.done()
                   : path.prepare(again).thenCompose(_ -> admit(again));
             });
+  }
+
+  /**
+   * Offers a batch, once one that begins an epoch has been compared with those before it. Another
+   * connection may add to them meanwhile. The Java client renumbers none that is in doubt.
+   */
+  private void screen(
+      Submission batch,
+      LocalPartition partition,
+      List<Origin.Stretch> compared,
+      CompletableFuture<Boolean> settled) {
+    Sequence sequence = batch.sequence();
+    boolean suspect =
+        sequence.first() == 0
+            && sequence.idempotent()
+            && !batch.renumbers
+            && batch.offer().content() instanceof Offer.Ready;
+    List<Origin.Stretch> earlier = suspect ? partition.leftBy(sequence) : List.of();
+    if (earlier.isEmpty() || earlier.equals(compared)) {
+      settled.complete(offer(batch, partition));
+      return;
+    }
+    new NewEpochCheck(partition, batch, path, earlier)
+        .refusal()
+        .thenAccept(
+            refusal ->
+                partition
+                    .replica()
+                    .loop()
+                    .execute(
+                        () -> {
+                          refusal.ifPresent(batch::postpone);
+                          screen(batch, partition, earlier, settled);
+                        }));
   }
 
   /** False if a marker or an amendment came first, so that the batch must be prepared again. */

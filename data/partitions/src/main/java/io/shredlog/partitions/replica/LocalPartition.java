@@ -355,6 +355,16 @@ public final class LocalPartition implements Partition {
     return leader != null && leader.hasWritten(sequence);
   }
 
+  /**
+   * If a batch begins a new epoch, where its producer's last batches lie. Call it on the replica's
+   * loop.
+   */
+  public List<Origin.Stretch> leftBy(Sequence sequence) {
+    Sequencer leader = sequencer;
+    ProducerWindow window = leader == null ? null : leader.windowOf(sequence.producerId());
+    return window == null ? List.of() : window.leftBy(sequence);
+  }
+
   /** Whether the leader remembers any batch of a producer. Call it on the replica's loop. */
   public boolean knowsProducer(long producerId) {
     Sequencer leader = sequencer;

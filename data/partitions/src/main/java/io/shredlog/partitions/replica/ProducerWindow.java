@@ -51,6 +51,15 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
     return null;
   }
 
+  /** Where the batches lie, if this one is the first of a later epoch. */
+  List<Origin.Stretch> leftBy(Sequence sequence) {
+    return sequence.first() != 0 || sequence.epoch() == epoch || supersedes(sequence.epoch())
+        ? List.of()
+        : batches.stream()
+            .map(one -> new Origin.Stretch(one.baseOffset(), one.baseOffset() + one.count(), false))
+            .toList();
+  }
+
   /** Whether a remembered batch begins at a sequence. */
   boolean beginsAt(int sequence) {
     return batches.stream().anyMatch(batch -> batch.firstSequence() == sequence);
