@@ -108,7 +108,7 @@ public final class LeaseGate {
       heardNanos = now;
     }
 
-    /** Nodes of an earlier release tell no time, and leases must hold among them all the same. */
+    /** A node that its metadata doesn't list yet has nobody to ask the time. */
     void excuse() {
       excusedNanos = clock.nanos();
     }

@@ -7,9 +7,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
-import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,7 +114,7 @@ public final class Wakefulness {
     var silence = Duration.ofNanos(longestLeasedSilence());
     series = metadata.leases().require(silence);
     keeperSeries = metadata.leases().requireOfKeepers(silence);
-    if (!isToldTheTime(metadata.image())) {
+    if (NodeInfo.find(metadata.image(), env.self()) == null) {
       excuse();
     }
     loop.execute(this::chooseAndAsk);
@@ -195,7 +193,7 @@ public final class Wakefulness {
   private void chooseAndAsk() {
     Image image = metadata.image();
     NodeInfo self = NodeInfo.find(image, env.self());
-    if (self == null || !isToldTheTime(image)) {
+    if (self == null) {
       excuse();
       return;
     }
@@ -242,10 +240,6 @@ public final class Wakefulness {
         .anyMatch(node -> node.id().equals(witness) && node.zone().equals(zone));
   }
 
-  private boolean isToldTheTime(Image image) {
-    return NodeInfo.find(image, env.self()) != null && Releases.allows(image, Release.V0_3);
-  }
-
   private void askIfQuiet() {
     long now = env.clock().nanos();
     if (Math.max(series.silentNanos(now), keeperSeries.silentNanos(now)) > QUIET_NANOS) {
@@ -270,14 +264,9 @@ public final class Wakefulness {
     for (NodeId witness : whom) {
       env.rpc()
           .call(witness, Rpc.STEADY_TIME, Nothing.NOTHING, ASK_ALL_EVERY)
-          .whenComplete(
-              (theirs, error) -> {
-                if (error == null) {
-                  heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null));
-                } else if (RpcEndpoint.showsUnserved(error)) {
-                  excuse();
-                }
-              });
+          .thenAccept(
+              theirs ->
+                  heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null)));
     }
   }
 

@@ -1,11 +1,11 @@
 package io.shredlog.partitions.append;
 
-import io.shredlog.partitions.replica.Offer;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.append.ProducerTrails.Producer;
 import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.partitions.replica.Offer;
 import io.shredlog.partitions.replica.Origin;
 import io.shredlog.partitions.replica.Sequence;
 import io.shredlog.records.BatchHeader;

@@ -13,7 +13,6 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Hosts;
@@ -150,9 +149,7 @@ final class Steps {
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
     }
-    if (Releases.allows(tx, Release.V0_3)) {
-      OldDisks.noteMigration(tx, stream.id());
-    }
+    OldDisks.noteMigration(tx, stream.id());
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());
     MisplacedValues.endWait(tx, stream.id());
@@ -248,9 +245,7 @@ final class Steps {
     requireUndeleted(migration);
     if (paused != migration.orders().paused()) {
       Migration changed = migration.under(migration.orders().pausing(paused));
-      save(
-          Releases.allows(tx, Release.V0_3) ? changed.givingUpPausedTasks() : changed,
-          paused ? "paused" : "resumed");
+      save(changed.givingUpPausedTasks(), paused ? "paused" : "resumed");
     }
   }
 
@@ -345,7 +340,6 @@ final class Steps {
     }
     boolean cutOver = consumers(null).stream().anyMatch(consumer -> consumer.moved(stream));
     if (effect.reattribution() != null) {
-      Releases.require(tx, Release.V0_3, "An amendment that gives fields to another person");
       if (cutOver) {
         throw conflict(
             "must have its history sealed again for this amendment, since %s. Run `shredlog migrate rollback %s` first, which moves its consumers back."
@@ -464,7 +458,6 @@ final class Steps {
   }
 
   private Migration verifiedIn(int round) {
-    Releases.require(tx, Release.V0_2, "A cutover or a retirement");
     Migration migration = after(Stage.VERIFIED);
     if (migration.orders().round() != round) {
       throw conflict("has had ranges redone meanwhile. Try again.");
