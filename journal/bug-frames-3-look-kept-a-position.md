@@ -10,6 +10,4 @@
 
 **Not taken.** Requiring a fetch at the position that was given. On a quiet stream every reader fetches there.
 
-**Test.** `ImportFaultsTest.aLookByAToolThatSharesAConsumersNameKeepsNothing`.
-
-**Cost.** pipes-4 is open again in part.
+**Cost.** pipes-4 was open again in part, until 0.4.0 stopped guessing. Its page names the tests of both.

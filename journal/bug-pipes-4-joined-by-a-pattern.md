@@ -4,17 +4,18 @@
 
 **How it showed.** A consumer with `group.protocol=consumer` and a `SubscriptionPattern` joined here, and committed nothing. Its old group was deleted at the source, its position went here too, and it skipped five events. So did one that uses `assign()`.
 
-**Cause.** A group counted as moved only for the streams that its first heartbeat named, and only if the controller took the note.
+**Cause.** The import guessed whether a position that had gone at the source was tidied away or deleted for a replay. Either guess can skip events.
 
-**Fix.** The first fix also counted every stream that a member is assigned, which left `assign()` and an absent controller.
-Now a client that is named after the group is recorded when it is given a copied position (`ReadingGroups`). The group counts as reading once that name is a consumer of the stream.
-Notes wait in memory while the controller is away, and a position is withdrawn only by a node that has just heard from it.
+**Tried and undone.**
 
-**Tried and undone.** Counting an asker of any name that had read the stream: [frames-3](bug-frames-3-look-kept-a-position.md). Making it wait for its note: [frames-2](bug-frames-2-import-waited-for-the-controller.md).
+- Counting a group as reading if an asker of any name had read the stream: [frames-3](bug-frames-3-look-kept-a-position.md).
+- Making the asker wait for that note: [frames-2](bug-frames-2-import-waited-for-the-controller.md).
+- Counting only an asker that is named after the group, as 0.3.0 did. A consumer that uses `assign()` under another name sends just what a tool and an unrelated reader would send together.
 
-**Tests.** `ImportFaultsTest.aGroupThatHasJoinedByAPatternKeepsItsPositionToo` and `soDoesOneWhoseConsumerAssignsItselfPartitions`.
+**Fix.** No position is withdrawn. The group is in doubt, as a denied one is, until it is accepted or deleted here. Each pass works the doubt out afresh.
+A group that has had members on the stream here is exempt. Each pass reads that from the group's shard, so the hooks in the coordinator and the queue of unsaved notes are gone, and a lost note only makes the group wait.
+The exemption, and an acceptance by name, end when the group commits at the source again.
 
-**Cost.** A new table. A tool that asks under the group's own name counts as its consumer, if one of that name is declared or has read.
+**Tests.** `ImportFaultsTest.oneThatOnlyAskedForItsPositionWaitsEachTimeThatTheSourceDropsIt` and `aPositionThatIsDeletedAtTheSourceHoldsPromotionUpUntilItIsDeletedHereToo`.
 
-**Still open.** A consumer that uses `assign()` under any other name sends just what a tool and an unrelated reader of that name would send together: a fetch names no group. `ImportFaultsTest.evenIfItsClientIdSaysNothingOfItsGroup` is expected to fail.
-By reading, a note is also lost if the group's coordinator stops while the controller is away.
+**Cost.** A group that expires at the source holds promotion up until an operator decides.

@@ -1,11 +1,15 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +37,9 @@ public final class Recipients {
   /** By {@link ConsumerInfo#key}. */
   private static final Table<Purged> PURGED = new Table<>("purged-consumers", Purged.class);
 
+  /** By stream id and group: those that read the topic that the stream was imported from. */
+  private static final Table<Former> AT_SOURCE = new Table<>("source-readers", Former.class);
+
   /** The kind of the copy that stands for a consumer's wrongly sealed records. */
   public static final String KEPT = "kept";
 
@@ -45,6 +52,9 @@ public final class Recipients {
       ConsumerInfo.of(rows, stream).stream()
           .filter(consumer -> isOne(rows, stream, consumer))
           .forEach(consumer -> names.add(consumer.name()));
+      if (stream.mayHoldPersonalData()) {
+        sourceReaders(rows, stream).forEach(reader -> names.add(reader.name));
+      }
     }
     return names;
   }
@@ -59,7 +69,13 @@ public final class Recipients {
   /** Changes whenever {@link #of}, {@link #kept} or {@link #sealedConsumers} may. */
   public static long versionIn(Image image) {
     return Stream.of(
-            StreamInfo.TABLE, ConsumerInfo.TABLE, FORMER, PURGED, ONCE_SEALED, PlaintextCopy.TABLE)
+            StreamInfo.TABLE,
+            ConsumerInfo.TABLE,
+            FORMER,
+            PURGED,
+            ONCE_SEALED,
+            AT_SOURCE,
+            PlaintextCopy.TABLE)
         .mapToLong(image::versionOf)
         .max()
         .orElseThrow();
@@ -127,6 +143,41 @@ public final class Recipients {
     tx.delete(ConsumerInfo.TABLE, consumer.key());
     tx.delete(Readership.TABLE, consumer.key());
     tx.delete(PURGED, consumer.key());
+  }
+
+  /** Deletes the rows of a stream's consumers. What they were given stays with them. */
+  public static void removeAll(Transaction tx, StreamInfo stream) {
+    ConsumerInfo.of(tx, stream).forEach(consumer -> remove(tx, stream, consumer));
+    for (Former reader : sourceReaders(tx, stream)) {
+      if (stream.mayHoldPersonalData()) {
+        tx.put(FORMER, reader.name, reader);
+      }
+      tx.delete(AT_SOURCE, ConsumerInfo.keyOf(stream.id(), reader.name));
+    }
+  }
+
+  /** Counts groups that read a stream's events at an import's source. Cheap if all are counted. */
+  public static CompletableFuture<Void> noteSourceReaders(
+      Metadata metadata, String streamId, Collection<String> groups) {
+    Image image = metadata.image();
+    List<String> news =
+        groups.stream()
+            .filter(group -> image.get(AT_SOURCE, ConsumerInfo.keyOf(streamId, group)) == null)
+            .toList();
+    if (news.isEmpty() || !Releases.allows(image, Release.V0_4)) {
+      return Futures.done();
+    }
+    return metadata.update(
+        tx -> {
+          if (StreamInfo.withId(tx, streamId) != null) {
+            news.forEach(
+                group -> tx.put(AT_SOURCE, ConsumerInfo.keyOf(streamId, group), new Former(group)));
+          }
+        });
+  }
+
+  private static List<Former> sourceReaders(Rows rows, StreamInfo stream) {
+    return rows.withPrefix(AT_SOURCE, ConsumerInfo.keyOf(stream.id(), ""));
   }
 
   /** Takes over those of the cluster that a backup was made of. */
@@ -201,8 +252,10 @@ public final class Recipients {
     tx.delete(FORMER, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       String key = ConsumerInfo.keyOf(stream.id(), name);
-      if (tx.get(ONCE_SEALED, key) != null) {
-        tx.delete(ONCE_SEALED, key);
+      for (Table<Former> table : List.of(ONCE_SEALED, AT_SOURCE)) {
+        if (tx.get(table, key) != null) {
+          tx.delete(table, key);
+        }
       }
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, key);
       if (consumer != null) {

@@ -3,9 +3,9 @@ package io.shredlog.imports;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Refusal;
-import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,8 +38,8 @@ final class GroupFollower implements ImportTask {
   /** Longer than the usual session of a member. */
   private static final long WRITE_ALL_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private static final String UNSURE_OF_READERS =
-      "The source no longer has it, and only the controller knows whether the group reads here.";
+  private static final String GONE =
+      "The source no longer has it. If that was for a replay, delete the group here too.";
 
   /**
    * What one pass found.
@@ -47,14 +48,21 @@ final class GroupFollower implements ImportTask {
    * @param doubts for each group whose position here may not be the source's, why
    * @param reading the groups that have a position at the source, and may go on reading there
    * @param offsets the positions that were read; absent between nodes
+   * @param gone the doubtful groups whose positions the source has dropped; absent before 0.4.0
    */
   record Pass(
       @Nullable String failure,
       Map<String, String> doubts,
       List<String> reading,
-      @Nullable List<Committed> offsets) {
+      @Nullable List<Committed> offsets,
+      @Nullable Set<String> gone) {
     static Pass failed(String why) {
-      return new Pass(why, Map.of(), List.of(), null);
+      return new Pass(why, Map.of(), List.of(), null, null);
+    }
+
+    /** A group that was accepted by name before its position went needs the word again. */
+    boolean excuses(String group, Import.Groups word) {
+      return (gone != null && gone.contains(group)) ? word.allAccepted() : word.accepts(group);
     }
 
     /** Counts as reading every group that has events left. A batch job has no members meanwhile. */
@@ -69,7 +77,7 @@ final class GroupFollower implements ImportTask {
           .values()
           .removeIf(at -> IntStream.range(0, ends.size()).allMatch(n -> at.get(n) >= ends.get(n)));
       var all = Stream.concat(reading.stream(), positions.keySet().stream()).distinct().toList();
-      return new Pass(failure, doubts, all, null);
+      return new Pass(failure, doubts, all, null, gone);
     }
   }
 
@@ -78,8 +86,7 @@ final class GroupFollower implements ImportTask {
   private final Import row;
   private final CommittedOffsets book;
   private final MovedGroups moved;
-  private final ReadingGroups reading;
-  private final UnsavedReaders unsaved;
+  private final MovedGroups keeping;
   private final Semaphore demand = new Semaphore(0);
   private long allWrittenAtNanos = System.nanoTime();
 
@@ -88,16 +95,10 @@ final class GroupFollower implements ImportTask {
   private CompletableFuture<Pass> nextPass = new CompletableFuture<>();
   private @Nullable Pass failing;
 
-  GroupFollower(
-      NodeContext node,
-      SourceTopic source,
-      Import row,
-      CommittedOffsets book,
-      UnsavedReaders unsaved) {
-    this.unsaved = unsaved;
+  GroupFollower(NodeContext node, SourceTopic source, Import row, CommittedOffsets book) {
     this.node = node;
     this.moved = MovedGroups.committed(node.metadata(), row);
-    this.reading = new ReadingGroups(node.metadata(), row);
+    this.keeping = MovedGroups.keeping(node.metadata(), row);
     this.source = source;
     this.row = row;
     this.book = book;
@@ -158,15 +159,14 @@ final class GroupFollower implements ImportTask {
   private Pass follow(Set<String> wanted) {
     // If this fails, the next pass names the same groups.
     moved.note(source.await(book.movedHere(row.stream())));
-    List<Committed> copies = source.await(book.copiedHere(row.stream()));
+    Set<Committed> copies = Set.copyOf(source.await(book.copiedHere(row.stream())));
     Set<String> copied = copies.stream().map(Committed::group).collect(Collectors.toSet());
-    // After promotion the topic may go, and its positions with it, so none is withdrawn.
-    Set<String> withdrawable =
-        row.finalOffsets() == null
-            ? copied.stream().filter(group -> !readsHere(group)).collect(Collectors.toSet())
-            : Set.of();
+    Set<String> assigned = Set.copyOf(source.await(book.assignedHere(row.stream())));
+    keeping.note(assigned);
+    // After promotion the topic may go, and its positions with it, so none is missed.
+    Set<String> expected = row.finalOffsets() == null ? copied : Set.of();
     Set<String> groups = new HashSet<>(wanted);
-    groups.addAll(withdrawable);
+    groups.addAll(expected);
     Set<String> withMembers = new HashSet<>();
     for (GroupListing listed : source.groups()) {
       if (book.holds(listed.groupId())) {
@@ -178,41 +178,41 @@ final class GroupFollower implements ImportTask {
     }
     groups.removeIf(moved::has);
     Map<String, String> doubts = new TreeMap<>();
-    List<Committed> found =
-        groups.isEmpty()
-            ? List.of()
-            : sparingReaders(read(groups, withdrawable, doubts), copies, doubts);
+    List<Committed> found = groups.isEmpty() ? List.of() : read(groups, doubts);
     source.requireUnchanged(row);
     List<Committed> offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
+    Set<String> placed = offsets.stream().map(Committed::group).collect(Collectors.toSet());
+    var _ = Recipients.noteSourceReaders(node.metadata(), String.valueOf(row.streamId()), placed);
+    // One that commits at the source again has gone back there.
+    keeping.drop(groupsOf(offsets, at -> !copies.contains(at) && !assigned.contains(at.group())));
+    Set<String> gone = goneAmong(found, copies);
+    gone.removeIf(
+        group -> !expected.contains(group) || assigned.contains(group) || keeping.has(group));
+    gone.forEach(group -> doubts.put(group, GONE));
     Set<String> due = new HashSet<>(wanted);
     due.addAll(dueUnasked(offsets, withMembers, copied));
-    for (String group : source.await(book.follow(found, due))) {
+    for (String group : source.await(book.follow(offsets, due))) {
       doubts.put(group, "Its position could not be stored here yet.");
     }
     doubts.keySet().removeAll(source.await(book.movedAmong(doubts.keySet(), row.stream())));
     return new Pass(
-        null,
-        doubts,
-        offsets.stream().map(Committed::group).filter(withMembers::contains).distinct().toList(),
-        offsets);
+        null, doubts, placed.stream().filter(withMembers::contains).toList(), offsets, gone);
   }
 
-  /** A sign is saved before it is forgotten here, so the order of the questions matters. */
-  private boolean readsHere(String group) {
-    return unsaved.has(row.keyOf(group)) || reading.has(group);
+  /**
+   * The groups with a copied position that the source no longer has. It may have been tidied away,
+   * or deleted for a replay. Either guess can skip events, so the copy stays and its group waits.
+   */
+  private static Set<String> goneAmong(List<Committed> found, Set<Committed> copies) {
+    Set<Committed> lacking = copies.stream().map(Committed::withdrawn).collect(Collectors.toSet());
+    return groupsOf(found, lacking::contains);
   }
 
-  /** Leaves out each withdrawal but those whose groups surely don't read here. */
-  private List<Committed> sparingReaders(
-      List<Committed> found, List<Committed> copies, Map<String, String> doubts) {
-    Set<Committed> gone = copies.stream().map(Committed::withdrawn).collect(Collectors.toSet());
-    gone.retainAll(Set.copyOf(found));
-    if (!gone.isEmpty() && !source.await(Directions.reachesController(node))) {
-      gone.forEach(at -> doubts.put(at.group(), UNSURE_OF_READERS));
-      gone.clear();
-    }
-    gone.removeIf(at -> readsHere(at.group()));
-    return found.stream().filter(at -> at.offset() != Committed.NONE || gone.contains(at)).toList();
+  private static Set<String> groupsOf(List<Committed> offsets, Predicate<Committed> which) {
+    return offsets.stream()
+        .filter(which)
+        .map(Committed::group)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /**
@@ -235,9 +235,11 @@ final class GroupFollower implements ImportTask {
     return due;
   }
 
-  /** The groups' offsets under the stream's name. One group's refusal doesn't hold up the rest. */
-  private List<Committed> read(
-      Set<String> groups, Set<String> withdrawable, Map<String, String> doubts) {
+  /**
+   * The groups' offsets under the stream's name, with {@link Committed#NONE} where they have none.
+   * One group's refusal doesn't hold up the rest.
+   */
+  private List<Committed> read(Set<String> groups, Map<String, String> doubts) {
     int partitions = row.startOffsets().size();
     var answers = source.groupOffsets(partitions, groups);
     List<Committed> offsets = new ArrayList<>();
@@ -259,7 +261,7 @@ final class GroupFollower implements ImportTask {
                 offsets.add(
                     new Committed(
                         group, row.stream(), partition.partition(), offset, at.metadata()));
-              } else if (withdrawable.contains(group)) {
+              } else {
                 offsets.add(
                     new Committed(group, row.stream(), partition.partition(), Committed.NONE, ""));
               }

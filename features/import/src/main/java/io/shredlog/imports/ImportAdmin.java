@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -200,25 +201,59 @@ final class ImportAdmin {
 
   private static void requireResumable(Import row) {
     if (row.stoppedForGood()) {
-      throw Refusal.conflict("The import can't be resumed. " + row.stopped());
+      throw Refusal.conflict(
+          "The import can't be resumed. %s To use this name for a new stream, delete '%s' first."
+              .formatted(row.stopped(), row.stream()));
     }
   }
 
   private Status status(String name) {
     Import row = requireStarted(name);
     if (row.finalOffsets() != null) {
-      return describe(row, null, row.finalOffsets(), List.of());
+      return describePromoted(row);
     }
     try (var source = credentials.connect(row.source())) {
       List<Long> ends = source.offsets(row.startOffsets().size(), OffsetSpec.latest());
-      return describe(row, row.stopped(), ends, notCarried(source, row));
+      return describe(row, row.stopped(), ends, notCarried(source, row), groupsAt(source, row));
     } catch (Refusal unreachable) {
       return describe(
           row,
           Objects.requireNonNullElse(row.stopped(), unreachable.getMessage()),
           null,
+          List.of(),
           List.of());
     }
+  }
+
+  private Status describePromoted(Import row) {
+    try (var source = credentials.connect(row.source())) {
+      return describe(row, null, row.finalOffsets(), List.of(), groupsAt(source, row));
+    } catch (Refusal _) {
+      return describe(row, null, row.finalOffsets(), List.of(), leftBehind(row));
+    }
+  }
+
+  private List<String> groupsAt(SourceTopic source, Import row) {
+    try {
+      var listed = source.groups();
+      var groups = new TreeSet<>(source.withPositions(row.startOffsets().size(), listed));
+      groups.removeIf(group -> hasMoved(row, group));
+      groups.addAll(source.withMembersOnTheTopic(listed));
+      return List.copyOf(groups);
+    } catch (Refusal _) {
+      return leftBehind(row);
+    }
+  }
+
+  /** What promotion found, for when the source doesn't answer. */
+  private List<String> leftBehind(Import row) {
+    return row.groups().leftBehind().stream().filter(group -> !hasMoved(row, group)).toList();
+  }
+
+  private boolean hasMoved(Import row, String group) {
+    return MovedGroups.committed(metadata, row).has(group)
+        || (MovedGroups.keeping(metadata, row).has(group)
+            && !row.groups().accepted().contains(group));
   }
 
   private List<String> notCarried(SourceTopic source, Import row) {
@@ -234,11 +269,11 @@ final class ImportAdmin {
     }
     metadata
         .update(
-            tx ->
-                tx.put(
-                    Import.TABLE,
-                    word.name(),
-                    require(tx, word.name()).accepting(word.all(), groups)))
+            tx -> {
+              Import row = require(tx, word.name());
+              tx.put(Import.TABLE, word.name(), row.accepting(word.all(), groups));
+              MovedGroups.keeping(metadata, row).noteIn(tx, groups);
+            })
         .thenCompose(_ -> metadata.awaitSpread())
         .join();
     return status(word.name());
@@ -248,7 +283,7 @@ final class ImportAdmin {
     requireUpgraded();
     Import row = requireStarted(promotion.name());
     if (row.finalOffsets() != null) {
-      return describe(row, null, row.finalOffsets(), List.of());
+      return describePromoted(row);
     }
     if (promotion.sourceLost()) {
       Import.Groups all = row.groups().accepting(true, List.of());
@@ -258,7 +293,8 @@ final class ImportAdmin {
         if (here.size() < row.startOffsets().size()) {
           throw LoadBarrier.leaderless();
         }
-        return commit(barrier, row.promotedAt(copied(row, here), all), promotion, List.of());
+        Import promoted = commit(barrier, row.promotedAt(copied(row, here), all), promotion);
+        return describe(promoted, null, promoted.finalOffsets(), List.of(), List.of());
       }
     }
     if (row.stopped() != null) {
@@ -267,12 +303,13 @@ final class ImportAdmin {
     try (var source = credentials.connect(row.source());
         var barrier = new LoadBarrier(node, row)) {
       List<String> notCarried = notCarried(source, row);
-      return commit(barrier, drain(source, row, barrier), promotion, notCarried);
+      Import promoted = commit(barrier, drain(source, row, barrier), promotion);
+      return describe(
+          promoted, null, promoted.finalOffsets(), notCarried, groupsAt(source, promoted));
     }
   }
 
-  private Status commit(
-      LoadBarrier barrier, Import promoted, Promotion promotion, List<String> notCarried) {
+  private Import commit(LoadBarrier barrier, Import promoted, Promotion promotion) {
     metadata
         .update(
             tx -> {
@@ -285,7 +322,7 @@ final class ImportAdmin {
             })
         .thenCompose(_ -> metadata.awaitSpread())
         .join();
-    return describe(promoted, null, promoted.finalOffsets(), notCarried);
+    return promoted;
   }
 
   /**
@@ -401,7 +438,11 @@ final class ImportAdmin {
   }
 
   private Status describe(
-      Import row, @Nullable String problem, @Nullable List<Long> ends, List<String> notCarried) {
+      Import row,
+      @Nullable String problem,
+      @Nullable List<Long> ends,
+      List<String> notCarried,
+      List<String> groupsAtSource) {
     Map<String, Long> events = new TreeMap<>();
     long skipped = 0;
     for (CheckProgress checked : checks(row)) {
@@ -432,7 +473,8 @@ final class ImportAdmin {
         events,
         skipped,
         row.copyId(),
-        notCarried);
+        notCarried,
+        groupsAtSource);
   }
 
   private Import requireStarted(String name) {

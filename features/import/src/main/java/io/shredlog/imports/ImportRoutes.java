@@ -4,6 +4,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations that bring a topic over from another Kafka cluster. */
@@ -84,6 +85,8 @@ public final class ImportRoutes {
    *     be compared
    * @param copyId the source's id in the list of plaintext copies
    * @param notCarried the topic's settings that the stream doesn't share, if the source was asked
+   * @param groupsAtSource the groups that have members on the topic there, or a position there and
+   *     no sign of having moved
    */
   public record Status(
       String name,
@@ -96,5 +99,11 @@ public final class ImportRoutes {
       Map<String, Long> eventsChecked,
       long offsetsUnchecked,
       String copyId,
-      List<String> notCarried) {}
+      List<String> notCarried,
+      List<String> groupsAtSource) {
+    /** A node of 0.3.0 names no groups. */
+    public Status {
+      groupsAtSource = Objects.requireNonNullElse(groupsAtSource, List.of());
+    }
+  }
 }

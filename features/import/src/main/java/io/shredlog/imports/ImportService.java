@@ -29,9 +29,9 @@ public final class ImportService implements KafkaService.Imports {
   private final Credentials credentials;
   private final Loop loop;
   private final Map<String, ImportWork> running = new ConcurrentHashMap<>();
-  private final UnsavedReaders unsaved;
   private final Positions positions;
   private final Timer watch;
+  private final Timer stranded;
   private boolean closed;
 
   /** Starts serving {@link ImportRoutes}, and resumes the imports that are under way. */
@@ -41,11 +41,11 @@ public final class ImportService implements KafkaService.Imports {
     this.book = book;
     this.credentials = new Credentials(node);
     this.loop = node.env().threads().sharedLoop();
-    this.unsaved = new UnsavedReaders(loop);
-    this.positions = new Positions(node, book, loop, unsaved, this::workOn);
+    this.positions = new Positions(node, book, loop, this::workOn);
     node.streams().findMirrorsBy(Import::refusesAppends);
     ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
+    stranded = new StrandedGroups(node, book, loop).start();
     LogDuty.start(node, loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
   }
 
@@ -73,8 +73,7 @@ public final class ImportService implements KafkaService.Imports {
           && row.streamId() != null
           && !row.stoppedForGood()
           && Import.of(image, row.stream()) != null) {
-        running.computeIfAbsent(
-            row.stream(), _ -> new ImportWork(node, partitions, book, unsaved, row));
+        running.computeIfAbsent(row.stream(), _ -> new ImportWork(node, partitions, book, row));
       }
     }
   }
@@ -101,7 +100,6 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
-      ReadingGroups.forget(tx, row);
       tx.withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));
     }
@@ -123,6 +121,7 @@ public final class ImportService implements KafkaService.Imports {
   public synchronized void close() {
     closed = true;
     watch.cancel();
+    stranded.cancel();
     running.values().forEach(ImportWork::end);
   }
 }

@@ -40,20 +40,13 @@ final class ImportWork {
 
   private final NodeContext node;
   private final Import row;
-  private final UnsavedReaders unsaved;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("import-", 1).factory());
   private final CompletableFuture<Void> triedToConnect = new CompletableFuture<>();
   private volatile @Nullable GroupFollower groups;
   private volatile boolean ended;
 
-  ImportWork(
-      NodeContext node,
-      Partitions partitions,
-      CommittedOffsets book,
-      UnsavedReaders unsaved,
-      Import row) {
-    this.unsaved = unsaved;
+  ImportWork(NodeContext node, Partitions partitions, CommittedOffsets book, Import row) {
     this.node = node;
     this.row = row;
     threads.execute(
@@ -84,12 +77,13 @@ final class ImportWork {
 
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
     try (var source = new Credentials(node).connect(row.source())) {
-      var follower = new GroupFollower(node, source, row, book, unsaved);
+      var follower = new GroupFollower(node, source, row, book);
       groups = follower;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));
       var all = new LedPartitions(partitions, row, 0, 1);
       tasks.add(new SourceStartWatch(source, all, node.metadata()));
+      tasks.add(new SourceMembersWatch(node, source, all));
       if (row.finalOffsets() == null && row.stopped() == null) {
         int cores = node.env().threads().cores();
         List<Copier> copiers =

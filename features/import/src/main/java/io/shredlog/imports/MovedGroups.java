@@ -3,10 +3,8 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
-import io.shredlog.env.Futures;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The groups that have moved to an imported stream here, by one of two signs. */
 record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
@@ -15,7 +13,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   /** Both are by stream id and group. */
   private static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
 
-  private static final Table<Moved> JOINED = new Table<>("import-joins", Moved.class);
+  private static final Table<Moved> KEEPING = new Table<>("import-joins", Moved.class);
 
   /**
    * Those that have committed here. Their own offsets say so too, but an operator may delete those,
@@ -25,29 +23,42 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     return new MovedGroups(metadata, row, COMMITTED);
   }
 
-  /** Those that have joined for it here. Some clients commit nothing until an event comes. */
-  static MovedGroups joined(Metadata metadata, Import row) {
-    return new MovedGroups(metadata, row, JOINED);
+  /**
+   * Those that keep their positions if the source drops them: they have had members here, or an
+   * operator has accepted them. Some clients commit nothing until an event comes.
+   */
+  static MovedGroups keeping(Metadata metadata, Import row) {
+    return new MovedGroups(metadata, row, KEEPING);
   }
 
   boolean has(String group) {
     return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
-  CompletableFuture<Void> note(Collection<String> groups) {
+  /** Returns at once. If it fails, the next call tries again. */
+  void note(Collection<String> groups) {
     List<String> news = groups.stream().filter(group -> !has(group)).toList();
-    return news.isEmpty()
-        ? Futures.done()
-        : metadata.update(
-            tx -> {
-              if (row.isStillIn(tx)) {
-                news.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
-              }
-            });
+    if (!news.isEmpty()) {
+      var _ = metadata.update(tx -> noteIn(tx, news));
+    }
+  }
+
+  void noteIn(Transaction tx, Collection<String> groups) {
+    if (row.isStillIn(tx)) {
+      groups.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
+    }
+  }
+
+  /** Returns at once. */
+  void drop(Collection<String> groups) {
+    List<String> keys = groups.stream().filter(this::has).map(row::keyOf).toList();
+    if (!keys.isEmpty()) {
+      var _ = metadata.update(tx -> keys.forEach(key -> tx.delete(table, key)));
+    }
   }
 
   static void forget(Transaction tx, Import row) {
-    for (Table<Moved> table : List.of(COMMITTED, JOINED)) {
+    for (Table<Moved> table : List.of(COMMITTED, KEEPING)) {
       tx.withPrefix(table, row.keyOf(""))
           .forEach(moved -> tx.delete(table, row.keyOf(moved.group)));
     }

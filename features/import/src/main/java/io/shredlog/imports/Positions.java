@@ -45,19 +45,16 @@ final class Positions implements GroupGate.Voucher {
   private final NodeContext node;
   private final CommittedOffsets book;
   private final Loop loop;
-  private final UnsavedReaders unsaved;
   private final Function<String, @Nullable ImportWork> workOn;
 
   Positions(
       NodeContext node,
       CommittedOffsets book,
       Loop loop,
-      UnsavedReaders unsaved,
       Function<String, @Nullable ImportWork> workOn) {
     this.node = node;
     this.book = book;
     this.loop = loop;
-    this.unsaved = unsaved;
     this.workOn = workOn;
     node.env().rpc().serve(SETTLE, (_, shard) -> settleHere(shard));
   }
@@ -87,25 +84,6 @@ final class Positions implements GroupGate.Voucher {
         .exceptionally(_ -> row.groups().accepts(group));
   }
 
-  @Override
-  public void joins(String group, String stream) {
-    Import row = Import.of(node.metadata().image(), stream);
-    if (row != null && row.finalOffsets() == null) {
-      var joined = MovedGroups.joined(node.metadata(), row);
-      unsaved.save(row.keyOf(group), "joined", () -> joined.note(List.of(group)));
-    }
-  }
-
-  @Override
-  public void gives(String group, String stream, String consumer) {
-    Import row = Import.of(node.metadata().image(), stream);
-    if (row != null && row.finalOffsets() == null && ReadingGroups.isNamedAfter(group, consumer)) {
-      var reading = new ReadingGroups(node.metadata(), row);
-      String name = node.consumers().recordedName(consumer);
-      unsaved.save(row.keyOf(group), "given to " + name, () -> reading.noteAsker(group, name));
-    }
-  }
-
   private boolean judge(Import row, String group, Pass pass) {
     // Promotion vouched for the groups that had left the source, which may since have gone away.
     boolean settled = row.finalOffsets() != null && !row.groups().leftBehind().contains(group);
@@ -114,7 +92,7 @@ final class Positions implements GroupGate.Voucher {
         "Group '%s' waits, since its position at the source isn't known. %s To go on from its position here, run `shredlog stream accept-positions`."
             .formatted(group, doubt);
     Alarm alarm = Alarm.of("group-waiting", message).onStream(row.stream()).about(group);
-    if (doubt == null || row.groups().accepts(group)) {
+    if (doubt == null || pass.excuses(group, row.groups())) {
       node.alarms().clear(alarm);
       return true;
     }
@@ -144,10 +122,11 @@ final class Positions implements GroupGate.Voucher {
       if (pass.failure() != null && !row.groups().allAccepted()) {
         throw Refusal.conflict("The groups' positions can't be copied. " + pass.failure());
       }
-      doubts.putAll(pass.doubts());
+      pass.doubts().entrySet().stream()
+          .filter(doubt -> !pass.excuses(doubt.getKey(), row.groups()))
+          .forEach(doubt -> doubts.put(doubt.getKey(), doubt.getValue()));
       reading.addAll(pass.reading());
     }
-    doubts.keySet().removeIf(row.groups()::accepts);
     if (!doubts.isEmpty()) {
       String named =
           doubts.entrySet().stream()

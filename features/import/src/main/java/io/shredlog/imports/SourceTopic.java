@@ -30,6 +30,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -38,8 +39,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -127,7 +130,8 @@ final class SourceTopic implements AutoCloseable {
           "The source's topic was deleted and made again. Import it into a new stream.");
     }
     if (now.partitions().size() > row.startOffsets().size()) {
-      throw new ImportStopped("The source's topic has more partitions now. Import it again.");
+      throw new ImportStopped(
+          "The source's topic has more partitions now. Import it into a new stream.");
     }
   }
 
@@ -211,6 +215,44 @@ final class SourceTopic implements AutoCloseable {
     return await(admin.listGroups().all()).stream()
         .filter(group -> group.type().orElse(null) != GroupType.SHARE)
         .toList();
+  }
+
+  /**
+   * Those of the groups that have a member which is assigned the topic. One that can't be described
+   * as a consumer group is left out.
+   */
+  Set<String> withMembersOnTheTopic(Collection<GroupListing> groups) {
+    List<String> active =
+        groups.stream()
+            .filter(group -> group.groupState().orElse(null) != GroupState.EMPTY)
+            .map(GroupListing::groupId)
+            .toList();
+    var described = admin.describeConsumerGroups(active).describedGroups();
+    return described.entrySet().stream()
+        .filter(group -> !failsWith(group.getValue(), ApiException.class))
+        .filter(
+            group ->
+                await(group.getValue()).members().stream()
+                    .flatMap(member -> member.assignment().topicPartitions().stream())
+                    .anyMatch(partition -> partition.topic().equals(address.topic())))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Those of the groups that have a position in the topic, as far as the source will say. */
+  Set<String> withPositions(int partitions, Collection<GroupListing> groups) {
+    Set<String> names = groups.stream().map(GroupListing::groupId).collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return names;
+    }
+    var answers = groupOffsets(partitions, names);
+    return names.stream()
+        .filter(group -> !isDenied(answers.partitionsToOffsetAndMetadata(group)))
+        .filter(
+            group ->
+                await(answers.partitionsToOffsetAndMetadata(group)).values().stream()
+                    .anyMatch(Objects::nonNull))
+        .collect(Collectors.toSet());
   }
 
   /** Why {@link #groups} may leave some out, which Kafka does without a word. */
@@ -297,6 +339,10 @@ final class SourceTopic implements AutoCloseable {
       case Refusal ours -> ours;
       case UnknownTopicOrPartitionException _ ->
           Refusal.notFound("There is no " + address + ". Check its name.");
+      case InvalidTopicException _ ->
+          Refusal.invalid(
+              "'%s' is not a topic's name. Import one topic at a time: there are no lists or patterns."
+                  .formatted(address.topic()));
       case SslAuthenticationException _ ->
           Refusal.invalid(
               "The TLS handshake for %s failed. Check the trust and key stores, and that the source's certificate has that host name."

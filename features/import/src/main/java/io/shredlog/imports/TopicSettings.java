@@ -66,14 +66,18 @@ record TopicSettings(@Nullable Config config) {
         .map(
             e ->
                 "The source's %s=%s is not carried over. %s"
-                    .formatted(
-                        e.name(),
-                        e.value(),
-                        ours.containsKey(e.name())
-                            ? "Here it is " + ours.get(e.name()) + "."
-                            : "Shredlog has no such setting."))
+                    .formatted(e.name(), e.value(), instead(e.name(), ours)))
         .sorted()
         .toList();
+  }
+
+  private static String instead(String name, Map<String, String> ours) {
+    if (ours.containsKey(name)) {
+      return "Here it is " + ours.get(name) + ".";
+    }
+    return TopicConfigs.onlyTunesKafka(name)
+        ? "It would have no effect here."
+        : "Shredlog has no such setting.";
   }
 
   /** Kafka applies no retention to a topic that is only compacted. */

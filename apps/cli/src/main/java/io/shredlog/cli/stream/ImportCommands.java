@@ -57,10 +57,23 @@ public final class ImportCommands {
               List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
               status.eventsChecked().entrySet(),
               type -> List.of(type.getKey(), type.getValue()));
-      return Stream.of(List.of(summary, types), status.notCarried())
+      return Stream.of(List.of(summary, types), status.notCarried(), groupsAtSource(status))
               .flatMap(List::stream)
               .collect(Collectors.joining("\n"))
           + (status.problem() == null ? "" : "\n" + status.problem());
+    }
+
+    private static List<String> groupsAtSource(Status status) {
+      if (status.groupsAtSource().isEmpty()) {
+        return List.of();
+      }
+      String then =
+          status.state() == ImportRoutes.State.PROMOTED
+              ? "They get no new events there. Move them now"
+              : "After promotion they get no new events there. Move them first";
+      return List.of(
+          "These groups are still at the source: %s. %s, or delete those that are no longer used."
+              .formatted(String.join(", ", status.groupsAtSource()), then));
     }
   }
 

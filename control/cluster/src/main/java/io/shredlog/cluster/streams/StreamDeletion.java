@@ -1,7 +1,6 @@
 package io.shredlog.cluster.streams;
 
 import io.shredlog.cluster.Closing;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.Metadata;
@@ -109,6 +108,6 @@ record StreamDeletion(
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
-    ConsumerInfo.of(tx, stream).forEach(c -> Recipients.remove(tx, stream, c));
+    Recipients.removeAll(tx, stream);
   }
 }

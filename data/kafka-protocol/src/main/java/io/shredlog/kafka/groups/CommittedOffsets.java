@@ -89,6 +89,10 @@ public final class CommittedOffsets {
     Committed listed() {
       return own ? committed : committed.asCopied();
     }
+
+    Assignment reading() {
+      return new Assignment(committed.group(), committed.stream());
+    }
   }
 
   private final NodeContext node;
@@ -123,7 +127,7 @@ public final class CommittedOffsets {
 
   /**
    * Copies a source's offsets on one stream into groups that this node {@link #holds}. A group that
-   * has ever committed on the stream here is left alone. {@link Committed#NONE} withdraws a copy.
+   * has ever committed on the stream here is left alone.
    *
    * @param evenWithMembers the groups to write though they have members here. That counts as a
    *     member's heartbeat, so it isn't done unasked.
@@ -175,15 +179,40 @@ public final class CommittedOffsets {
                 .collect(Collectors.toSet()));
   }
 
+  /** All the groups that this node holds, and that have a member which is assigned the stream. */
+  public CompletableFuture<List<String>> assignedHere(String stream) {
+    return fromRowsHere(
+        rows ->
+            Assignment.allIn(rows, node.metadata().image()).stream()
+                .filter(assigned -> assigned.stream().equals(stream))
+                .map(Assignment::group)
+                .toList());
+  }
+
+  /** This node's copies, less those of groups with a commit or a member on the same stream. */
+  public CompletableFuture<List<Committed>> unmovedHere() {
+    return fromRowsHere(
+        rows -> {
+          List<Stored> offsets = decode(rows);
+          Set<Assignment> moved = Assignment.allIn(rows, node.metadata().image());
+          offsets.stream().filter(Stored::own).forEach(own -> moved.add(own.reading()));
+          return offsets.stream()
+              .filter(stored -> !moved.contains(stored.reading()))
+              .map(Stored::committed)
+              .filter(copy -> copy.offset() != Committed.NONE)
+              .toList();
+        });
+  }
+
   private <T> CompletableFuture<List<T>> fromShardsHere(Function<List<Stored>, Set<T>> choose) {
+    return fromRowsHere(rows -> List.copyOf(choose.apply(decode(rows))));
+  }
+
+  private <T> CompletableFuture<List<T>> fromRowsHere(Function<Collection<Row>, List<T>> choose) {
     return flattened(
         IntStream.range(0, node.settings().groupShards())
             .filter(coordinator::answersFor)
-            .mapToObj(
-                shard ->
-                    coordinator
-                        .readShard(shard, rows -> List.copyOf(choose.apply(decode(rows))))
-                        .exceptionally(_ -> List.of()))
+            .mapToObj(shard -> coordinator.readShard(shard, choose).exceptionally(_ -> List.of()))
             .toList());
   }
 
@@ -215,13 +244,10 @@ public final class CommittedOffsets {
       Collection<Row> rows, List<Committed> source, Set<String> evenWithMembers) {
     List<Stored> stored = decode(rows);
     Set<Committed> present = stored.stream().map(Stored::committed).collect(Collectors.toSet());
-    Set<Committed> withdrawable =
-        present.stream().map(Committed::withdrawn).collect(Collectors.toSet());
     Set<String> moved = moved(stored, source.getFirst().stream());
     List<CompletableFuture<List<String>>> missed = new ArrayList<>();
     source.stream()
         .filter(offset -> !moved.contains(offset.group()) && !present.contains(offset))
-        .filter(offset -> offset.offset() != Committed.NONE || withdrawable.contains(offset))
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, offsets) -> {

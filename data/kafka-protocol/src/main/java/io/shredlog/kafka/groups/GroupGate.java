@@ -24,12 +24,6 @@ public record GroupGate(
      */
     CompletableFuture<Boolean> vouches(String group, String stream);
 
-    /** Notes that the group now reads the stream here, so the source may forget its position. */
-    void joins(String group, String stream);
-
-    /** Notes that a client is given the group's copied position. */
-    void gives(String group, String stream, String consumer);
-
     /** Does what it can for every group and stream, and never fails. */
     CompletableFuture<?> refreshAll();
   }
@@ -69,16 +63,6 @@ public record GroupGate(
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
               }
             });
-  }
-
-  /** The same, for a member that is about to join. */
-  CompletableFuture<Void> admit(Request<?> request, String group, List<String> topics) {
-    return awaitPositions(request, group, topics)
-        .thenRun(
-            () ->
-                topics.stream()
-                    .filter(topic -> guard.maySee(request, topic))
-                    .forEach(topic -> voucher.joins(group, topic)));
   }
 
   /**

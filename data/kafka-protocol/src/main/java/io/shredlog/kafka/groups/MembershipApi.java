@@ -7,10 +7,8 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.Directions;
-import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
@@ -135,7 +133,7 @@ public final class MembershipApi {
         data.groupId(),
         () ->
             refuseHiddenStreams(request, data.groupId(), topics)
-                .thenCompose(_ -> gate.admit(request, data.groupId(), topics))
+                .thenCompose(_ -> gate.awaitPositions(request, data.groupId(), topics))
                 .thenCompose(_ -> changes.joinByClassicProtocol(request))
                 .thenApply(
                     reply -> {
@@ -229,7 +227,7 @@ public final class MembershipApi {
         request,
         data.groupId(),
         () ->
-            gate.admit(
+            gate.awaitPositions(
                     request,
                     data.groupId(),
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)
@@ -240,22 +238,7 @@ public final class MembershipApi {
                             : kafka.consumerGroupHeartbeat(request, data))
                 .thenApply(reply -> readers.assigned(request, data.groupId(), reply))
                 .thenCompose(reply -> rejoinIfItsOwnRival(request, reply))
-                .thenApply(reply -> noteAssigned(data.groupId(), reply))
                 .thenApply(reply -> data.memberEpoch() == 0 ? retriable(reply) : reply));
-  }
-
-  /** A member that subscribes by a pattern, or to more later, named no such stream as it joined. */
-  private ConsumerGroupHeartbeatResponseData noteAssigned(
-      String group, ConsumerGroupHeartbeatResponseData reply) {
-    if (reply.assignment() != null) {
-      for (var topic : reply.assignment().topicPartitions()) {
-        StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
-        if (stream != null) {
-          gate.voucher().joins(group, stream.name());
-        }
-      }
-    }
-    return reply;
   }
 
   /**

@@ -29,7 +29,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -252,8 +251,7 @@ public final class OffsetsApi {
                             : some(request, group)
                                 .thenCompose(this::fromFirstNotice)
                                 .thenCompose(found -> awaitImport(request, found))
-                                .thenCompose(found -> askForFirstPositions(request, found))
-                                .thenApply(found -> noteCopiesGiven(request, found)))
+                                .thenCompose(found -> askForFirstPositions(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -333,24 +331,6 @@ public final class OffsetsApi {
   private CompletableFuture<OffsetFetchResponseGroup> askForFirstPositions(
       Request<?> request, OffsetFetchResponseGroup found) {
     return after(gate.coordinator().isFull() ? List.of() : first.ask(request, found), found);
-  }
-
-  private OffsetFetchResponseGroup noteCopiesGiven(
-      Request<?> request, OffsetFetchResponseGroup found) {
-    for (var topic : found.topics()) {
-      if (topic.partitions().stream().anyMatch(OffsetsApi::isCopy)
-          && guard.maySee(request, topic.name())) {
-        gate.voucher().gives(found.groupId(), topic.name(), request.consumer());
-      }
-    }
-    return found;
-  }
-
-  /** On an import, a first position is stored as a copy too. */
-  private static boolean isCopy(OffsetFetchResponsePartitions position) {
-    return FirstPositions.isNowhere(position.committedOffset())
-        || (position.committedOffset() >= 0
-            && position.committedLeaderEpoch() == CommittedOffsets.COPIED);
   }
 
   private static void requireReached(long position, long end) {

@@ -79,6 +79,11 @@ public final class TopicConfigs {
     return configs;
   }
 
+  /** Whether it is one of those that are kept and shown, and have no effect. */
+  public static boolean onlyTunesKafka(String name) {
+    return TUNING.contains(name);
+  }
+
   /** Whether someone chose this value. */
   static boolean chosen(StreamInfo stream, String name, String value) {
     return stream.topicSettings().containsKey(name) || !value.equals(DEFAULTS.get(name));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -278,7 +277,7 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
-  void aPositionThatIsDeletedAtTheSourceGoesHereToo() throws Exception {
+  void aPositionThatIsDeletedAtTheSourceHoldsPromotionUpUntilItIsDeletedHereToo() throws Exception {
     TopicPartition partition = create("forgotten", 1);
     write(kafka.account("w"), "forgotten", 0, 100);
     commitAtSource("reindexer", partition, 90);
@@ -287,11 +286,20 @@ class ImportFaultsTest extends Importing {
     assertThat(committedHere("reindexer", partition)).isEqualTo(90);
 
     source.deleteConsumerGroups(List.of("reindexer")).all().get();
-    shredlog.run("stream", "promote", "forgotten", "--yes");
 
+    assertThat(shredlog.attempt("stream", "promote", "forgotten", "--yes").text())
+        .contains("'reindexer'", "delete the group here too");
+    deleteHere("reindexer");
+    shredlog.run("stream", "promote", "forgotten", "--yes");
     try (var consumer = Account.on(cluster, "reindexer").consumer()) {
       consumer.subscribe(List.of("forgotten"));
       assertThat(Polls.records(consumer, 1).getFirst().offset()).isZero();
+    }
+  }
+
+  private static void deleteHere(String group) throws Exception {
+    try (var admin = Account.on(cluster, "admin").admin()) {
+      admin.deleteConsumerGroups(List.of(group)).all().get();
     }
   }
 
@@ -313,7 +321,7 @@ class ImportFaultsTest extends Importing {
     source.deleteConsumerGroups(List.of("quiet", "witness")).all().get();
 
     Program.await(
-        () -> !offsetsForAnUnnamedClient("witness", "tidied").contains(5L), () -> "a withdrawal");
+        () -> !offsetsForAnUnnamedClient("witness", "tidied").contains(5L), () -> "a doubt");
     assertThat(committedHere("quiet", partition)).isEqualTo(10);
   }
 
@@ -620,66 +628,33 @@ class ImportFaultsTest extends Importing {
     source.deleteConsumerGroups(List.of("matcher", "onlooker")).all().get();
 
     Program.await(
-        () -> !offsetsForAnUnnamedClient("onlooker", "matched").contains(5L), () -> "a withdrawal");
+        () -> !offsetsForAnUnnamedClient("onlooker", "matched").contains(5L), () -> "a doubt");
     assertThat(committedHere("matcher", partition)).isEqualTo(10);
   }
 
   @Test
-  void soDoesOneWhoseConsumerAssignsItselfPartitions() throws Exception {
+  void oneThatOnlyAskedForItsPositionWaitsEachTimeThatTheSourceDropsIt() throws Exception {
     TopicPartition partition = create("picked", 1);
-    write(kafka.account("w"), "picked", 0, 10);
-    commitAtSource("picker", partition, 10);
-    commitAtSource("bystander", partition, 5);
+    write(kafka.account("w"), "picked", 0, 12);
     importTopic("picked");
     awaitCaughtUp("picked");
-    try (var consumer = Account.on(cluster, "picker").consumer("enable.auto.commit=false")) {
-      consumer.assign(List.of(partition));
-      assertThat(consumer.poll(A_WHILE)).isEmpty();
-      assertThat(consumer.position(partition)).isEqualTo(10);
+    for (long position : List.of(5L, 10L)) {
+      commitAtSource("picker", partition, position);
+      assertThat(committedHere("picker", partition)).isEqualTo(position);
+
+      source.deleteConsumerGroups(List.of("picker")).all().get();
+
+      try (var consumer =
+          Account.on(cluster, "rdkafka").consumer("group.id=picker", "enable.auto.commit=false")) {
+        consumer.assign(List.of(partition));
+        assertThat(consumer.poll(A_WHILE)).isEmpty();
+        assertThat(awaitAlarm("picked", "group-waiting")).contains("no longer has it");
+
+        shredlog.run("stream", "accept-positions", "picked", "--group", "picker", "--yes");
+
+        assertThat(Polls.records(consumer, 1).getFirst().offset()).isEqualTo(position);
+      }
     }
-
-    source.deleteConsumerGroups(List.of("picker", "bystander")).all().get();
-
-    Program.await(
-        () -> !offsetsForAnUnnamedClient("bystander", "picked").contains(5L), () -> "a withdrawal");
-    assertThat(offsetsForAnUnnamedClient("picker", "picked")).as("its position").contains(10L);
-  }
-
-  @Test
-  @KnownBug("pipes-4")
-  void evenIfItsClientIdSaysNothingOfItsGroup() throws Exception {
-    assertThat(positionOnceDeletedAtTheSource("unnamed", true)).contains(10L);
-  }
-
-  @Test
-  void aLookByAToolThatSharesAConsumersNameKeepsNothing() throws Exception {
-    assertThat(positionOnceDeletedAtTheSource("looked", false)).doesNotContain(10L);
-  }
-
-  /** A client under a default id reads the topic, and asks for a group of the topic's name. */
-  private static List<Long> positionOnceDeletedAtTheSource(String name, boolean readsForIt)
-      throws Exception {
-    TopicPartition partition = create(name, 1);
-    String witness = name + "-witness";
-    write(kafka.account("w"), name, 0, 12);
-    commitAtSource(name, partition, 10);
-    commitAtSource(witness, partition, 5);
-    importTopic(name);
-    awaitCaughtUp(name);
-    Account shared = Account.on(cluster, "rdkafka");
-    try (var reader = shared.consumer("group.id=" + (readsForIt ? name : "another"));
-        var tool = shared.consumer("group.id=" + name)) {
-      reader.assign(List.of(partition));
-      Polls.records(reader, 1);
-      assertThat(tool.committed(Set.of(partition)).get(partition).offset()).isEqualTo(10);
-    }
-    assertThat(committedHere(witness, partition)).isEqualTo(5);
-
-    source.deleteConsumerGroups(List.of(name, witness)).all().get();
-
-    Program.await(
-        () -> !offsetsForAnUnnamedClient(witness, name).contains(5L), () -> "a withdrawal");
-    return offsetsForAnUnnamedClient(name, name);
   }
 
   @Test
