@@ -4,8 +4,12 @@
 
 **How it showed.** Static classic members a and b started in a new group. After 0.2 s, b was closed without waiting, and started under `group.protocol=consumer`. In 18 of 30 groups nobody had a partition after 100 s, and the nodes had logged 422 MB of stack traces ("No value present"). With a pause of 1 s, 24 of 24 groups read. It also shows with a lone static member, or with a dynamic one beside it. Nobody waited to see whether such a group recovers.
 
-**Cause**, by the finder's reading. `ProtocolChanges.joinByNewerProtocol` lets one of the group's own static members through to `replaceItsClassicSelf` even if the group has no protocol yet. Each try at converting the group throws the classic members out of their joins and fails, and `MembershipApi.retriable` has the member try again at once.
+**Cause.** `ProtocolChanges.joinByNewerProtocol` let one of the group's own static members through to `replaceItsClassicSelf` even if the group had no protocol yet. Each try at converting the group threw the classic members out of their joins and failed, and `MembershipApi.retriable` had the member try again at once.
 
-**Still open.** No fix was tried: it was found too close to the release for one to be tested. The finder suggests removing the member of that instance id when `replaceItsClassicSelf`'s first heartbeat gives `UNKNOWN_SERVER_ERROR`. It has no partitions yet, so that costs nothing. A description's `protocolData` can't tell such a group, being empty in every state but `Stable`.
+**Fix.** No conversion is tried while a classic group gathers its members, which is the only state in which it has members and no protocol. The member's classic self is removed, so that the group doesn't wait for it, and it then waits as any newcomer does.
 
-**Test.** `testing/bugs/tides/tides-1.py` is expected to fail. `CONTROL=1` brings b back under the classic protocol.
+**Not taken.** The finder suggested removing that member after a conversion had failed. The others would still be thrown out of their joins once, and a static member that is can keep a new group waiting for its whole rebalance time-out.
+
+**Test.** `FormingGroupTest`. Without the fix, the other member's join is answered with `REBALANCE_IN_PROGRESS`.
+
+**Cost.** During a rebalance, a join that would be refused still removes the classic member of its instance id, which then joins again.

@@ -51,7 +51,8 @@ final class ProtocolChanges {
 
   /**
    * A newcomer waits while a classic group gathers its members. A try at converting it throws them
-   * out of their joins, and fails if it is still forming. One of its static members is awaited.
+   * out of their joins, and fails if it is still forming. If the group awaits the newcomer's own
+   * classic self, that is removed, or it would be awaited for the whole rebalance time-out.
    */
   CompletableFuture<ConsumerGroupHeartbeatResponseData> joinByNewerProtocol(
       Request<ConsumerGroupHeartbeatRequest> request) {
@@ -63,12 +64,18 @@ final class ProtocolChanges {
             found -> {
               var classic = found.getFirst();
               requireAnswer(classic.errorCode());
-              if (instance != null
-                  && classic.members().stream()
-                      .anyMatch(m -> instance.equals(m.groupInstanceId()))) {
+              var former =
+                  classic.members().stream()
+                      .filter(one -> instance != null && instance.equals(one.groupInstanceId()))
+                      .findFirst();
+              if (former.isEmpty()) {
+                return sendNewcomer(request, classic.groupState());
+              }
+              if (!isGathering(classic.groupState())) {
                 return replaceItsClassicSelf(request);
               }
-              return sendNewcomer(request, classic.groupState());
+              return remove(request, join.groupId(), former.get().memberId(), instance)
+                  .thenCompose(_ -> sendNewcomer(request, classic.groupState()));
             });
   }
 
@@ -79,11 +86,14 @@ final class ProtocolChanges {
   private synchronized CompletableFuture<ConsumerGroupHeartbeatResponseData> sendNewcomer(
       Request<ConsumerGroupHeartbeatRequest> request, String state) {
     var join = request.body().data();
-    if (state.equals(GroupState.PREPARING_REBALANCE.toString())
-        || staticClassicJoins.containsKey(join.groupId())) {
+    if (isGathering(state) || staticClassicJoins.containsKey(join.groupId())) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
     return kafka.consumerGroupHeartbeat(request, join);
+  }
+
+  private static boolean isGathering(String state) {
+    return state.equals(GroupState.PREPARING_REBALANCE.toString());
   }
 
   /**
