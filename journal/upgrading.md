@@ -48,6 +48,9 @@ Keepers are exempt from the stricter rule. Once another cluster has taken them o
 
 **A trap that reading found.** The switch told whether a borrowed keeper was upgraded by whether it knew a call that 0.3.0 had added. A keeper of 0.3.0 would have passed, and been cut off by the switch. Keepers are now asked for their release.
 
+**Another.** The searches for what earlier releases sealed wrongly are listed by the controller just after it starts, and an erasure could have been called `erased` in between.
+So the enrolment that records the switch also lists a copy, which goes only after those are listed (`StoppedClusterTest`).
+
 **Naming an older node.** A member calls its peers, and so says what it runs. A borrowed keeper may never call, and closes a connection whose greeting it doesn't know without a word.
 So the alarm for one goes by three such closings in a row, and says "if".
 

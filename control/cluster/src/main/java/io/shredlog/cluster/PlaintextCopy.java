@@ -54,6 +54,17 @@ public record PlaintextCopy(
   /** What an earlier release left, until the cluster has looked through it. */
   public static final String UNSEARCHED = "unsearched";
 
+  /**
+   * Listed from the upgrade of a cluster from before 0.3.0 until the controller has read its audit
+   * trail. By then its streams' searches are listed.
+   */
+  public static final PlaintextCopy UNREAD_TRAIL =
+      of(
+          UNSEARCHED + "-audit-trail",
+          UNSEARCHED,
+          "consumers that an earlier release removed, until the cluster has read its audit trail",
+          null);
+
   /** Whether a copy stands for some of a sealed stream's events, on whatever disks they are. */
   public static boolean hasEventsOf(Rows rows, String streamId) {
     return Stream.of(GUESSED_KEYS, AMENDED, UNSEARCHED)

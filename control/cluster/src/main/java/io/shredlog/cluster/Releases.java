@@ -84,7 +84,14 @@ public final class Releases {
    * behaves as an older one does, and passes on what it is sent to older ones.
    */
   public static Release oldestPeer(Rows rows) {
-    return isLeftBehind(rows) && Founding.isOver(rows) ? Release.CURRENT : inUse(rows);
+    return awaitsStoppedUpgrade(rows) ? Release.CURRENT : inUse(rows);
+  }
+
+  /**
+   * Whether the cluster is from before the previous release, and no node of this one has enrolled.
+   */
+  public static boolean awaitsStoppedUpgrade(Rows rows) {
+    return isLeftBehind(rows) && Founding.isOver(rows);
   }
 
   private static boolean isLeftBehind(Rows rows) {
@@ -106,6 +113,9 @@ public final class Releases {
     Release inUse = inUse(tx);
     if (!Release.CURRENT.covers(inUse)) {
       throw Release.CURRENT.tooOldFor(inUse);
+    }
+    if (awaitsStoppedUpgrade(tx)) {
+      tx.put(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id(), PlaintextCopy.UNREAD_TRAIL);
     }
     if (isLeftBehind(tx)) {
       tx.put(CLUSTER, IN_USE, Release.PREVIOUS);

@@ -3,6 +3,7 @@ package io.shredlog.erasureapi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
@@ -23,6 +24,9 @@ final class Copies {
   /** The cluster's copies, and those that only the keepers know of. */
   static List<PlaintextCopy> all(Rows rows, Progress progress) {
     var all = new ArrayList<>(rows.all(PlaintextCopy.TABLE));
+    if (Releases.awaitsStoppedUpgrade(rows)) {
+      all.add(PlaintextCopy.UNREAD_TRAIL);
+    }
     progress
         .drills()
         .forEach(
