@@ -14,7 +14,12 @@
 
 **Two more ways, shown later in the simulator.** An amendment on the new cluster had its backups seal the event as another's. They now [keep it under the quarantine key too](bug-heirs-5-destroyed-events-that-an-amendment-lists.md). And a second takeover, from such a backup, forgot the refusal. The ledger now notes it with each backup. `EarlierBackupsTest.norByAnAmendmentAndAnotherTakeover` shows both.
 
-**Still open.** A policy that the old cluster had already ordered is applied without the refusal. `EarlierBackupsTest.norByAPolicyThatTheOldClusterHadOrdered` is expected to fail. It needs a cluster that was lost before its upgrade noted the assignments.
+**The last way, which 0.3.0 left open.** A policy that the old cluster had already ordered was applied without the refusal. That needs a cluster that was lost before its upgrade noted the assignments.
 
 - With a plaintext backup, nothing that survives says that the event was assigned, or to whom. After an amendment, nothing says even that it was quarantined.
 - With a sealed one, the event is withheld until the backfill. Refusing that step would leave no sound way on, since `assign` and `destroy` are refused during a migration. Keeping the event under its key, as a backup does, would need the same change in the backfill and its audit. That was not tried.
+
+**Its fix.** The restore stops guessing. It refuses a stream whose backup is from before 0.3.0 and which has had a later policy, until given `--accept-unknown-quarantine`, [as for heirs-5](bug-heirs-5-destroyed-events-that-an-amendment-lists.md). It can't spare streams that never quarantined anything, since the ledger has only each generation's last policy.
+The refusal of a new migration stays, though the design would have dropped it: it alone covers a policy that is first ordered after the takeover.
+
+**Test.** `EarlierBackupsTest.norByAPolicyThatTheOldClusterHadOrdered`. While it was expected to fail, it failed in its own set-up, where it expected a null name and the event has no value at all. It now demands the refusal, shows the event coming back once that is accepted, and sees erasures wait for the write-off.

@@ -10,6 +10,6 @@
 
 **Not taken.** Keeping the last policy in the one note. A new cluster would then seal a stream whose producers had gone back to plaintext, and a second sealed namesake in between would still have stranded the drill.
 
-**Test.** `RemadeStreamsTest.aDrillWithThePolicyOfAnEarlierNamesakeTakesOverAndKeepsIt`.
+**Test.** `RemadeStreamsTest.aDrillWithThePolicyOfAnEarlierNamesakeTakesOverOnlyWithAChosenOne`, since [lead-12](bug-lead-12-namesakes-policy-gave-a-false-erased.md) replaced this fix.
 
 **Cost.** A small note in the ledger for each such policy.

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -28,6 +28,8 @@ class DestroyedQuarantineTest {
   private static final String WITH_CALLS =
       QUARANTINING
           + "  call: {clear: [key, $.type, $.id, $.to], people: [{id: $.id, owns: [$.name]}, {id: $.to, owns: [$.phone]}]}\n";
+
+  private static final String ACCEPT = "--accept-unknown-quarantine";
 
   private final MemoryStore store = new MemoryStore();
 
@@ -167,20 +169,63 @@ class DestroyedQuarantineTest {
     assertThat(drill.restore(later).names()).containsExactly("ADA", "gone");
   }
 
-  @Test
-  @KnownBug("heirs-5")
-  void norDoesABackupThatAnEarlierReleaseDidNotWaitFor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupThatAnEarlierReleaseDidNotWaitForIsRestoredOnlyOnTheOperatorsWord(boolean midway) {
     Site owner = Site.owner(6, null).visit("ada");
     call(owner, "BEN");
-    owner.backUp(store);
-    owner.migrate(QUARANTINING, Step.READERS, Step.RETIRE);
+    if (midway) {
+      assertThat(owner.names()).as("a consumer to move").containsExactly("ADA", "BEN");
+      owner.migrate(QUARANTINING, Step.READERS, Step.CUTOVER);
+      amend(owner, WITH_CALLS);
+    }
+    EarlierNotes.ofBackup(owner, owner.backUp(store).backup().id());
+    owner.migrate(QUARANTINING, midway ? Step.RETIRE : Step.READERS, Step.RETIRE);
     owner.destroyQuarantineKey();
     amend(owner, WITH_CALLS);
+    assertThat(owner.names()).containsExactly("ADA", "gone");
+    Site heir = owner.attached();
 
+    assertThatThrownBy(() -> heir.restore(store)).hasMessageContaining(ACCEPT);
+    assertThatThrownBy(() -> heir.restoreAndTakeOver(store)).hasMessageContaining(ACCEPT);
+    assertThat(owner.ownsKeepers()).isTrue();
+    assertThat(heir.node().metadata().image().get(StreamInfo.TABLE, STREAM)).isNull();
+
+    assertThat(heir.restoreJob(store).acceptingUnknownQuarantine(true).run(List.of()))
+        .containsExactly(STREAM);
+    assertThat(heir.names()).containsExactly("ADA", "BEN");
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store);
+    assertThat(heir.kindsOfCopy()).contains("unknown-quarantine");
+  }
+
+  @Test
+  void skippingSuchAStreamDoesNotLetADrillThatHasItTakeOver() {
+    Site owner = Site.owner(11, null).visit("ada");
+    call(owner, "BEN");
+    owner.migrate(QUARANTINING, Step.READERS, Step.CUTOVER);
+    EarlierNotes.ofBackup(owner, owner.backUp(store).backup().id());
     Site drill = owner.attached().restore(store);
-    drill.sleep(Duration.ofSeconds(2));
+    owner.migrate(QUARANTINING, Step.RETIRE, Step.RETIRE);
+    owner.destroyQuarantineKey();
 
+    assertThatThrownBy(() -> drill.restoreJob(store).runForTakeover(List.of(STREAM)))
+        .hasMessageContaining(ACCEPT);
     assertThat(drill.names()).containsExactly("ADA", "gone");
+  }
+
+  @Test
+  void thisReleasesBackupOfAMigrationNeedsNoSuchWord() {
+    Site owner = Site.owner(12, null).visit("ada");
+    call(owner, "BEN");
+    owner.migrate(QUARANTINING, Step.READERS, Step.CUTOVER);
+    owner.backUp(store);
+    owner.migrate(QUARANTINING, Step.RETIRE, Step.RETIRE);
+    owner.checkDestruction();
+    owner.searchQuarantine();
+    owner.destroyQuarantineKey();
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "gone");
   }
 
   @Test

@@ -21,7 +21,6 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
@@ -135,7 +134,6 @@ class EarlierBackupsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug("crates-10")
   void norByAPolicyThatTheOldClusterHadOrdered(boolean sealedBackup) {
     Site owner = withACall(25, sealedBackup ? QUARANTINING : null);
     if (!sealedBackup) {
@@ -143,12 +141,21 @@ class EarlierBackupsTest {
     }
     assignToBenAndEraseHim(owner);
     owner.migrate(WITH_CALLS, Step.READERS, Step.RETIRE);
-    assertThat(owner.names()).containsExactly("ADA", "null");
+    assertThat(owner.names()).containsExactly("ADA", "gone");
 
-    Site heir = takeOverUnnoted(owner);
+    loseWhatWasNoted(owner);
+    owner.loseLogNodes();
+    Site heir = owner.attached();
+
+    assertThatThrownBy(() -> heir.restore(store)).hasMessageContaining("--accept-unknown");
+    assertThatThrownBy(() -> heir.restoreAndTakeOver(store))
+        .hasMessageContaining("--accept-unknown");
+
+    heir.restoreAndTakeOver(store, job -> job.acceptingUnknownQuarantine(true));
     heir.migrate(WITH_CALLS, Step.BACKFILL, Step.RETIRE);
-
-    assertThat(heir.names()).as("after the takeover").containsExactly("ADA", "null");
+    assertThat(heir.names()).as("what was accepted").containsExactly("ADA", "BEN");
+    heir.writeOff("old-").writeOff("backup-").writeOff("quarantine-").eraseAndSeeHeld("dan");
+    heir.writeOff("unknown-quarantine").awaitErasure("dan", ErasureState.ERASED);
   }
 
   /** A cluster with a backup of a call that names Cy, and is about Ben. */
@@ -168,10 +175,14 @@ class EarlierBackupsTest {
 
   /** Takes over with no more in the ledger than an earlier release noted. */
   private Site takeOverUnnoted(Site owner) {
+    loseWhatWasNoted(owner);
+    return takeOver(owner);
+  }
+
+  private static void loseWhatWasNoted(Site owner) {
     owner.sleep(Duration.ofSeconds(3));
     dropNotes(owner, "backup-3/");
     dropNotes(owner, "assigned/");
-    return takeOver(owner);
   }
 
   private static void dropNotes(Site site, String prefix) {

@@ -80,6 +80,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -376,8 +377,18 @@ final class Site implements AdminCalls, JobHost {
 
   /** As {@code backup restore --takeover} does. */
   Site restoreAndTakeOver(MemoryStore store) {
-    restoreJob(store).runForTakeover(List.of());
+    return restoreAndTakeOver(store, job -> job);
+  }
+
+  /** The same, with more options. */
+  Site restoreAndTakeOver(MemoryStore store, UnaryOperator<RestoreJob> options) {
+    options.apply(restoreJob(store)).runForTakeover(List.of());
     return takeOver(store, null);
+  }
+
+  /** Whether this cluster has the keepers, and so has not been fenced. */
+  boolean ownsKeepers() {
+    return world.await(services(leader()).keys.tables().identity()).owner();
   }
 
   Site takeOver(MemoryStore newestKeys, Site survivors) {

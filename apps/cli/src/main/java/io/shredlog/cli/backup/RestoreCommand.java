@@ -21,11 +21,15 @@ import io.shredlog.cli.Profile;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.cluster.LocalCluster;
 import io.shredlog.env.Refusal;
+import io.shredlog.node.Documents;
+import io.shredlog.sealing.Policy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,6 +65,17 @@ abstract class RestoreCommand extends ClusterCommand {
       description = "With --takeover: where to read the newest keys, if not where they were put.")
   @Nullable String keysFrom;
 
+  @Option(
+      names = "--policy",
+      paramLabel = "STREAM=FILE",
+      description = "With --takeover: the policy for a stream that the takeover asks one for.")
+  Map<String, Path> policyFiles = new TreeMap<>();
+
+  @Option(
+      names = "--accept-unknown-quarantine",
+      description = "Restore streams that may bring back what was destroyed in quarantine.")
+  boolean acceptUnknownQuarantine;
+
   @Mixin Confirmation confirmation = new Confirmation();
 
   record Restored(
@@ -80,9 +95,13 @@ abstract class RestoreCommand extends ClusterCommand {
 
   @Override
   protected final void run() throws IOException {
-    if (!takeover && (survivors != null || keysFrom != null)) {
-      throw Refusal.invalid("--survivors and --keys-from are for a takeover. Add --takeover.");
+    if (!takeover && (survivors != null || keysFrom != null || !policyFiles.isEmpty())) {
+      throw Refusal.invalid(
+          "--survivors, --keys-from and --policy are for a takeover. Add --takeover.");
     }
+    var policies = new TreeMap<String, String>();
+    policyFiles.forEach(
+        (stream, file) -> policies.put(stream, Policy.parse(Documents.text(file)).text()));
     var workshop = new JobResources(parallel, this::progress);
     try (ObjectStore store = ObjectStore.at(place)) {
       var repository = new Repository(store);
@@ -102,21 +121,18 @@ abstract class RestoreCommand extends ClusterCommand {
       Profile profile = target();
       long startNanos = System.nanoTime();
       AdminCalls admin = JobResources.adminOf(profile);
-      var job = new RestoreJob(admin, repository, backup, workshop);
+      var job =
+          new RestoreJob(admin, repository, backup, workshop)
+              .withPolicies(policies)
+              .acceptingUnknownQuarantine(acceptUnknownQuarantine);
       BackupRoutes.Standing standing = check(job);
       if (standing.lostKeysOf(manifest)) {
         say(
             "An earlier takeover or recovery gave up keys that only this backup had. The values under them are served marked as lost.");
       }
-      if (takeover) {
-        job.runForTakeover(skipStreams);
-      } else {
-        job.run(skipStreams);
-      }
+      List<String> plaintext = takeover ? job.runForTakeover(skipStreams) : job.run(skipStreams);
       List<Unaccounted> destroyed =
           takeover ? takeOver(admin, repository, standing.newestKeys(), workshop) : List.of();
-      List<String> plaintext =
-          standing.info().plaintext().stream().filter(s -> !skipStreams.contains(s)).toList();
       if (!plaintext.isEmpty() && !takeover) {
         say(
             "This drill holds plaintext of %s, so erasures wait for it. Delete it when you are done, then see `shredlog copy list`."
@@ -157,7 +173,8 @@ abstract class RestoreCommand extends ClusterCommand {
           "Stream '%s' was imported, and this backup does not say whether it had been promoted. It takes no appends until it is. See `shredlog stream import-status %1$s`."
               .formatted(stream.info().name()));
     }
-    if (standing.policies().containsKey(stream.info().id())) {
+    if (standing.policies().containsKey(stream.info().id())
+        || policyFiles.containsKey(stream.info().name())) {
       say(
           "Stream '%s' seals new events by a policy that is newer than the backup. Finish its migration: see `shredlog migrate status %1$s`."
               .formatted(stream.info().name()));

@@ -1,5 +1,6 @@
 package io.shredlog.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Place;
@@ -14,6 +15,7 @@ import io.shredlog.partitions.Deletions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The admin operations that fill a new cluster from a backup, in their order. The cluster is
@@ -28,6 +30,10 @@ public final class RestoreRoutes {
    * @param unsavedFeeds by stream id too
    * @param sound the ids of the streams that need no search for what earlier releases sealed
    *     wrongly
+   * @param skipped the backup's other streams, which an earlier run may have loaded
+   * @param policies by name, for the streams that a takeover asks one for
+   * @param acceptUnknownQuarantine whether to restore streams in which events that were destroyed
+   *     or assigned in quarantine may come back
    */
   public record Begin(
       Claim claim,
@@ -37,9 +43,16 @@ public final class RestoreRoutes {
       Map<String, byte[]> feeds,
       Map<String, UnsavedFeed> unsavedFeeds,
       List<String> sound,
-      List<String> recipients) {
-    /** Commands before 0.3.0 send only the first three. */
+      List<String> recipients,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StreamInfo> skipped,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> policies,
+      @Nullable Boolean acceptUnknownQuarantine) {
+    /**
+     * Commands before 0.3.0 send only the first three, and those before 0.4.0 not the last three.
+     */
     public Begin {
+      skipped = Objects.requireNonNullElse(skipped, List.of());
+      policies = Objects.requireNonNullElse(policies, Map.of());
       feeds = Objects.requireNonNullElse(feeds, Map.of());
       unsavedFeeds = Objects.requireNonNullElse(unsavedFeeds, Map.of());
       sound = Objects.requireNonNullElse(sound, List.of());
@@ -66,6 +79,9 @@ public final class RestoreRoutes {
       settled = Objects.requireNonNullElse(settled, List.of());
     }
   }
+
+  /** The streams of which the drill is a plaintext copy. Releases before 0.4.0 do not say. */
+  public record Opened(@Nullable List<String> plaintext) {}
 
   /** Rows of a key shard, the first of which has that number. */
   public record LoadRows(int shard, int first, byte[] rows) {}
@@ -144,13 +160,13 @@ public final class RestoreRoutes {
           LoadDeletions.class,
           Nothing.class);
 
-  public static final Route<Nothing, Nothing> OPEN =
+  public static final Route<Nothing, Opened> OPEN =
       Route.action(
           "restore/open",
           "Let consumers read the restored cluster.",
           Grant.ADMIN,
           Nothing.class,
-          Nothing.class);
+          Opened.class);
 
   public static final Route<Fence, Nothing> FENCE =
       Route.action(

@@ -43,6 +43,8 @@ public final class RestoreJob {
   private final Stored backup;
   private final Manifest manifest;
   private final JobHost host;
+  private Map<String, String> policies = Map.of();
+  private boolean acceptsUnknownQuarantine;
 
   public RestoreJob(AdminCalls admin, Repository repository, Stored backup, JobHost host) {
     this.admin = admin;
@@ -50,6 +52,18 @@ public final class RestoreJob {
     this.backup = backup;
     this.manifest = backup.manifest();
     this.host = host;
+  }
+
+  /** Gives a takeover the policies that it asks for, by stream name. */
+  public RestoreJob withPolicies(Map<String, String> byStream) {
+    policies = byStream;
+    return this;
+  }
+
+  /** Says whether to restore a stream that may bring back what was destroyed in quarantine. */
+  public RestoreJob acceptingUnknownQuarantine(boolean accepts) {
+    acceptsUnknownQuarantine = accepts;
+    return this;
   }
 
   /** Refuses a backup that these keepers don't vouch for, or have revoked. Changes nothing. */
@@ -73,21 +87,22 @@ public final class RestoreJob {
 
   /**
    * Restores every stream but those named. {@link Repository#verify} the backup first, so that
-   * damage is found before anything changes.
+   * damage is found before anything changes. Gives the streams of which the drill is a plaintext
+   * copy.
    */
-  public void run(List<String> skipStreams) {
-    run(skipStreams, false);
+  public List<String> run(List<String> skipStreams) {
+    return run(skipStreams, false);
   }
 
   /**
    * The same, before a takeover. The groups' offsets and the consumers' declarations become the
    * backup's again, whatever was tried out on the drill.
    */
-  public void runForTakeover(List<String> skipStreams) {
-    run(skipStreams, true);
+  public List<String> runForTakeover(List<String> skipStreams) {
+    return run(skipStreams, true);
   }
 
-  private void run(List<String> skipStreams, boolean takeover) {
+  private List<String> run(List<String> skipStreams, boolean takeover) {
     Standing standing = check(skipStreams);
     List<SavedStream> all = manifest.outline().streams();
     List<SavedStream> wanted =
@@ -105,7 +120,13 @@ public final class RestoreJob {
                 feeds,
                 unsavedFeeds(),
                 all.stream().filter(s -> !s.needsSearch()).map(s -> s.info().id()).toList(),
-                manifest.outline().knownRecipients()));
+                manifest.outline().knownRecipients(),
+                all.stream()
+                    .map(SavedStream::info)
+                    .filter(s -> skipStreams.contains(s.name()))
+                    .toList(),
+                policies,
+                acceptsUnknownQuarantine ? true : null));
     List<StreamInfo> here =
         all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {
@@ -121,7 +142,7 @@ public final class RestoreJob {
     // Asked again, since a policy may have been attached during a long load.
     Standing now = admin.call(BackupRoutes.CHECK, backup.claim());
     for (StreamInfo stream : here) {
-      String later = now.policies().get(stream.id());
+      String later = now.policies().getOrDefault(stream.id(), policies.get(stream.name()));
       String amended = now.amendments().get(stream.id());
       if (later != null) {
         attach(stream, later);
@@ -129,7 +150,10 @@ public final class RestoreJob {
         amend(stream, amended);
       }
     }
-    admin.call(RestoreRoutes.OPEN, NOTHING);
+    List<String> plaintext = admin.call(RestoreRoutes.OPEN, NOTHING).plaintext();
+    return plaintext != null
+        ? plaintext
+        : here.stream().map(StreamInfo::name).filter(now.info().plaintext()::contains).toList();
   }
 
   private Map<String, UnsavedFeed> unsavedFeeds() {

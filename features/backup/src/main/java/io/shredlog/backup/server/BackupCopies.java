@@ -165,6 +165,9 @@ final class BackupCopies {
     settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
     listBackups(catalogue, tx);
     Restoring own = Restoring.find(tx);
+    if (own == null) {
+      NamesakePolicies.listBorrowed(tx, catalogue);
+    }
     for (BackupFact.Drill drill : catalogue.all(BackupFact.Drill.class)) {
       // A drill that is taking over lists its disks one by one.
       if (own == null || !drill.cluster().equals(own.nameIn(node.settings().clusterId()))) {

@@ -3,9 +3,11 @@ package io.shredlog.backup.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Codec;
+import io.shredlog.env.Release;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
@@ -38,6 +40,8 @@ sealed interface BackupFact {
    * @param sound whether it was then known to have nothing that a release before 0.3.0 sealed
    *     wrongly. Those releases did not say.
    * @param soundIfFramed the same, but for record keys that its policy only guessed to be framed
+   * @param guardsDestruction whether every node then refused, as those before 0.4.0 did not, to
+   *     destroy a quarantine key while a backup had some of its events without it
    */
   record Held(
       String stream,
@@ -46,7 +50,8 @@ sealed interface BackupFact {
       boolean personal,
       int revision,
       boolean sound,
-      boolean soundIfFramed) {
+      boolean soundIfFramed,
+      boolean guardsDestruction) {
     static Held of(StreamInfo stream, Rows rows, int revision) {
       return new Held(
           stream.name(),
@@ -55,7 +60,8 @@ sealed interface BackupFact {
           stream.policy() == null && stream.contents() == StreamInfo.Contents.PLAINTEXT,
           revision,
           MisplacedValues.isSoundToBackUp(rows, stream),
-          MisplacedValues.isSound(rows, stream));
+          MisplacedValues.isSound(rows, stream),
+          Releases.allows(rows, Release.V0_4));
     }
 
     /** Whether it has personal values that no person's key protects, by what is known now. */
@@ -226,7 +232,9 @@ sealed interface BackupFact {
     }
   }
 
-  /** A policy that some {@link Namesake} has had, and so a drill may have. */
+  /**
+   * A policy that some {@link Namesake} had under release 0.3.0, whose restores took it unasked.
+   */
   record NamesakeHad(String streamId, String policySha256) implements BackupFact {
     static NamesakeHad of(String streamId, String policy) {
       return new NamesakeHad(streamId, Sha256.hex(policy.getBytes(UTF_8)));

@@ -28,7 +28,7 @@ public final class BackupService {
     var chunks = new PartitionCalls(node, keys, partitions, cipher);
     var revoker = new Revoker(node, keys, copies);
     var backups = new Backups(node, keys, cipher, copies, revoker, imports);
-    var drills = new Drills(node, tables, imports);
+    var drills = new Drills(node, keys, imports);
     var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys));
     copies.start();
     revoker.start();
@@ -67,7 +67,7 @@ public final class BackupService {
     admin.serve(RestoreRoutes.LATER_ASSIGNMENTS, (_, place) -> chunks.assignLater(place));
     admin.serve(RestoreRoutes.DELETIONS, (_, load) -> chunks.inherit(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
-    admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open().thenApply(_ -> Nothing.NOTHING));
+    admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open());
     admin.serve(
         RestoreRoutes.FENCE, (_, fence) -> takeover.fence(fence).thenApply(_ -> Nothing.NOTHING));
     admin.serve(

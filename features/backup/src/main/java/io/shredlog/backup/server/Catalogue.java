@@ -172,8 +172,12 @@ final class Catalogue {
 
   /** Whether a copy is out of an erasure's reach, though its stream may be gone. */
   boolean plaintext(Held held, Rows rows) {
-    return held.plaintext(rows)
-        || laterPolicy(held).isPresent()
+    return held.plaintext(rows) || hasBecomePlaintext(held);
+  }
+
+  /** Whether the ledger says so of a copy, because of what has come since it was taken. */
+  boolean hasBecomePlaintext(Held held) {
+    return laterPolicy(held).isPresent()
         || (held.generation() == 0 && has(new BackupFact.Classified(held.streamId(), true)));
   }
 
@@ -202,13 +206,12 @@ final class Catalogue {
             .toList());
   }
 
-  /** By stream id, the policies that have come since a backup. One with none takes a namesake's. */
+  /** By stream id, the policies that have come since a backup. */
   SortedMap<String, String> laterPolicies(Begun backup) {
     var later = new TreeMap<String, String>();
     for (Held held : backup.held()) {
       laterPolicy(held)
           .map(BackupFact.PolicyAttached::policy)
-          .or(() -> namesakesPolicy(held.streamId()).filter(_ -> held.generation() == 0))
           .ifPresent(policy -> later.put(held.streamId(), policy));
     }
     return later;
@@ -220,27 +223,19 @@ final class Catalogue {
         .max(Comparator.comparingInt(BackupFact.PolicyAttached::generation));
   }
 
-  private Optional<String> namesakesPolicy(String streamId) {
-    return namesakeOf(streamId).map(BackupFact.Namesake::policy);
-  }
-
   /** Whether the stream is deleted, and one of its name has personal data in plaintext. */
   boolean hasPersonalNamesake(String streamId) {
     return namesakeOf(streamId).filter(BackupFact.Namesake::personal).isPresent();
   }
 
-  private Optional<BackupFact.Namesake> namesakeOf(String streamId) {
+  Optional<BackupFact.Namesake> namesakeOf(String streamId) {
     String name = new BackupFact.Namesake(streamId, null, false).name();
     return Optional.ofNullable((BackupFact.Namesake) facts.get(name));
   }
 
   /** Whether the stream's policy here is one that the old cluster has had since some backup. */
   boolean knowsPolicyOf(StreamInfo stream) {
-    String here = stream.policy();
-    return here != null
-        && (has(BackupFact.NamesakeHad.of(stream.id(), here))
-            || namesakesPolicy(stream.id()).filter(here::equals).isPresent()
-            || policiesOf(stream.id()).anyMatch(policy -> policy.policy().equals(here)));
+    return policiesOf(stream.id()).anyMatch(policy -> policy.policy().equals(stream.policy()));
   }
 
   Optional<BackupFact.PolicyAttached> policyOf(String streamId, int generation) {

@@ -21,6 +21,7 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.GuessedKeys;
@@ -31,13 +32,15 @@ import java.util.concurrent.CompletableFuture;
 /** The steps by which a new cluster becomes a drill: a read-only copy of a backup. */
 final class Drills {
   private final NodeContext node;
+  private final Keys keys;
   private final KeyTables tables;
   private final Ledger ledger;
   private final CarriedRows imports;
 
-  Drills(NodeContext node, KeyTables tables, CarriedRows imports) {
+  Drills(NodeContext node, Keys keys, CarriedRows imports) {
     this.node = node;
-    this.tables = tables;
+    this.keys = keys;
+    this.tables = keys.tables();
     this.ledger = tables.ledger();
     this.imports = imports;
   }
@@ -56,16 +59,18 @@ final class Drills {
     List<Held> saved = catalogue.require(backup.id()).held();
     String fresh = node.env().entropy().hex(4);
     return node.metadata()
-        .transact(tx -> close(tx, identity, request, saved, fresh))
+        .transact(
+            tx -> {
+              List<String> loaded = close(tx, identity, request, saved, fresh);
+              requireNoGuess(tx, catalogue, request, wanted(saved, request, loaded));
+              return loaded;
+            })
         .thenCompose(
             loaded -> {
-              List<Held> held =
-                  saved.stream()
-                      .filter(one -> loaded.contains(one.streamId()) || asksFor(request, one))
-                      .toList();
+              List<Held> held = wanted(saved, request, loaded);
               // Once the old cluster is fenced, the groups here may be the real ones.
               List<String> settled = request.takeover() && !identity.owner() ? List.of() : loaded;
-              return declare(catalogue, identity, backup.id(), held)
+              return declare(catalogue, identity, backup.id(), held, loaded)
                   .thenCompose(_ -> node.metadata().awaitSpread())
                   .thenCompose(
                       _ ->
@@ -83,17 +88,36 @@ final class Drills {
             });
   }
 
+  /** The streams that the cluster will have. One that it has loaded can no longer be left out. */
+  private static List<Held> wanted(
+      List<Held> saved, RestoreRoutes.Begin request, List<String> loaded) {
+    return saved.stream()
+        .filter(one -> loaded.contains(one.streamId()) || asksFor(request, one))
+        .toList();
+  }
+
+  /** Refuses, before anything changes, a stream about which the operator has yet to decide. */
+  private void requireNoGuess(
+      Transaction tx, Catalogue catalogue, RestoreRoutes.Begin request, List<Held> held) {
+    UnknownQuarantine.settle(tx, keys, catalogue, request, held);
+    if (request.takeover()) {
+      NamesakePolicies.choose(tx, catalogue, held, request.policies());
+    } else if (!request.policies().isEmpty()) {
+      throw Refusal.invalid("Only a takeover is given a policy.");
+    }
+  }
+
   private static boolean asksFor(RestoreRoutes.Begin request, Held held) {
     return request.streams().stream().anyMatch(stream -> stream.id().equals(held.streamId()));
   }
 
-  CompletableFuture<Void> open() {
+  CompletableFuture<RestoreRoutes.Opened> open() {
     return Catalogue.read(ledger)
-        .thenCompose(catalogue -> node.metadata().update(tx -> open(tx, catalogue)))
-        .thenCompose(_ -> node.metadata().awaitSpread());
+        .thenCompose(catalogue -> node.metadata().transact(tx -> open(tx, catalogue)))
+        .thenCompose(opened -> node.metadata().awaitSpread().thenApply(_ -> opened));
   }
 
-  private static void open(Transaction tx, Catalogue catalogue) {
+  private RestoreRoutes.Opened open(Transaction tx, Catalogue catalogue) {
     Restoring restoring = mark(tx);
     for (Held held : catalogue.require(restoring.backup()).held()) {
       catalogue.laterPolicy(held).ifPresent(policy -> RestoredGenerations.masked(tx, policy));
@@ -102,6 +126,17 @@ final class Drills {
         Restoring.TABLE,
         Restoring.KEY,
         new Restoring(restoring.backup(), false, streamsIn(tx), false, restoring.drill()));
+    return new RestoreRoutes.Opened(listedAsPlaintext(tx, catalogue, restoring.backup()));
+  }
+
+  /** The streams for which the owner lists this drill. It goes by the ledger, not by rows here. */
+  private List<String> listedAsPlaintext(Rows rows, Catalogue catalogue, String backup) {
+    List<Held> sealed = catalogue.drill(name(rows)).map(BackupFact.Drill::held).orElse(List.of());
+    return catalogue.require(backup).held().stream()
+        .filter(held -> StreamInfo.withId(rows, held.streamId()) != null)
+        .filter(held -> !sealed.contains(held) || catalogue.hasBecomePlaintext(held))
+        .map(Held::stream)
+        .toList();
   }
 
   private static List<String> streamsIn(Rows rows) {
@@ -193,20 +228,26 @@ final class Drills {
    * itself, if they come to be plaintext.
    */
   private CompletableFuture<Void> declare(
-      Catalogue catalogue, Identity identity, String backup, List<Held> held) {
+      Catalogue catalogue, Identity identity, String backup, List<Held> held, List<String> loaded) {
     Rows rows = node.metadata().image();
     String cluster = name(rows);
     BackupFact.Drill before =
         catalogue
             .drill(cluster)
             .orElseGet(() -> new BackupFact.Drill(cluster, backup, identity.epoch(), List.of()));
+    boolean again = catalogue.drill(cluster).isPresent();
     var others = new ArrayList<>(before.held());
     var plaintext = new ArrayList<String>();
     for (Held one : held) {
+      if (UnknownQuarantine.isAccepted(rows, backup, one)) {
+        others.remove(one);
+        plaintext.add(one.stream());
+        continue;
+      }
       if (others.contains(one)) {
         continue;
       }
-      if (catalogue.plaintext(one, rows)) {
+      if (catalogue.plaintext(one, rows) || (again && loaded.contains(one.streamId()))) {
         plaintext.add(one.stream());
       } else {
         others.add(one);

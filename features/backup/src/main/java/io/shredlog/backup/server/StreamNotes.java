@@ -5,7 +5,6 @@ import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.Namesake;
-import io.shredlog.backup.server.BackupFact.NamesakeHad;
 import io.shredlog.backup.server.BackupFact.PolicyAttached;
 import io.shredlog.backup.server.BackupFact.Sound;
 import io.shredlog.cluster.Rows;
@@ -83,13 +82,8 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
       return List.of();
     }
     boolean personal = now.policy() == null && now.contents() == StreamInfo.Contents.PLAINTEXT;
-    var facts = new ArrayList<BackupFact>();
-    if (now.policy() != null) {
-      facts.add(NamesakeHad.of(held.streamId(), now.policy()));
-    }
-    facts.add(new Namesake(held.streamId(), now.policy(), personal));
-    facts.removeIf(catalogue::has);
-    return facts;
+    var namesake = new Namesake(held.streamId(), now.policy(), personal);
+    return catalogue.has(namesake) ? List.of() : List.of(namesake);
   }
 
   /** What the searches of the streams themselves have shown of a backup. */

@@ -66,6 +66,7 @@ final class Takeover {
                         tables.identity(),
                         (catalogue, identity) -> {
                           requireNoTakeoverSince(catalogue, identity, drills.name(rows));
+                          NamesakePolicies.requireAllChosen(rows, catalogue);
                           requireRealPolicies(catalogue, rows);
                         }))
         .thenCompose(_ -> ledger.notes(Ledger.WRITE_OFF_NOTES))
@@ -88,7 +89,9 @@ final class Takeover {
   /** Releases before 0.3.0 let anyone attach a policy to a drill's stream. */
   private static void requireRealPolicies(Catalogue catalogue, Rows rows) {
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
-      if (stream.migrating() && !catalogue.knowsPolicyOf(stream)) {
+      if (stream.migrating()
+          && !catalogue.knowsPolicyOf(stream)
+          && !NamesakePolicies.isChosen(rows, stream)) {
         throw Refusal.conflict(
             "Stream '%s' has a policy on this drill that is not the old cluster's. Run the takeover again, or else restore into a new cluster."
                 .formatted(stream.name()));
@@ -249,6 +252,7 @@ final class Takeover {
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
     }
+    NamesakePolicies.requireAllChosen(tx, catalogue);
     tx.put(
         Restoring.TABLE,
         Restoring.KEY,
