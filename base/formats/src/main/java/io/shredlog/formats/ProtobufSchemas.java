@@ -31,17 +31,14 @@ final class ProtobufSchemas {
     return Schema.protobuf(new ProtobufSchemas().tree(declared));
   }
 
-  /** No event is a map's entry, so one is listed only to keep the index of a message after it. */
+  /** No event is a map's entry. Serializers differ on whether one counts, however it is declared. */
   private List<Schema.Message> tree(List<Descriptor> declared) {
     var listed = new ArrayList<Schema.Message>();
     int implied = 0;
-    for (Descriptor message :
-        declared.reversed().stream()
-            .dropWhile(each -> each.getOptions().getMapEntry())
-            .toList()
-            .reversed()) {
+    for (Descriptor message : declared) {
       if (message.getContainingType() != null
-          && message.getName().startsWith(ProtoDescriptions.IMPLIED)) {
+          && (message.getOptions().getMapEntry()
+              || message.getName().startsWith(ProtoDescriptions.IMPLIED))) {
         implied++;
       } else {
         listed.add(new Schema.Message(message(message), tree(message.getNestedTypes()), implied));

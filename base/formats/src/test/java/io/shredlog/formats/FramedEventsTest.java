@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Base64;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -497,6 +499,30 @@ class FramedEventsTest {
     SealPlan plan = stream.scan(sure, Form.PRODUCED);
     assertThat(List.of(plan.type(0), plan.type(1), plan.type(2)))
         .containsExactly("E.A", "E.B", "E.B");
+  }
+
+  /** Confluent's JavaScript serializer registers a descriptor, and skips its map entries. */
+  @ParameterizedTest
+  @CsvSource({"count-maps, E.A", "skip-maps, E.B"})
+  void norDoesADescriptorSettleThat(String counting, String meant) {
+    var file = FileDescriptorProto.newBuilder().setSyntax("proto3");
+    var outer = file.addMessageTypeBuilder().setName("E");
+    outer.addNestedTypeBuilder().setName("MEntry").getOptionsBuilder().setMapEntry(true);
+    outer.addNestedTypeBuilder().setName("A");
+    outer.addNestedTypeBuilder().setName("B");
+    String descriptor = Base64.getEncoder().encodeToString(file.build().toByteArray());
+    String text = "message E { message MEntry { option map_entry = true; } message A {} message B {} }";
+    String policy = "{version: 2, %s type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}";
+    Event second = event(hex(1, "040002"));
+
+    for (String schema : List.of(descriptor, text)) {
+      var unsaid = new FramedStream(policy.formatted("")).with(1, PROTOBUF, schema);
+      var said = new FramedStream(policy.formatted("message_indexes: " + counting + ","));
+
+      assertThat(unsaid.flaw(second)).isEqualTo(Reason.MALFORMED_BINARY);
+      assertThat(said.with(1, PROTOBUF, schema).scan(List.of(second), Form.PRODUCED).type(0))
+          .isEqualTo(meant);
+    }
   }
 
   @ParameterizedTest

@@ -21,8 +21,8 @@ final class BothReadings {
   }
 
   /**
-   * Adds everyone whom either names. Returns whether the reading of release 0.2.0 gives each byte
-   * to its owner, whichever was meant.
+   * Adds everyone whom either names. Returns whether an event that an earlier release read as the
+   * later message has each byte under its owner's key, whichever was meant.
    */
   boolean read(EventBatch events, int event, Form form, KeyBatch people) {
     List<Span> asBefore = spans(skipped, events, event, form, people);

@@ -116,14 +116,6 @@ final class Additions {
     Map<String, Integer> settled =
         new Compilation(untitled, this::find).settled(inOrder, this::find);
     Schema compiled = compile(row(name, schema, deflated, settled, null));
-    // A registry gives only the text. Its events of such a message count as damaged.
-    String ambiguous =
-        schema.subject() == null && there == null ? compiled.ambiguousMessage().orElse(null) : null;
-    if (ambiguous != null) {
-      throw Refusal.invalid(
-          "A map or group comes before %s, and serializers differ on whether that counts in its index. Give the file's descriptor in Base64, as the producers' code has it."
-              .formatted(ambiguous));
-    }
     return row(name, schema, deflated, settled, compiled.name());
   }
 

@@ -25,6 +25,17 @@ public final class HeldSchemas implements Schemas {
     return rows.get(StoredSchema.TABLE, name) != null;
   }
 
+  /** Whether any has a {@linkplain Schema#hasAmbiguousIndex doubtful index}. It compiles them. */
+  public static boolean anyHasAmbiguousIndex(Rows rows) {
+    return rows.all(StoredSchema.TABLE).stream()
+        .filter(row -> row.type() == Schema.Format.PROTOBUF && row.sameAs() == null)
+        .anyMatch(row -> compile(rows, row).hasAmbiguousIndex());
+  }
+
+  private static Schema compile(Rows rows, StoredSchema row) {
+    return new Compilation(row, name -> StoredSchema.find(rows, name)).schema();
+  }
+
   @Override
   public @Nullable Schema find(SchemaId id) {
     Schema known = compiled.get(id);
@@ -39,7 +50,6 @@ public final class HeldSchemas implements Schemas {
     if (compiled.size() >= MOST_COMPILED) {
       compiled.clear();
     }
-    return compiled.computeIfAbsent(
-        id, _ -> new Compilation(row, name -> StoredSchema.find(rows, name)).schema());
+    return compiled.computeIfAbsent(id, _ -> compile(rows, row));
   }
 }

@@ -11,12 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A schema in the form that scans run on. Immutable, and thread-safe. */
 public final class Schema {
@@ -116,31 +112,17 @@ public final class Schema {
     return roots.getFirst().field().type.name;
   }
 
-  /**
-   * The name of a nested message that is no field's type, and so is meant for whole events, but
-   * whose index may also mean another.
-   */
-  public Optional<String> ambiguousMessage() {
-    Set<Type> used =
-        Arrays.stream(fields)
-            .filter(field -> field.site != Site.ROOT)
-            .map(field -> field.type)
-            .collect(Collectors.toSet());
-    return ambiguous(roots).filter(type -> !used.contains(type)).map(type -> type.name).findFirst();
+  /** Whether some nested message's index may also mean another. */
+  public boolean hasAmbiguousIndex() {
+    return hasAmbiguousIndex(roots);
   }
 
-  private static Stream<Type> ambiguous(List<Root> choices) {
+  private static boolean hasAmbiguousIndex(List<Root> choices) {
     return IntStream.range(0, choices.size())
-        .boxed()
-        .flatMap(
-            place -> {
-              Root root = choices.get(place);
-              boolean sure =
-                  IntStream.rangeClosed(place, place + root.uncertain())
-                      .allMatch(index -> at(choices, index, Counting.UNSAID).size() == 1);
-              return Stream.concat(
-                  sure ? Stream.empty() : Stream.of(root.field().type), ambiguous(root.nested()));
-            });
+        .anyMatch(
+            place ->
+                at(choices, place, Counting.UNSAID).size() > 1
+                    || hasAmbiguousIndex(choices.get(place).nested()));
   }
 
   /** Whether every event reads the same under both, however their texts were spelt. */
