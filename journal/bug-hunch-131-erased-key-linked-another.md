@@ -7,13 +7,19 @@ A sealed event keeps it under the guardian's key, but a migration starts from wh
 
 **Cause.** The link is the erased name itself.
 
-**What is fixed.** The keys were matched by position, which was right if both maps had one order, and otherwise silently gave the phone to another guardian. It is now a value with no id: a finding, or quarantined alone.
-Under a version 1 policy it would have gone with the erased, so there it holds its range up until an amendment says `version: 2`.
+**First fix.** The keys were matched by position, which was right if both maps had one order, and otherwise silently gave the phone to another guardian. It became a value with no id: a finding, or quarantined alone.
+That left two faults. A lesser id under the same key took the value, so one person's erasure destroyed it and its owner's missed it. And a range that was sealed before the scrub failed its audit.
 
-**Still open.** An operator must assign such a value. If its range was sealed before the scrub, the audit reports a mismatch. If its role has a lesser id under the same key, it goes to that person.
-Keeping the link needs one placeholder for both keys. A placeholder is its position in every released format, and the reader library names paths by it.
+**Second fix.** `ErasedLinks` works out which bindings may have been one before a name was erased: their keys are in different maps, and both are erased, or one is and the other was not bound to go with it.
+A lesser id is withdrawn if such a binding has a better one, so the value has no id. The audit accepts that one value under the key of anyone whom the event names, and holds the rest of the event to the policy.
+
+**Tried and undone.** Doubting every lesser id near an erased name failed the older property test. Where the role itself owns the key, what it linked went with it, and a living neighbour's values were quarantined for nothing. Lists also had to keep their place among a binding's wildcards.
+
+**Not taken.** Keeping the link needs one placeholder for both keys. A placeholder is its position in every released format, and the reader library names paths by it.
 Refusing such policies was rejected: they are right on a stream that is never migrated, and the only way on would be to leave the keys clear.
 
-A key that is given twice in one Avro or Protobuf map is such a link too. Its two entries also share their paths, so an empty value in one can pass for the other's erased one. That is reported as a mismatch, which a redo clears.
+**Tests.** `MaskedEventsTest.aLesserIdDoesNotTakeAValueWhoseLinkIsErased`, `whatWasSealedBeforeItsLinkWasErasedPassesTheAudit`, and the property `anErasedLinkGivesNobodysValueToAnother`, over policies that the older one leaves out.
 
-**Test.** `MaskedEventsTest.aValueKeepsItsOwnerWhenTheKeyThatLinksThemIsErased` is expected to fail.
+**Cost.** An operator must assign such a value. A masked event costs two small maps more to scan, and no other event is affected.
+The property test showed that the audit can still report a mismatch, which a redo clears, if the erasure falls between a range's sealing and its audit, and the linked value is empty or is itself a name whose owner is erased too.
+So can a key that is given twice in one Avro or Protobuf map, since its two entries share their paths.

@@ -22,11 +22,30 @@ The test is `EarlierBackupsTest.anAssignedEventIsItsOwnersStillAfterATakeoverAnd
 **The refusal went too far.** It also refused a stream's present policy, which is what the alarm about misplaced values asks for. That is allowed again (`aPresentPolicyThatWouldBeRefusedAsANewOneMigratesItsStreamAgain`). What is left is the least that closes the trap: a new policy, with no `version`, that quarantines and can name several people, and one line mends it.
 Reading it as version 2 would change what is clear, and refuse producers later on. A warning would still lose the data.
 
-**Still open.** A policy that is attached already, or says `version: 1`, still shares such a field. No fix can keep that policy's meaning:
+## Version 1's shared fields
+
+**How it showed.** Under version 1 with `quarantine`, a sale's undeclared `iban` was sealed under the buyer and the seller together. The buyer's erasure took it, though it was the seller's.
+
+**The wrong guess.** This page used to say that no fix could keep such a policy's meaning:
 
 1. Take a sale with an undeclared `iban`. It is the same event whether that is the buyer's or the seller's, so the cluster does the same with both.
 2. The policy promises that the event is accepted, and that readers get it whole while both live. So the field is stored under some keys.
 3. If it can be opened once the buyer's key is destroyed, that state is false where it was the buyer's. If it can't, the seller loses it where it was theirs.
 
-Holding the erasure at `key-destroyed` doesn't help, since that state is already the false one, and holding it before then breaks the 10 s. Sealing the field under the quarantine key is the first case of step 3, and would stop every erasure in the cluster at each such event.
-So only step 2 can give, by refusing the event. That is `version: 2`, to which an amendment can move a stream. Making it so for attached policies would stop producers that follow the manual of 0.1.0, and would not mend one event that is stored.
+A reviewer of the known issues (a model) saw that step 3 leaves out what history's values with no id already do. Under the quarantine key, `key-destroyed` is true of every person's key, and `erased` waits.
+
+**Fix.** From the switch to 0.4.0, what is nobody's in a sound event is sealed under the quarantine key alone, live and in history (`Verdicts`). Producers go on, and no erasure takes it. Three cases needed care:
+
+- An undeclared field beside one person and a value with no id went to that person. It is now nobody's too.
+- Everyone erased shares one entry, so a scrub that had taken two ids left an event about "one person", who then took the field. Two erased parts now count as two.
+- A backup of a stream that was amended to version 2 seals its events afresh, and would have shared the field again.
+
+**What is stored** in the old shape counts as misplaced, since the field may be that of someone whose erasure would not reach it. `SecondSearch` has each such stream searched at the switch. A find holds erasures and raises `erasure-held-by-amendment`, and `migrate run --again` mends it.
+
+**Not taken.** An alarm for every such policy would never end for a stream that has no such field. Letting the audit accept the old shape would hide it from the search, which leaves unaudited ranges to the auditor. So a range that is sealed just before the switch and audited after it is a mismatch, which a redo mends.
+
+**Tests.** `HoldsTest.underVersion1AnUndeclaredFieldOutlivesTheErasureOfSomeoneElseInItsEvent`, `SecondSearchTest`, and `SealingTest.whatIsNobodysGoesOnlyWithTheQuarantineKeyAndDeclaredFieldsStayTheirOwners`.
+
+**Cost.** Readers need the `quarantine` grant for such a field, and erasures wait while there is one. The switch costs such a stream one search.
+
+**The limit.** A value that is under another's key already goes with that key, and an erasure can't wait before `key-destroyed` without breaking its 10 s. Only a migration before the erasure saves it.

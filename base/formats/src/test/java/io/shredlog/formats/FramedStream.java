@@ -137,7 +137,7 @@ final class FramedStream {
     for (int event = 0; event < flaws.length; event++) {
       check.expect(plan, event);
       assertThat(check.open(page, event)).isTrue();
-      flaws[event] = check.flaw();
+      flaws[event] = check.flawWithHindsight(this::lookUp);
     }
     return Arrays.asList(flaws);
   }

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.Schema.Format;
@@ -16,14 +18,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is left in a scrubbed event belongs to whom it did, so a migration can seal it. */
 class MaskedEventsTest {
@@ -45,11 +51,31 @@ class MaskedEventsTest {
           """
           {"pupils":{"1":{"guardian":7},"2":{"guardian":8}},"phones":{"2":"of 8","1":"of 7"}}""");
 
+  private static final String PAYERS =
+      """
+      version: 2
+      unattributed: %s
+      entities:
+        e:
+          clear: [$]
+          people:
+            - {id: "$.pupils.*~", owns: [%s]}
+            - {id: ["$.pupils.*.guardian", "$.phones.*.payer"], owns: ["$.phones.*.number"]}
+      """;
+  private static final String BOTH_KEYS = "'$.pupils.*~', '$.phones.*~'";
+  private static final Event PAID =
+      Event.of(
+          0,
+          null,
+          """
+          {"pupils":{"1":{"guardian":7},"2":{"guardian":8}},\
+          "phones":{"2":{"payer":9,"number":"of 8"},"1":{"payer":9,"number":"of 7"}}}""");
+
   @Property(tries = 400, seed = "94000000", shrinking = ShrinkingMode.OFF)
   void scrubbingOnePersonAfterAnotherChangesNobodyElse(@ForAll Format format, @ForAll long seed) {
     var random = new Random(seed);
     var tangled = new TangledEvents(format, random);
-    String policy = tangled.policy();
+    String policy = tangled.policy(false);
     for (int n = 0; n < 8; n++) {
       FramedStream stream = tangled.stream(policy);
       List<Event> scrubbed = List.of(tangled.event());
@@ -70,6 +96,33 @@ class MaskedEventsTest {
     }
   }
 
+  /** One role's sealed key may be all that links another's id to its values. */
+  @Property(tries = 400, seed = "95000000", shrinking = ShrinkingMode.OFF)
+  void anErasedLinkGivesNobodysValueToAnother(@ForAll Format format, @ForAll long seed) {
+    var random = new Random(seed);
+    var tangled = new TangledEvents(format, random);
+    String policy = tangled.policy(true);
+    for (int n = 0; n < 4; n++) {
+      FramedStream stream = tangled.stream(policy);
+      List<Event> scrubbed = List.of(tangled.event());
+      List<Event> sealed = stream.seal(scrubbed, Form.PRODUCED);
+      var people = new ArrayList<>(TangledEvents.PEOPLE);
+      Collections.shuffle(people, random);
+      for (String person : people) {
+        scrubbed = stream.mask(stream.erase(person).mask(scrubbed, Form.MASKED), Form.MASKED);
+        List<Event> expected = stream.open(sealed);
+        assertThat(erasedPaths(expected)).as(policy).containsAll(erasedPaths(scrubbed));
+        // What only a key could take is quarantined, so the erasure waits.
+        assertThat(scrubbed.equals(expected) || stream.scan(scrubbed, Form.MASKED).usesQuarantineKey()).as(policy).isTrue();
+      }
+    }
+  }
+
+  private static List<String> erasedPaths(List<Event> one) {
+    String list = Objects.requireNonNullElse(one.getFirst().headerText("shredlog-erased"), "");
+    return Pattern.compile("\\$[^\"]*").matcher(list).results().map(MatchResult::group).toList();
+  }
+
   @Test
   void erasedKeysOfTwoMapsAreNotOneForHavingOnePosition() {
     var stream = new FramedStream(GUARDIANS.formatted(2)).erase("1", "2");
@@ -86,16 +139,55 @@ class MaskedEventsTest {
     var stream = new FramedStream(GUARDIANS.formatted(1)).erase("1");
     List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
 
-    assertThat(stream.scan(scrubbed, Form.MASKED).sealable()).isFalse();
+    assertThat(stream.open(stream.seal(scrubbed, Form.MASKED))).isEqualTo(scrubbed);
+    assertThat(stream.plan.isPartlyQuarantined(0)).isTrue();
+    assertThat(scrubbed.getFirst().valueText()).contains("of 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'$.pupils.*~', '$.phones.*~'", "'$.pupils.*~'"})
+  void aLesserIdDoesNotTakeAValueWhoseLinkIsErased(String pupilOwns) {
+    var stream = new FramedStream(PAYERS.formatted("quarantine", pupilOwns)).erase("1");
+    List<Event> scrubbed = stream.mask(List.of(PAID), Form.PRODUCED);
+
+    Event sealed = stream.seal(scrubbed, Form.MASKED).getFirst();
+
+    assertThat(stream.plan.findings()).map(Finding::reason).containsExactly(Finding.Reason.NO_ID);
+    assertThat(stream.erase("9").open(sealed).valueText()).contains("of 7", "of 8");
+    assertThat(stream.erase("8").open(sealed).valueText()).doesNotContain("of 8");
   }
 
   @Test
-  @KnownBug("hunch-131")
-  void aValueKeepsItsOwnerWhenTheKeyThatLinksThemIsErased() {
-    var stream = new FramedStream(GUARDIANS.formatted(2)).erase("1");
-    List<Event> scrubbed = stream.mask(List.of(TWO_PUPILS), Form.PRODUCED);
+  void aLesserIdUnderALivingKeyKeepsItsValue() {
+    var stream = new FramedStream(PAYERS.formatted("refuse", BOTH_KEYS)).erase("1");
+    String value = PAID.valueText().replace("\"1\":{\"payer", "\"3\":{\"payer").replace("8}},", "8},\"3\":{}},");
+    List<Event> scrubbed = stream.mask(List.of(Event.of(0, null, value)), Form.PRODUCED);
 
-    assertThat(stream.scan(scrubbed, Form.MASKED).findings()).isEmpty();
+    Event sealed = stream.seal(scrubbed, Form.MASKED).getFirst();
+
+    assertThat(stream.erase("9").open(sealed).valueText()).contains("of 8").doesNotContain("of 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quarantine", "refuse"})
+  void whatWasSealedBeforeItsLinkWasErasedPassesTheAudit(String unattributed) {
+    var stream = new FramedStream(PAYERS.formatted(unattributed, BOTH_KEYS));
+    List<Event> sealed = stream.seal(List.of(PAID), Form.PRODUCED);
+    List<Event> scrubbed = stream.erase("1").mask(List.of(PAID), Form.PRODUCED);
+
+    stream.assertPassesAudit(scrubbed, Form.MASKED, sealed);
+    stream.erase("7").assertPassesAudit(scrubbed, Form.MASKED, sealed);
+  }
+
+  @Test
+  void butAnotherValueOfThatEventUnderTheWrongKeyDoesNot() {
+    String policy = PAYERS.formatted("quarantine", BOTH_KEYS);
+    var careless = new FramedStream(policy.replace("\"$.pupils.*.guardian\", ", ""));
+    var stream = new FramedStream(policy).erase("1");
+    List<Event> scrubbed = stream.mask(List.of(PAID), Form.PRODUCED);
+
+    assertThat(stream.audit(scrubbed, Form.MASKED, careless.seal(List.of(PAID), Form.PRODUCED)))
+        .containsExactly(SealCheck.Flaw.WRONG_KEY);
   }
 
   @Test

@@ -64,15 +64,15 @@ record TangledEvents(Format format, Random random) {
     return stream;
   }
 
-  String policy() {
+  /** With {@code linking}, one role's sealed key may be all that links another's id to its values. */
+  String policy(boolean linking) {
     while (true) {
       var text = new StringBuilder("version: 2\nunattributed: quarantine\nnot_ids: [guest]\n");
       text.append("entities:\n  e:\n    clear: [$")
           .append(random.nextBoolean() ? "" : ", '" + path(true) + "'")
           .append("]\n    people:\n");
       List<String> roles = Stream.generate(this::role).limit(1L + random.nextInt(2)).toList();
-      // One role's sealed key may be all that links another's id to its values (hunch-131).
-      if (roles.size() > 1 && roles.stream().anyMatch(role -> role.contains("~"))) {
+      if (linking != (roles.size() > 1 && roles.stream().anyMatch(role -> role.contains("~")))) {
         continue;
       }
       roles.forEach(role -> text.append("      - ").append(role).append('\n'));

@@ -14,8 +14,10 @@ import io.shredlog.sealing.schema.VastDocuments;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class Attribution {
   /** Whether it is {@linkplain #isAmbiguous ambiguous}, and 0.2.0 may have sealed it wrongly. */
   boolean mayHaveBeenMisread;
 
+  /** Where those of its holes start that an erased name may have parted from their owner's id. */
+  final Set<Integer> unlinked = new HashSet<>();
+
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
 
@@ -56,6 +61,7 @@ final class Attribution {
   private final Walk walk;
   private final EventPeople cast;
   private final PersonalSpans found;
+  private boolean namesAnyone;
   private @Nullable DamagedEventSearch recovery;
   private @Nullable BothReadings readings;
 
@@ -100,9 +106,14 @@ final class Attribution {
         && (classifier.value.isAmbiguous() || walk.keyIsAmbiguous());
   }
 
+  /** Whether the last event is sound and names someone, but has values that are nobody's. */
+  boolean hasUnownedBesidePeople() {
+    return (reason == Reason.NO_ID || reason == Reason.UNDECLARED_FIELD) && namesAnyone;
+  }
+
   /** Whether the last event's values with no id may have had one, by a name that is now erased. */
   boolean mayHaveLostAnOwner() {
-    return reason == Reason.NO_ID && walk.hasErasedName;
+    return reason == Reason.NO_ID && cast.hasErasedName();
   }
 
   Walk.@Nullable KeyGuess keyGuess() {
@@ -175,6 +186,9 @@ final class Attribution {
     mayHideSomeone = false;
     lacksOnlyIds = false;
     mayHaveBeenMisread = false;
+    if (!unlinked.isEmpty()) {
+      unlinked.clear();
+    }
     unknownSchema =
         classifier.unknownSchema != null ? classifier.unknownSchema : walk.unknownSchema;
     reason = flaw(entity, blanked != null);
@@ -194,6 +208,7 @@ final class Attribution {
       reason = Reason.REPEATED_MEMBER;
       drifted = false;
       lacksOnlyIds = false;
+      unlinked.clear();
     }
     reasonPath =
         unknownSchema != null
@@ -257,6 +272,8 @@ final class Attribution {
 
   private void assignOwners(PersonalSpans holes, EventBatch events, int event, int headers) {
     int people = cast.people.size();
+    namesAnyone = people > 0;
+    Boolean takesDrift = null;
     boolean undeclared = false;
     Boolean lacksRole = null;
     ErasedPaths copied = null;
@@ -287,19 +304,25 @@ final class Attribution {
         lacksRole = lacksRole != null ? lacksRole : schemaLacksRole();
         stranger = lacksRole;
       }
+      if (part < 0 && takesDrift == null) {
+        takesDrift = isAboutOnePerson();
+      }
       mayHideSomeone |= stranger;
       undeclared |= part < 0 && part != FoundHoles.COPIED_MARK;
       if (part == FoundHoles.COPIED_MARK) {
         if (people > 0) {
           holes.addCopy(found, hole, PersonalSpans.EVERYONE);
         }
-      } else if (part < 0 && people == 1 && !stranger) {
+      } else if (part < 0 && Boolean.TRUE.equals(takesDrift) && !stranger) {
         drifted = true;
         holes.addCopy(found, hole, PersonalSpans.EVERYONE);
       } else if (part < 0 || !walk.isEmpty(hole)) {
         if (reason == null) {
           reason = part < 0 ? Reason.UNDECLARED_FIELD : Reason.NO_ID;
           reasonPath = walk.found.paths == null ? "" : walk.found.paths.get(hole);
+        }
+        if (part >= 0 && cast.mayHaveLostItsId(part)) {
+          unlinked.add(found.start(hole));
         }
         holes.addCopy(found, hole, PersonalSpans.UNNAMED);
       } else if (walk.found.idsInHoles.get(cast.role(part))) {
@@ -308,6 +331,23 @@ final class Attribution {
       }
     }
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
+  }
+
+  /** The erased all have one entry. What was kept apart from them must not become theirs for that. */
+  private boolean isAboutOnePerson() {
+    return cast.people.size() == 1
+        && !(rules.quarantinesUnowned() && (cast.hasSeveralGone() || lacksAnId()));
+  }
+
+  /** Whether some value is that of a person with no id, whose an undeclared field may be too. */
+  private boolean lacksAnId() {
+    for (int hole = 0; hole < found.size(); hole++) {
+      int part = found.owner(hole);
+      if (part >= 0 && !found.isLength(hole) && cast.person(part) < 0 && !walk.isEmpty(hole)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isUnderSchema(int hole) {

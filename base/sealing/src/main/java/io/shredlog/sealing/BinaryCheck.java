@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class BinaryCheck {
   /** Says whether an envelope has the keys of a hole's owner. */
   interface Keys {
-    boolean are(int owner, int envelope);
+    boolean are(int hole, int envelope);
   }
 
   /** A longer varint may have bits that reading it drops. */
@@ -64,7 +64,7 @@ final class BinaryCheck {
               ? length <= MOST_LENGTH_BYTES
               : isAt(due.note(hole).blank(), sealed.bytes(), start, length)
                   && opening.hasPath(filled, due.note(hole).path())
-                  && keys.are(due.owner(hole), found.owner(filled));
+                  && keys.are(hole, found.owner(filled));
       if (!right) {
         return false;
       } else if (kind.isInKey()) {
@@ -110,7 +110,7 @@ final class BinaryCheck {
         if (left == 0) {
           return Flaw.IN_THE_CLEAR;
         }
-        wrongKey |= !keys.are(due.owner(hole), found.owner(filled));
+        wrongKey |= !keys.are(hole, found.owner(filled));
         wrongPath |= !opening.envelopeHasPath(filled, due.note(hole).path());
         int taken = Math.min(wanted, left);
         wanted -= taken;

@@ -1,13 +1,16 @@
 package io.shredlog.sealing;
 
 import io.shredlog.sealing.json.Tape;
+import io.shredlog.sealing.policy.Place;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who plays which part in one event. A part is a role of the policy together with what its
@@ -32,7 +35,10 @@ final class EventPeople {
   /** For those who have one, the other id that erasures and holds may know them by. */
   final Map<KeyId, KeyId> formerIds = new HashMap<>();
 
-  /** Ids that nothing is sealed under any more, and that holds may still know these people by. */
+  /**
+   * Ids that nothing is sealed under any more, and that holds may still know these people by. Also
+   * the lesser ids that an erased name has put in doubt.
+   */
   final List<KeyId> aliases = new ArrayList<>();
 
   private final IntRows parts = new IntRows(3);
@@ -48,9 +54,12 @@ final class EventPeople {
   // By binding and role: a part's number plus one.
   private int[] slots = new int[64];
   private int roles;
+  private @Nullable ErasedLinks links;
   private int erasedNames;
 
-  void reset(int roles) {
+  /** Starts on an event. Only one that is masked can have erased names. */
+  void reset(int roles, boolean isMasked) {
+    links = isMasked ? new ErasedLinks() : null;
     for (int part = 0; part < parts.size(); part++) {
       slots[parts.get(part, SLOT)] = 0;
     }
@@ -81,8 +90,11 @@ final class EventPeople {
   }
 
   /** Says that the trail has come to another value at that depth. */
-  void moved(int depth) {
+  void moved(int depth, Place place) {
     namesOnTrail[depth] = 0;
+    if (links != null) {
+      links.moved(depth, place);
+    }
   }
 
   /**
@@ -133,7 +145,12 @@ final class EventPeople {
         matched.append(tape.position(trail[depth])).append(',');
       }
     }
-    return 1 + 2 * namedBindings.computeIfAbsent(matched.toString(), _ -> namedBindings.size());
+    int binding =
+        1 + 2 * namedBindings.computeIfAbsent(matched.toString(), _ -> namedBindings.size());
+    if (links != null) {
+      links.bind(binding, depths, namesOnTrail);
+    }
+    return binding;
   }
 
   /** Offers an id for a part. The lowest rank wins, and two ids of one rank are ambiguous. */
@@ -179,6 +196,9 @@ final class EventPeople {
         people.add(offer.id());
       }
     }
+    if (hasErasedName()) {
+      withdrawDoubtfulIds();
+    }
     for (int part = 0; part < parts.size(); part++) {
       boolean named = parts.get(part, RANK) != NO_RANK;
       parts.set(part, PERSON, named ? people.add(ids[2 * part], ids[2 * part + 1]) : -1);
@@ -189,9 +209,39 @@ final class EventPeople {
     }
   }
 
+  /** A lesser id must not take the values of someone whom only an erased name tied to them. */
+  private void withdrawDoubtfulIds() {
+    ErasedLinks known = Objects.requireNonNull(links);
+    int[] named =
+        IntStream.range(0, parts.size()).filter(part -> parts.get(part, RANK) < LAST_RANK).toArray();
+    for (int part : named) {
+      known.offer(role(part), binding(part), parts.get(part, RANK));
+    }
+    for (int part : named) {
+      if (known.mayBeOutranked(role(part), binding(part), parts.get(part, RANK))) {
+        parts.set(part, RANK, NO_RANK);
+        aliases.add(new KeyId(ids[2 * part], ids[2 * part + 1]));
+      }
+    }
+  }
+
+  /** Whether a name on the way to a declared path is erased or lost. */
+  boolean hasErasedName() {
+    return erasedNames > 0;
+  }
+
+  /** Whether a part with no id may have had one, by a name that is now erased. */
+  boolean mayHaveLostItsId(int part) {
+    return hasErasedName() && Objects.requireNonNull(links).mayHaveLostAnId(role(part), binding(part));
+  }
+
   /** The entry in {@link #people} of whoever has the part, or -1 if it has no id. */
   int person(int part) {
     return parts.get(part, PERSON);
+  }
+
+  private int binding(int part) {
+    return parts.get(part, SLOT) / roles;
   }
 
   int role(int part) {
@@ -207,6 +257,13 @@ final class EventPeople {
   boolean namesAnyone(int role) {
     return IntStream.range(0, parts.size())
         .anyMatch(part -> role(part) == role && person(part) >= 0);
+  }
+
+  /** Whether more than one part is that of someone whose id was erased. */
+  boolean hasSeveralGone() {
+    int gone = people.indexOf(GONE.hi(), GONE.lo());
+    return gone >= 0
+        && IntStream.range(0, parts.size()).filter(part -> person(part) == gone).count() > 1;
   }
 
   /** Whether any part was given two ids of one rank. */

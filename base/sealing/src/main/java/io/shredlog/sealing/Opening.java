@@ -168,8 +168,12 @@ public final class Opening {
   /** The keys of each of a collected event's envelopes. One opens only with all of its keys. */
   public List<List<KeyId>> ownersByEnvelope(int event) {
     return IntStream.range(starts.get(event, FIRST_ENVELOPE), starts.get(event + 1, FIRST_ENVELOPE))
-        .mapToObj(envelope -> addKeys(envelope, new ArrayList<>()))
+        .mapToObj(this::keysOf)
         .toList();
+  }
+
+  List<KeyId> keysOf(int envelope) {
+    return addKeys(envelope, new ArrayList<>());
   }
 
   private List<KeyId> addKeys(int envelope, List<KeyId> owners) {

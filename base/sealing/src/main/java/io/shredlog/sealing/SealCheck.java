@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -8,6 +9,8 @@ import io.shredlog.sealing.schema.Schemas;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +150,46 @@ public final class SealCheck {
     return flaw != null || isWithheldRightly() ? flaw : Flaw.WRONG_KEY;
   }
 
+  /**
+   * As {@link #flaw}, but allows for a sealer that knew more than the plan does: the name that an
+   * erasure has taken since, or the cluster's switch to 0.4.0. It may {@link #expect} anew.
+   *
+   * @param lookUp says who is erased
+   */
+  public @Nullable Flaw flawWithHindsight(Consumer<KeyBatch> lookUp) {
+    Flaw flaw = flaw();
+    if (flaw == null) {
+      return null;
+    }
+    StreamRules rules = plan.rules();
+    StreamRules switched = rules.asUnder(Release.V0_4);
+    var original = new EventBatch();
+    original.add(plan.events(), old);
+    if (plan.verdicts.unlinked.containsKey(old)) {
+      // Whatever the policy says of values with no id, these had one.
+      expect(new SealPlan().refusingNothing(), switched, original, plan.form(), lookUp);
+      flaw = flaw();
+      // If their owner is erased too, only the sealed event has lost them.
+      EventBatch sealed = flaw == Flaw.CHANGED ? unlessErasedSince(true) : null;
+      if (sealed == null) {
+        return flaw;
+      }
+      expect(new SealPlan().refusingNothing(), switched, sealed, Form.MASKED, lookUp);
+    } else if (switched.quarantinesUnowned() && !rules.quarantinesUnowned()) {
+      expect(new SealPlan(), switched, original, plan.form(), lookUp);
+    }
+    return flaw();
+  }
+
+  /** Takes one event as the original, by a plan of its own. */
+  public void expect(
+      SealPlan fresh, StreamRules rules, EventBatch one, Form form, Consumer<KeyBatch> lookUp) {
+    var named = new KeyBatch();
+    fresh.scan(rules, one, form, named);
+    lookUp.accept(named);
+    expect(fresh, 0);
+  }
+
   private boolean opensTo(byte[] bytes, int start, int length) {
     return Arrays.equals(opened.array(), 0, opened.size(), bytes, start, start + length);
   }
@@ -174,7 +217,7 @@ public final class SealCheck {
         if (filled == found.size() || !isBlankFor(hole, kind, place, filled)) {
           return sealsMore(hole, filled) ? Flaw.WRONG_KEY : Flaw.IN_THE_CLEAR;
         }
-        wrongKey |= !hasKeysOf(due.owner(hole), found.owner(filled));
+        wrongKey |= !hasKeysOf(hole, found.owner(filled));
         filled = nextFilled(filled + 1);
       }
       if (kind.isJson()) {
@@ -248,7 +291,8 @@ public final class SealCheck {
     return Arrays.equals(page.events().bytes(), start, start + length, text, 0, text.length);
   }
 
-  private boolean hasKeysOf(int owner, int envelope) {
+  private boolean hasKeysOf(int hole, int envelope) {
+    int owner = plan.holes.owner(hole);
     if (owner == PersonalSpans.EVERYONE && envelope == jointEnvelope) {
       return true;
     }
@@ -256,13 +300,22 @@ public final class SealCheck {
     if (right && owner == PersonalSpans.EVERYONE) {
       jointEnvelope = envelope;
     }
-    return right;
+    return right || wasLinked(hole, envelope);
+  }
+
+  /** Whether a value went to someone in the event, by a name that has been erased since. */
+  private boolean wasLinked(int hole, int envelope) {
+    if (!plan.verdicts.unlinked.getOrDefault(old, Set.of()).contains(plan.holes.start(hole))) {
+      return false;
+    }
+    List<KeyId> keys = page.opening.keysOf(envelope);
+    return keys.size() <= plan.rowsAPerson(old) && plan.named(old).containsAll(keys);
   }
 
   /** The mark decides who may read the event. An erasure takes it away, and its values too. */
   private boolean isWithheldRightly() {
     EventBatch original = plan.events();
-    return Opening.isQuarantined(page.events(), event) == plan.isUnderQuarantineKey(old)
+    return Opening.isQuarantined(page.events(), event) == plan.verdicts.underQuarantineKey.get(old)
         || plan.anyErased(old)
         || (!isMasked && OwnHeaders.find(original, old, 0, OwnHeaders.ERASED) >= 0)
         || isExcused();

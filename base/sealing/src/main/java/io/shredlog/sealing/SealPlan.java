@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,35 +60,17 @@ public final class SealPlan {
   // One row an event, and a last one that ends them.
   private final IntRows starts = new IntRows(2);
   private final List<String> types = new ArrayList<>();
-  private final List<Finding> findings = new ArrayList<>();
-  private final Set<SchemaId> unknownSchemas = new LinkedHashSet<>();
+  final Verdicts verdicts = new Verdicts();
   private final Set<Walk.KeyGuess> keyGuesses = EnumSet.noneOf(Walk.KeyGuess.class);
   private final BitSet drifted = new BitSet();
   private final BitSet reordered = new BitSet();
   private final BitSet holesDropped = new BitSet();
-  private final BitSet refused = new BitSet();
-  private final BitSet underQuarantineKey = new BitSet();
-  private final BitSet nameless = new BitSet();
-  private final BitSet damaged = new BitSet();
-  private final BitSet lacksSchema = new BitSet();
   private final BitSet leftAsStored = new BitSet();
-  private final BitSet mayHaveBeenMisread = new BitSet();
-
-  // In these, the last of the people is the quarantine key, and it alone has the values with no id.
-  private final BitSet partlyQuarantined = new BitSet();
-
-  // By event, who alone has the values with no id, where they aren't everyone's.
-  private final Map<Integer, Integer> ownerOfUnnamed = new HashMap<>();
   private final Map<Integer, List<KeyId>> aliases = new HashMap<>();
-
-  // Whatever the policy finds in an assigned event, all that is personal in it is everyone's.
-  private final BitSet assigned = new BitSet();
 
   // In these events someone has a former id, so everyone has two rows, and is sealed under both.
   // Those that stay quarantined have two as well, and the second is the quarantine key.
   private final BitSet paired = new BitSet();
-  private final BitSet staysQuarantined = new BitSet();
-  private Map<Long, KeyId> quarantinedUnder = Map.of();
 
   // Everyone that each event names, with their entry in the keys if they own anything in it.
   private final IntRows keyEntries = new IntRows(1);
@@ -112,7 +93,6 @@ public final class SealPlan {
   private long burdenBytes;
   private boolean guessedKeyIsFramed;
   private boolean readsWindows;
-  private boolean refusesNothing;
   private long mostGrowthBytes = Long.MAX_VALUE;
   private long mostWeightBytes = Long.MAX_VALUE;
   private long cutAt;
@@ -146,7 +126,7 @@ public final class SealPlan {
    * says. It is for events that an earlier version of the policy has taken.
    */
   public SealPlan refusingNothing() {
-    refusesNothing = true;
+    verdicts.refusesNothing = true;
     return this;
   }
 
@@ -155,7 +135,7 @@ public final class SealPlan {
    * the policy finds in them. Each value then goes with its owner, and with that key.
    */
   public SealPlan keepingQuarantined(Map<Long, KeyId> keysByOffset) {
-    quarantinedUnder = keysByOffset;
+    verdicts.quarantinedUnder = keysByOffset;
     return this;
   }
 
@@ -210,30 +190,19 @@ public final class SealPlan {
     keyEntries.truncate(0);
     holes.clear();
     types.clear();
-    findings.clear();
-    unknownSchemas.clear();
+    verdicts.clear();
     guessedKeyIsFramed = false;
     binaryBytes = 0;
     drifted.clear();
     reordered.clear();
-    refused.clear();
     holesDropped.clear();
-    underQuarantineKey.clear();
-    nameless.clear();
-    damaged.clear();
-    lacksSchema.clear();
     leftAsStored.clear();
-    mayHaveBeenMisread.clear();
-    assigned.clear();
-    partlyQuarantined.clear();
     aliases.clear();
-    ownerOfUnnamed.clear();
     growthBytes = 0;
     idleRows = 0;
     burdenBytes = 0;
     cutAt = Long.MAX_VALUE;
     paired.clear();
-    staysQuarantined.clear();
     addStarts();
     for (int event = 0; event < events.count(); event++) {
       if (growthBytes + burdenBytes > mostGrowthBytes || weightBytes() > mostWeightBytes) {
@@ -261,8 +230,7 @@ public final class SealPlan {
 
   private void scanEvent(Attribution found, int event, boolean isHistory) {
     found.attribute(events, event, form, holes);
-    String type = found.type();
-    types.add(type);
+    types.add(found.type());
     if (found.isReordered()) {
       reordered.set(event);
     }
@@ -271,20 +239,14 @@ public final class SealPlan {
       guessedKeyIsFramed |= found.keyGuess() == Walk.KeyGuess.FRAMED;
     }
     KeyBatch named = found.people();
-    List<KeyId> owners = rules().assigned().ownersAt(events.offset(event));
-    if (!owners.isEmpty()) {
-      assign(found, event, owners);
-    } else if (found.drifted) {
+    long offset = events.offset(event);
+    List<KeyId> owners = rules().assigned().ownersAt(offset);
+    if (owners.isEmpty() && found.drifted) {
       drifted.set(event);
     }
-    // Nobody can say what is personal in an event whose schema is missing, whoever's it is.
-    boolean settled = assigned.get(event) || ownerOfUnnamed.containsKey(event);
-    if (found.reason != null && (!settled || found.unknownSchema != null)) {
-      addFinding(found, found.reason, event, isHistory);
-    }
-    KeyId alsoUnder = quarantinedUnder.isEmpty() ? null : keepQuarantined(found, event);
-    if (found.reason != null || assigned.get(event)) {
-      settleOwners(event, firstHole(event));
+    KeyId alsoUnder = verdicts.judge(found, event, offset, owners, isHistory);
+    if (found.reason != null || verdicts.isAssigned(event)) {
+      verdicts.settleOwners(event, holes, firstHole(event));
     }
     if (!found.aliases().isEmpty()) {
       aliases.put(event, List.copyOf(found.aliases()));
@@ -337,24 +299,6 @@ public final class SealPlan {
     }
   }
 
-  /** Gives the key that is to be everyone's second, if any. */
-  private @Nullable KeyId keepQuarantined(Attribution found, int event) {
-    KeyId key = quarantinedUnder.get(events.offset(event));
-    if (key == null
-        || assigned.get(event)
-        || (underQuarantineKey.get(event) && !partlyQuarantined.get(event))) {
-      return null;
-    }
-    staysQuarantined.set(event);
-    partlyQuarantined.clear(event);
-    if (found.formerIds().isEmpty()) {
-      return key;
-    }
-    // The second rows are taken.
-    assign(found, event, List.of(key));
-    return null;
-  }
-
   private long burdenOf(Attribution found, int event) {
     if (found.wasVast) {
       return WINDOW_GROWTH_BYTES;
@@ -362,74 +306,6 @@ public final class SealPlan {
     long jsonHoles = found.pathBytes() > 0 ? 0 : holes.size() - firstHole(event);
     return Math.max(
         0, BYTES_A_MASKED_HOLE * jsonHoles - (long) USUAL_MASKED_GROWTH * events.bodyLength(event));
-  }
-
-  private void assign(Attribution found, int event, List<KeyId> owners) {
-    KeyId first = owners.getFirst();
-    boolean onlyUnnamed = owners.getLast().equals(Assigned.ONLY_UNNAMED);
-    if (onlyUnnamed && found.lacksOnlyIds) {
-      ownerOfUnnamed.put(event, found.people().add(first));
-    } else if (!onlyUnnamed) {
-      owners.forEach(found.people()::add);
-      assigned.set(event);
-    } else if (rules().tombstones().erasedAt(first.hi(), first.lo()) == 0) {
-      // A later policy has given those values to someone, and nothing says which they were.
-      found.people().add(first);
-      assigned.set(event);
-    }
-  }
-
-  private void addFinding(Attribution found, Finding.Reason reason, int event, boolean isHistory) {
-    KeyBatch named = found.people();
-    Policy policy = rules().policy();
-    boolean quarantines =
-        refusesNothing || (isHistory ? policy.quarantines() : policy.quarantinesLive());
-    // A producer can still be told to give the id. History can't, and must not hold its range up.
-    boolean partly =
-        quarantines
-            && isHistory
-            && found.lacksOnlyIds
-            && policy.version() > 1
-            && rules().release().covers(Release.V0_3);
-    partlyQuarantined.set(event, partly);
-    // From version 2, nobody's values in a sound event may go with another's erasure.
-    // Nor may they for want of a line in the policy, which history can wait for.
-    boolean kept =
-        quarantines
-            && found.unknownSchema == null
-            && !(isHistory && found.isAmbiguous())
-            && (partly
-                || refusesNothing
-                || (policy.version() == 1 && !found.mayHaveLostAnOwner())
-                || reason.isDamage()
-                || named.size() == 0);
-    findings.add(
-        new Finding(event, events.offset(event), type(event), reason, found.reasonPath, kept));
-    refused.set(event, !kept);
-    if (found.unknownSchema != null && unknownSchemas.add(found.unknownSchema)) {
-      // Only now is it known to be needed, and worth fetching.
-      rules().schemas().find(found.unknownSchema);
-    }
-    lacksSchema.set(event, found.unknownSchema != null);
-    mayHaveBeenMisread.set(event, found.mayHaveBeenMisread);
-    nameless.set(event, named.size() == 0);
-    damaged.set(event, reason.isDamage() || found.mayHideSomeone);
-    if (kept && (partly || named.size() == 0 || found.mayHideSomeone)) {
-      int entry = named.add(rules().quarantineKey());
-      if (partly) {
-        ownerOfUnnamed.put(event, entry);
-      }
-      underQuarantineKey.set(event);
-    }
-  }
-
-  /** Gives a finding's or an assigned event's holes, from the first on, their owners. */
-  private void settleOwners(int event, int first) {
-    if (assigned.get(event)) {
-      holes.shareFrom(first);
-    } else {
-      holes.nameFrom(first, ownerOfUnnamed.getOrDefault(event, PersonalSpans.EVERYONE));
-    }
   }
 
   private boolean hasRoomForHoles(Attribution found, int event) {
@@ -455,7 +331,7 @@ public final class SealPlan {
       holes.truncate(editedFrom);
       Objects.requireNonNull(attribution).attribute(events, event, form, holes);
       attribution.release();
-      settleOwners(event, editedFrom);
+      verdicts.settleOwners(event, holes, editedFrom);
       editedTo = holes.size();
     }
   }
@@ -493,22 +369,22 @@ public final class SealPlan {
 
   /** The events that cannot be wholly attributed, in order, quarantined ones included. */
   public List<Finding> findings() {
-    return Collections.unmodifiableList(findings);
+    return Collections.unmodifiableList(verdicts.findings);
   }
 
   /** The schemas that the events name and the rules lack. Those events can't be sealed yet. */
   public Set<SchemaId> unknownSchemas() {
-    return Collections.unmodifiableSet(unknownSchemas);
+    return Collections.unmodifiableSet(verdicts.unknownSchemas);
   }
 
   /** Whether every finding is quarantined, as {@link #seal} needs. */
   public boolean sealable() {
-    return refused.isEmpty();
+    return verdicts.refused.isEmpty();
   }
 
   /** Whether the event is a finding that names nobody. */
   public boolean nameless(int event) {
-    return nameless.get(event);
+    return verdicts.nameless.get(event);
   }
 
   /**
@@ -516,17 +392,17 @@ public final class SealPlan {
    * id can't be read. It is sealed under the quarantine key together with those it names.
    */
   public boolean mayHideSomeone(int event) {
-    return underQuarantineKey.get(event) && !nameless.get(event);
+    return verdicts.underQuarantineKey.get(event) && !verdicts.nameless.get(event);
   }
 
-  /** Whether the quarantine key would have only the event's values with no id. */
+  /** Whether the quarantine key would have only the event's values that are nobody's. */
   public boolean isPartlyQuarantined(int event) {
-    return partlyQuarantined.get(event);
+    return verdicts.partlyQuarantined.get(event);
   }
 
   /** Whether any event would be sealed under the quarantine key, alone or with others. */
   public boolean usesQuarantineKey() {
-    return !underQuarantineKey.isEmpty();
+    return !verdicts.underQuarantineKey.isEmpty();
   }
 
   /** Whether the event had an undeclared field, which went to its one person. */
@@ -553,7 +429,7 @@ public final class SealPlan {
 
   /** Which of the event's places it would seal, for tools that explain a policy. */
   public SealedPlaces places(int event) {
-    if (refused.get(event) || damaged.get(event)) {
+    if (verdicts.refused.get(event) || verdicts.damaged.get(event)) {
       return SealedPlaces.UNKNOWN;
     }
     beginEditing(event);
@@ -594,7 +470,7 @@ public final class SealPlan {
     envelopes.bindsNamesAsText = rules().release().covers(Release.V0_3);
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
-      sealEvent(event, masked && (refused.get(event) || underQuarantineKey.get(event)), out);
+      sealEvent(event, masked && (verdicts.refused.get(event) || verdicts.underQuarantineKey.get(event)), out);
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
@@ -610,11 +486,11 @@ public final class SealPlan {
       }
     }
     boolean marksPart =
-        partlyQuarantined.get(event) && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
+        verdicts.partlyQuarantined.get(event) && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
     boolean quarantined =
         marksPart
-            || (underQuarantineKey.get(event) && !anyErased)
-            || (staysQuarantined.get(event) && storesAny(event, anyErased));
+            || (verdicts.underQuarantineKey.get(event) && !anyErased)
+            || (verdicts.staysQuarantined.get(event) && storesAny(event, anyErased));
     Bytes body = out.beginEvent();
 
     editor.write(type(event), quarantined ? 2 : 1, body);
@@ -707,7 +583,7 @@ public final class SealPlan {
   public void withhold(int event, EventBatch out) {
     beginEditing(event);
     for (int hole = editedFrom; hole < editedTo; hole++) {
-      if (!partlyQuarantined.get(event) || holes.owner(hole) == peopleIn(event) - 1) {
+      if (!verdicts.partlyQuarantined.get(event) || holes.owner(hole) == peopleIn(event) - 1) {
         editor.blank();
       } else {
         editor.keep();
@@ -770,7 +646,7 @@ public final class SealPlan {
     var named = new HashSet<>(named(event));
     List<KeyId> unnamed = stored.owners(event).stream().filter(id -> !named.contains(id)).toList();
     // Without its schema an event names nobody.
-    return lacksSchema.get(event) ? List.of() : unnamed;
+    return verdicts.lacksSchema.get(event) ? List.of() : unnamed;
   }
 
   /**
@@ -781,10 +657,10 @@ public final class SealPlan {
    * @param stored has collected the same events as they are stored
    */
   public void trustWhatWasDecoded(Opening stored) {
-    findings.stream()
+    verdicts.findings.stream()
         .filter(
             one -> one.reason() == Finding.Reason.MALFORMED_BINARY && stored.isBinary(one.event()))
-        .filter(one -> !mayHaveBeenMisread.get(one.event()))
+        .filter(one -> !verdicts.mayHaveBeenMisread.get(one.event()))
         .forEach(one -> leftAsStored.set(one.event()));
   }
 
@@ -841,7 +717,7 @@ public final class SealPlan {
       boolean masks =
           anyErased(event, false)
               && !leftAsStored.get(event)
-              && (refusedToo || !refused.get(event));
+              && (refusedToo || !verdicts.refused.get(event));
       if (!masks && !hasHeaderToRename(event)) {
         out.add(events, event);
         continue;
@@ -882,18 +758,14 @@ public final class SealPlan {
     return events;
   }
 
+  Form form() {
+    return form;
+  }
+
   /** The holes, of which the event's are now from {@link #editedFrom} to {@link #editedTo}. */
   PersonalSpans holesOf(int event) {
     visit(event);
     return holes;
-  }
-
-  boolean isRefused(int event) {
-    return refused.get(event);
-  }
-
-  boolean isUnderQuarantineKey(int event) {
-    return underQuarantineKey.get(event);
   }
 
   /** Whether an envelope's keys are exactly those that a hole of this owner is sealed under. */
@@ -911,7 +783,7 @@ public final class SealPlan {
 
   /** Whether release 0.1.0 may have found fewer of the event's people, or fewer of their ids. */
   boolean wasReadDifferently(int event) {
-    return paired.get(event) || damaged.get(event);
+    return paired.get(event) || verdicts.damaged.get(event);
   }
 
   private boolean hasHeaderToRename(int event) {
@@ -959,7 +831,7 @@ public final class SealPlan {
     return (firstPerson(event + 1) - firstPerson(event)) / rowsAPerson(event);
   }
 
-  private int rowsAPerson(int event) {
+  int rowsAPerson(int event) {
     return paired.get(event) ? 2 : 1;
   }
 

@@ -29,7 +29,7 @@ public record StreamRules(
     Assigned NONE = _ -> List.of();
 
     /**
-     * Follows the one owner of an event that was quarantined only for its values with no id. Those
+     * Follows the one owner of an event that was quarantined only for values that were nobody's. Those
      * are theirs, and the rest stays with the people whom it names. No hash is ever this.
      */
     KeyId ONLY_UNNAMED = new KeyId(0, 1);
@@ -64,6 +64,14 @@ public record StreamRules(
   /** A new reader of keys or of values, which sees framing only if the policy does. */
   public Payload payload(boolean isKey) {
     return new Payload(policy.readsFraming() ? schemas : null, isKey, release.covers(Release.V0_3));
+  }
+
+  /**
+   * Whether what is nobody's in a sound event is kept, under the quarantine key alone. Version 2
+   * refuses it, and before 0.4.0 version 1 sealed it under everyone named.
+   */
+  boolean quarantinesUnowned() {
+    return policy.version() == 1 && policy.quarantines() && release.covers(Release.V0_4);
   }
 
   /** The same rules, with these schemas. */

@@ -68,9 +68,6 @@ final class Walk {
   /** How the key was taken for an id, if the policy doesn't say and it isn't text. */
   @Nullable KeyGuess keyGuess;
 
-  /** Whether a name on the way to a declared path is erased or lost. */
-  boolean hasErasedName;
-
   /** Takes each document that had to be rebuilt. If null, a damaged one is only noted. */
   @Nullable List<JsonRepair> repairs;
 
@@ -148,14 +145,13 @@ final class Walk {
     this.entity = entity;
     this.erased = erased;
     this.blanked = blanked;
-    cast.reset(entity.idPrefixes().size());
+    cast.reset(entity.idPrefixes().size(), blanked != null);
     found.begin(events.bodyLength(event), blanked != null, repairs != null);
     damage = null;
     unknownSchema = null;
     readBinaryKey = false;
     keyGuess = null;
     valueIsErased = false;
-    hasErasedName = false;
     isOverridden = false;
     firstIdAt = -1;
     lastPersonalAt = -1;
@@ -373,7 +369,7 @@ final class Walk {
   private void walk(Document document, int value, Place place, int depth) {
     Tape tape = document.tape();
     trail[depth] = value;
-    cast.moved(depth);
+    cast.moved(depth, place);
     if (tape instanceof BinaryTape binary) {
       isOverridden = binary.isOverridden(value);
     }
@@ -387,7 +383,6 @@ final class Walk {
     }
     if (isListedName(blanked, document, value)) {
       cast.forgetName(depth);
-      hasErasedName = true;
     }
     if ((!place.name().isClear() || place.nameIds().length > 0) && tape.hasOwnName(value)) {
       // A name that matters is likely someone's own, so its skeleton is not one to keep.

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealingTest {
   static final String POLICY =
@@ -263,13 +264,35 @@ class SealingTest {
     assertThat(quarantining.open(sealed)).isEqualTo(event);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'buyer_id':1,'seller':{'id':2,'name':'Ben'},'note':'kept'",
+        "'buyer_id':1,'buyer_name':'Ben','seller':{'name':'kept'}",
+        "'note':'kept','buyer_id':1,'buyer_name':'Ben','seller':{'name':'kept'}"
+      })
+  void whatIsNobodysGoesOnlyWithTheQuarantineKeyAndDeclaredFieldsStayTheirOwners(String fields) {
+    Event event = order(fields);
+    Event sealed = quarantining.seal(event);
+    assertThat(quarantining.open(sealed, false).valueText()).contains("Ben").doesNotContain("kept");
+
+    Event opened = quarantining.erase("1", "2").open(sealed);
+    assertThat(opened.valueText()).isEqualTo(event.valueText().replace("\"Ben\"", "null"));
+    assertThat(quarantining.mask(event, Form.PRODUCED)).isEqualTo(opened);
+
+    quarantining.erased.add(Workbench.QUARANTINE);
+    assertThat(everyByte(quarantining.open(sealed))).doesNotContain("kept");
+  }
+
   @Test
-  void quarantinedRemainderGoesWithAnyoneNamedAndDeclaredFieldsStayTheirOwners() {
-    Event sealed =
-        quarantining.seal(order("'buyer_id':1,'seller':{'id':2,'name':'Ben'},'note':'x'"));
-    assertThat(quarantining.erase("1").open(sealed).valueText())
-        .isEqualTo(
-            order("'buyer_id':1,'seller':{'id':2,'name':'Ben'},'shredlog_3':null").valueText());
+  void norDoesItGoOnceTheIdsOfAllItsEventsPeopleAreErased() {
+    var bench =
+        new Workbench(
+                "{unattributed: quarantine, entities: {e: {people: [{id: $.a, owns: [$.a]}, {id: $.b, owns: [$.b]}]}}}")
+            .erase("1", "2");
+    Event scrubbed = bench.mask(event("{'a':1,'b':2,'note':'kept'}"), Form.PRODUCED);
+
+    assertThat(bench.open(bench.seal(scrubbed, Form.MASKED)).valueText()).contains("kept");
   }
 
   @Test

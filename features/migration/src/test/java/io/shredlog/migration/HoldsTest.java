@@ -15,7 +15,6 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -441,7 +440,6 @@ class HoldsTest {
   }
 
   @Test
-  @KnownBug("known-10")
   void underVersion1AnUndeclaredFieldOutlivesTheErasureOfSomeoneElseInItsEvent() {
     var quayside = quarantining(17);
     hold(quayside, 8, "CASE-8");

@@ -87,16 +87,12 @@ final class OldSide {
     return plan;
   }
 
-  /** The same policy, applied to another event than the cursor's. */
-  SealPlan planInstead(EventBatch opened) {
-    var named = new KeyBatch();
-    var instead = new SealPlan();
-    instead.scan(rules, opened, Form.MASKED, named);
+  /** Says who is erased, for a plan of another event than the cursor's. */
+  void lookUp(KeyBatch named) {
     var lookUp = keys.resolve(named, Keys.Need.ERASED_OR_NOT, Keys.Urgency.BULK);
     if (lookUp.isCompletedExceptionally()) {
       throw Refusal.of(lookUp.exceptionNow());
     }
-    return instead;
   }
 
   int event() {

@@ -5,8 +5,10 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.migration.api.Mismatch.Cause;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealCheck;
+import io.shredlog.sealing.SealPlan;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,7 @@ final class StreamComparison {
       // If neither opens, that is no difference, and retirement loses nothing.
       return hasOld == hasFresh ? null : Cause.UNOPENABLE;
     }
-    SealCheck.Flaw flaw = check.flaw();
+    SealCheck.Flaw flaw = check.flawWithHindsight(old::lookUp);
     // An erasure since the sealing takes from the old stream all that the old policy gave that
     // person.
     // And a replica may have been sent its plaintext as an earlier version of the policy scrubbed
@@ -92,8 +94,8 @@ final class StreamComparison {
             ? check.unlessErasedSince(extent.generation() == 1)
             : null;
     if (sealedEarlier != null) {
-      check.expect(old.planInstead(sealedEarlier), 0);
-      flaw = check.flaw();
+      check.expect(new SealPlan(), old.plan().rules(), sealedEarlier, Form.MASKED, old::lookUp);
+      flaw = check.flawWithHindsight(old::lookUp);
     }
     if (flaw == null) {
       return sameType() ? null : Cause.CHANGED;
