@@ -32,6 +32,9 @@ import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.migration.history.History;
+import io.shredlog.migration.history.TemporaryFile;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -446,6 +449,26 @@ class ErasureTest {
 
     quayside.erase(ErasureState.ERASED, "7");
 
+    assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
+  }
+
+  @Test
+  void andForOneThatIsStillBeingWritten() {
+    var quayside = new Quayside(79, 1).declare("app", Reads.OPEN);
+    quayside.append(0, Orders.history(0, 1500, 50));
+    quayside.readers(Orders.POLICY).writers().backfill();
+    var history = (History) quayside.partitions(1).hosted().getFirst().history();
+    TemporaryFile draft = history.rangeFiles().draft(0);
+    draft.append(ByteBuffer.wrap(Orders.secretOf(7).getBytes(UTF_8)));
+
+    quayside.erase(KEY_DESTROYED, "7");
+    quayside.world.runFor(Duration.ofSeconds(60));
+    assertEquals(List.of(1), quayside.disksShowing(Orders.secretOf(7)));
+    assertEquals(KEY_DESTROYED, quayside.erasure("7").state());
+
+    draft.close();
+    quayside.awaitErasure("7", ERASED);
+    quayside.machine(1).cutPower();
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's range files. A file has its name only once it is whole, checked and synced. Calls
- * block on the disk, except {@link #has}, {@link #present} and {@link #nanosSinceReadBack}.
+ * block on the disk, except {@link #has}, {@link #present}, {@link #openDrafts} and {@link #nanosSinceReadBack}.
  * Thread-safe.
  */
 public final class RangeFiles {
@@ -52,6 +52,7 @@ public final class RangeFiles {
   /** The files that are here but damaged. Each stays until a sound copy replaces it. */
   private final Set<String> damaged = new HashSet<>();
 
+  private final Set<TemporaryFile> openDrafts = ConcurrentHashMap.newKeySet();
   private final FolderGate gate = new FolderGate();
 
   private volatile boolean swept;
@@ -86,8 +87,20 @@ public final class RangeFiles {
   public TemporaryFile draft(long leastBytes) {
 
     requireRoom(disk, folder, leastBytes);
-    return gate.get(
-        () -> new TemporaryFile(disk, gate, path(draftPrefix + drafts.incrementAndGet() + ".tmp")));
+    String path = path(draftPrefix + drafts.incrementAndGet() + ".tmp");
+    TemporaryFile draft = gate.get(() -> new TemporaryFile(disk, gate, path, this::forget));
+    openDrafts.add(draft);
+    return draft;
+  }
+
+  private synchronized void forget(TemporaryFile draft) {
+    deletionsUnsynced |= draft.keptAs() == null;
+    openDrafts.remove(draft);
+  }
+
+  /** The drafts that have yet to be closed. One that was kept is {@link #present} by then. */
+  public List<TemporaryFile> openDrafts() {
+    return List.copyOf(openDrafts);
   }
 
   /** Checks that a draft is the file named, and durably gives it that name. */
@@ -104,7 +117,7 @@ public final class RangeFiles {
     }
     // A sweep that came in between could delete the file, which would then seem to be lost.
     synchronized (this) {
-      draft.keepAs(path(ref.fileName()));
+      draft.keepAs(folder, ref.fileName());
       disk.syncFolder(folder);
       damaged.remove(ref.fileName());
       readBackAt.put(ref.fileName(), env.clock().nanos());

@@ -4,6 +4,8 @@ import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A temporary file that is being appended to. Closing deletes it, unless it was kept. */
 public final class TemporaryFile implements AutoCloseable {
@@ -11,11 +13,14 @@ public final class TemporaryFile implements AutoCloseable {
   private final FolderGate gate;
   private final String path;
   private final DiskFile file;
+  private final Consumer<TemporaryFile> onClose;
+  private volatile @Nullable String keptAs;
   private long size;
   private long synced;
   private boolean closed;
 
-  TemporaryFile(Disk disk, FolderGate gate, String path) {
+  TemporaryFile(Disk disk, FolderGate gate, String path, Consumer<TemporaryFile> onClose) {
+    this.onClose = onClose;
     this.gate = gate;
     this.disk = disk;
     this.path = path;
@@ -49,9 +54,15 @@ public final class TemporaryFile implements AutoCloseable {
     return path;
   }
 
+  /** Its lasting name, if it has been given one. Any thread may ask. */
+  public @Nullable String keptAs() {
+    return keptAs;
+  }
+
   /** Gives the file its lasting name. Syncs nothing. */
-  void keepAs(String target) {
-    disk.rename(path, target);
+  void keepAs(String folder, String name) {
+    disk.rename(path, folder + "/" + name);
+    keptAs = name;
     closed = true;
     file.close();
   }
@@ -63,5 +74,6 @@ public final class TemporaryFile implements AutoCloseable {
       file.close();
       gate.runIfOpen(() -> disk.delete(path));
     }
+    onClose.accept(this);
   }
 }

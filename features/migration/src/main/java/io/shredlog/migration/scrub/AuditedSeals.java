@@ -3,6 +3,7 @@ package io.shredlog.migration.scrub;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.history.TemporaryFile;
 import io.shredlog.migration.retire.LocalCopy;
 import io.shredlog.raft.GroupId;
 import java.util.Collections;
@@ -14,12 +15,21 @@ import java.util.stream.Stream;
 /**
  * How far erasures are known to have reached this disk's files of the new stream. Until a file has
  * passed its audit, it may hold a value in the clear or under the wrong key. One that a stopped
- * task left unrecorded is never audited, so it must go.
+ * task left unrecorded is never audited, so it must go. The same holds of a file that is still
+ * being written or fetched.
  */
 final class AuditedSeals {
   private record File(GroupId group, String name) {}
 
+  private record Draft(GroupId group, TemporaryFile file) {
+    boolean isIn(Set<File> named) {
+      String name = file.keptAs();
+      return name != null && named.contains(new File(group, name));
+    }
+  }
+
   private Set<File> awaited = Set.of();
+  private Set<Draft> awaitedDrafts = Set.of();
   private long awaitedAt;
   private volatile long through;
 
@@ -27,7 +37,10 @@ final class AuditedSeals {
   void observe(LocalCopy copy, long position) {
 
     var unverified = new HashSet<File>();
+    var drafts = new HashSet<Draft>();
     for (History replica : copy.replicas()) {
+      // Before the files, so that a draft which is named meanwhile is in one or the other.
+      replica.rangeFiles().openDrafts().forEach(file -> drafts.add(new Draft(replica.group(), file)));
       List<String> kept = replica.keptFiles(1);
       if (kept == null) {
         return;
@@ -43,9 +56,11 @@ final class AuditedSeals {
       }
     }
     // A running backfill always has some, so each position waits only for those of its own time.
-    if (Collections.disjoint(awaited, unverified)) {
-      through = unverified.isEmpty() ? position : awaitedAt;
+    if (Collections.disjoint(awaited, unverified)
+        && awaitedDrafts.stream().noneMatch(draft -> drafts.contains(draft) || draft.isIn(unverified))) {
+      through = unverified.isEmpty() && drafts.isEmpty() ? position : awaitedAt;
       awaited = unverified;
+      awaitedDrafts = drafts;
       awaitedAt = position;
     }
   }
