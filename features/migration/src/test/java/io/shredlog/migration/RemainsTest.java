@@ -18,6 +18,14 @@ import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.env.NodeId;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.schemas.Definition;
+import io.shredlog.schemas.SchemaRoutes;
+import io.shredlog.sealing.schema.Schema;
+import io.shredlog.erasureapi.CopyHandler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -63,6 +71,97 @@ class RemainsTest {
 
     quayside.cluster.startAll();
 
+    quayside.awaitErasure("4", ErasureState.ERASED);
+  }
+
+  @Test
+  void aReplicaThatHasYetToApplyTheEventDoesNotEndTheSearch() {
+    var quayside = sealed(145, COURIERS);
+    int laggard = quayside.leader(0) % 3 + 1;
+    quayside.world.runFor(Duration.ofSeconds(3));
+    quayside.load(0, 0, 1, List.of(WRONG), true);
+    quayside.world.network().intercept((_, to, method, _) -> to.equals(new NodeId(laggard)) && method.startsWith("raft.") ? null : Duration.ZERO);
+    quayside.world.runFor(Duration.ofSeconds(5));
+    trim(quayside, 1);
+    inherit(quayside);
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).containsExactly(laggard);
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+  }
+
+  @Test
+  void aLostDiskThatMayHaveADeletedEventHoldsErasuresUntilItIsWrittenOff() {
+    var quayside = withLostDisk(146);
+    trim(quayside, 1);
+
+    inherit(quayside);
+
+    assertHeldByLostDisk(quayside);
+  }
+
+  @Test
+  void soItDoesIfTheLastReleaseSearchedTheStream() {
+    var quayside = withLostDisk(147);
+    trim(quayside, 1);
+    var metadata = quayside.anyNode().metadata();
+    String id = StreamInfo.require(metadata.image(), STREAM).id();
+    var passed = new MisplacedValues(1, false, false, false);
+    quayside.world.await(metadata.update(tx -> tx.put(MisplacedValues.TABLE, id, passed)));
+
+    SecondSearchTest.switchNow(quayside);
+
+    assertHeldByLostDisk(quayside);
+  }
+
+  @Test
+  void butNotIfTheOtherDisksHaveAllThatItHad() {
+    var quayside = withLostDisk(148);
+
+    inherit(quayside);
+
+    quayside.erase(ErasureState.ERASED, "4");
+  }
+
+  private static Quayside withLostDisk(long seed) {
+    var quayside = sealed(seed, COURIERS);
+    quayside.append(0, List.of(delivered(3, 4)));
+    quayside.machine(3).kill();
+    quayside.machine(3).replaceDisk(new SimDisk());
+    quayside.cluster.startAll();
+    quayside.world.runFor(Duration.ofSeconds(20));
+    return quayside;
+  }
+
+  private static void assertHeldByLostDisk(Quayside quayside) {
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(20));
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(PlaintextCopy.LOST_DISK);
+
+    String id = quayside.copies().getFirst().id();
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff(id, "shredded"));
+    quayside.awaitErasure("4", ErasureState.ERASED);
+  }
+
+  @Test
+  void aDeletedEventWhoseSchemaIsMissingRaisesTheAlarmThatSaysSo() {
+    var quayside = sealed(149, "{version: 2, entities: {e: {clear: [key, $]}}}");
+    var framed = new Event(0, 0, null, new byte[] {0, 0, 0, 0, 9, 2}, List.of());
+    quayside.load(0, 0, 1, List.of(SecondSearchTest.sealedBy(quayside, "entities: {e: {clear: [value]}}", framed)), true);
+    quayside.append(0, List.of(delivered(3, 4)));
+    trim(quayside, 1);
+    inherit(quayside);
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+
+    quayside.world.runFor(Duration.ofSeconds(90));
+
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.alarms())
+        .anyMatch(one -> one.kind().equals("unknown-schema") && one.message().contains("schema 9"));
+    quayside.call(SchemaRoutes.ADD, new Definition(9, null, Schema.Format.AVRO, "\"int\"", null, null, null));
     quayside.awaitErasure("4", ErasureState.ERASED);
   }
 
@@ -130,7 +229,7 @@ class RemainsTest {
     assertThat(quayside.copies()).allMatch(copy -> copy.kind().equals("quarantine"));
   }
 
-  private static Quayside sealed(long seed, String policy) {
+  static Quayside sealed(long seed, String policy) {
     return new Quayside(
         seed, new Streams.NewStream(STREAM, 1, StreamInfo.Contents.SEALED, policy, 0, 0));
   }

@@ -2,11 +2,13 @@ package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
+import java.util.stream.Stream;
 
 /**
  * A disk that was given replicas of a stream, and has not said that it deleted them. It is kept
@@ -37,12 +39,28 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     }
   }
 
+  /** Whether the stream has been on a disk that the cluster can no longer reach. */
+  public static boolean isOnLostDisk(Rows rows, StreamInfo stream) {
+    return lost(rows, stream).findAny().isPresent();
+  }
+
+  /** Lists each such disk as a copy. One that is written off stays so. */
+  public static void listLostDisks(Transaction tx, StreamInfo stream) {
+    lost(tx, stream).toList().forEach(holding -> holding.listAsCopyOf(tx, stream));
+  }
+
+  private static Stream<StreamOnDisk> lost(Rows rows, StreamInfo stream) {
+    return rows.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id())).stream()
+        .filter(holding -> holding.isLost(rows));
+  }
+
+  private boolean isLost(Rows rows) {
+    NodeInfo host = NodeInfo.find(rows, node);
+    return host == null || !disk.equals(host.disk());
+  }
+
   void listAsCopyOf(Transaction tx, StreamInfo stream) {
-    NodeInfo host = NodeInfo.find(tx, node);
-    PlaintextCopy copy = asCopyOf(stream);
-    if (host == null || !disk.equals(host.disk())) {
-      copy = copy.lost();
-    }
+    PlaintextCopy copy = isLost(tx) ? asCopyOf(stream).lost() : asCopyOf(stream);
     PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
     if (listed == null || !listed.kind().equals(copy.kind())) {
       tx.put(PlaintextCopy.TABLE, copy.id(), copy);

@@ -68,6 +68,10 @@ public final class RemainsSearch {
     if (newest == null || newest.version() != search.policyVersion()) {
       throw Refusal.unavailable("The replica has yet to take up the latest orders.");
     }
+    // Until it has applied the deletion, its log may have deleted events past where a search ends.
+    if (state.expiredOffset() < search.endOffset()) {
+      throw Refusal.unavailable("The replica has yet to catch up.");
+    }
     policy = newest;
     judge = MisplacedSearch.judgeOf(state, policy.generation(), search.everything());
     end = search.endOffset();

@@ -8,6 +8,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import io.shredlog.keyshards.Restoring;
@@ -41,7 +42,17 @@ public final class MisplacedCheck {
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
-  private record Result(boolean found, boolean whole) {}
+  /**
+   * @param deletedAny whether events that the search was for have been deleted
+   */
+  private record Result(boolean found, boolean whole, boolean deletedAny) {
+    static final Result BEGUN = new Result(false, true, false);
+
+    Result and(MisplacedSearch.Answer answer) {
+      return new Result(
+          answer.found(), whole && answer.whole(), deletedAny || answer.deletedBefore() > 0);
+    }
+  }
 
   private final NodeContext node;
   private final Loop loop;
@@ -79,8 +90,17 @@ public final class MisplacedCheck {
           "",
           () ->
               node.metadata()
-                  .update(MisplacedValues::noteInheritance)
+                  .update(MisplacedCheck::inheritAll)
                   .thenRunAsync(this::tick, loop));
+    } else if (SecondSearch.isDue(image)) {
+      occupy("", () -> SecondSearch.order(node).thenRunAsync(this::tick, loop));
+    }
+  }
+
+  private static void inheritAll(Transaction tx) {
+    if (!MisplacedValues.knowsInheritance(tx)) {
+      MisplacedValues.noteInheritance(tx);
+      SecondSearch.close(tx);
     }
   }
 
@@ -127,7 +147,7 @@ public final class MisplacedCheck {
     boolean standing = copy != null && copy.writtenOff() == null;
     if (known && standing) {
       String message =
-          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them. Finish any migration under way, and run `shredlog migrate run %s` with its present policy."
+          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them or sealed them under everyone in their event. Finish any migration under way, and run `shredlog migrate run %s` with its present policy."
               .formatted(stream.name());
       node.alarms()
           .raise(
@@ -152,7 +172,7 @@ public final class MisplacedCheck {
                           0,
                           Long.MAX_VALUE),
                       0,
-                      true)
+                      Result.BEGUN)
                   .thenCompose(
                       found -> node.metadata().update(tx -> record(tx, stream, version, found)))
                   .thenRunAsync(
@@ -168,7 +188,7 @@ public final class MisplacedCheck {
 
   /** A partition that is added meanwhile has only what the amended policy sealed. */
   private CompletableFuture<Result> search(
-      StreamInfo stream, MisplacedSearch.Query query, int partition, boolean wholeSoFar) {
+      StreamInfo stream, MisplacedSearch.Query query, int partition, Result soFar) {
     return node.leaders()
         .call(query.group(), MisplacedSearch.ASK, query, PER_TRY, LIMIT)
         .thenComposeAsync(answer -> withRemains(stream, query, answer), loop)
@@ -176,9 +196,9 @@ public final class MisplacedCheck {
             answer -> {
               Objects.requireNonNull(busy.get(stream.id())).incrementAndGet();
               int following = answer.done() ? partition + 1 : partition;
-              boolean whole = wholeSoFar && answer.whole();
+              Result result = soFar.and(answer);
               if (answer.found() || following == stream.partitions()) {
-                return CompletableFuture.completedFuture(new Result(answer.found(), whole));
+                return CompletableFuture.completedFuture(result);
               }
               return search(
                   stream,
@@ -186,7 +206,7 @@ public final class MisplacedCheck {
                       ? query.at(stream.group(following), 0, Long.MAX_VALUE)
                       : query.at(query.group(), answer.next(), answer.endOffset()),
                   following,
-                  whole);
+                  result);
             },
             loop);
   }
@@ -230,6 +250,11 @@ public final class MisplacedCheck {
       Recipients.awaitPurges(tx, stream.id(), stream.name());
     } else if (found || (inherited && !result.whole)) {
       Recipients.suspectSealed(tx, stream.id());
+    }
+    boolean inDoubt = inherited || MisplacedValues.copyOf(tx, stream.id()) != null;
+    if (!found && (result.deletedAny || (inDoubt && !result.whole))) {
+      // One of them may have a wrong event that every other has deleted or lost.
+      StreamOnDisk.listLostDisks(tx, stream);
     }
     if (!found) {
       MisplacedValues.unlist(tx, stream.id());

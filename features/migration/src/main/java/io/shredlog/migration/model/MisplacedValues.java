@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * amendment until a search finds none, or until the next migration.
  *
  * @param searchedVersion the policy version for which the stream has been searched
- * @param inherited whether a release before 0.3.0 may have sealed some of its events, and they have
- *     not been found sound
+ * @param inherited whether an earlier release may have sealed some of its events wrongly, and they
+ *     have not been found sound
  * @param coversBackups whether the stream has every event that its backups have, sealed as they are
  *     there, so that they are sound if it is
  * @param found whether the last search left the copy listed
@@ -87,7 +87,21 @@ public record MisplacedValues(
 
   /** Has the whole stream searched, and erasures wait for that. */
   public static void inherit(Transaction tx, StreamInfo stream, boolean coversBackups) {
-    tx.put(TABLE, stream.id(), new MisplacedValues(0, true, coversBackups, false));
+    awaitSearch(tx, stream, new MisplacedValues(0, true, coversBackups, false));
+  }
+
+  /** The same, for a stream that may have been searched before. What was found then stands. */
+  public static void inheritAgain(Transaction tx, StreamInfo stream) {
+    MisplacedValues before = tx.get(TABLE, stream.id());
+    boolean coversBackups = !stream.migrating() && (before == null || before.coversBackups);
+    awaitSearch(tx, stream, new MisplacedValues(0, true, coversBackups, before != null && before.found));
+    if (stream.migrating() && stream.oldestGeneration() > 0) {
+      Recipients.awaitPurgesOfOldGeneration(tx, stream);
+    }
+  }
+
+  private static void awaitSearch(Transaction tx, StreamInfo stream, MisplacedValues row) {
+    tx.put(TABLE, stream.id(), row);
     String id = UNSEARCHED + "-" + stream.id();
     String description =
         "events of %s that an earlier release sealed, until the cluster has searched them"

@@ -1,0 +1,76 @@
+package io.shredlog.migration.control;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.placement.StreamOnDisk;
+import io.shredlog.env.Release;
+import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.schemas.HeldSchemas;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.schema.Counting;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * At the switch to 0.4.0, has those streams searched for {@link MisplacedValues} again that release
+ * 0.3.0 may have sealed wrongly, or passed as sound without a thought for a lost disk.
+ */
+final class SecondSearch {
+  /** A row of {@link MisplacedValues#TABLE}. No stream has this id. */
+  private static final String ORDERED = "second-search-ordered";
+
+  private SecondSearch() {}
+
+  static boolean isDue(Rows rows) {
+    return Releases.allows(rows, Release.V0_4) && rows.get(MisplacedValues.TABLE, ORDERED) == null;
+  }
+
+  static CompletableFuture<Void> order(NodeContext node) {
+    return node.env()
+        .threads()
+        .bulk()
+        .submit(() -> HeldSchemas.anyHasAmbiguousIndex(node.metadata().image()))
+        .thenCompose(ambiguous -> node.metadata().update(tx -> order(tx, ambiguous)));
+  }
+
+  private static void order(Transaction tx, boolean anyAmbiguousIndex) {
+    if (!isDue(tx)) {
+      return;
+    }
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      if (stream.policy() != null
+          && !stream.name().startsWith(StreamInfo.OWN_PREFIX)
+          && (hasUnsearchedDisk(tx, stream)
+              || readsOtherwise(Policy.parse(stream.policy()), anyAmbiguousIndex))) {
+        MisplacedValues.inheritAgain(tx, stream);
+      }
+    }
+    close(tx);
+  }
+
+  /** Notes that no further stream needs it, if the cluster has switched. */
+  static void close(Transaction tx) {
+    if (isDue(tx)) {
+      tx.put(MisplacedValues.TABLE, ORDERED, new MisplacedValues(0, false, false, false));
+    }
+  }
+
+  /** A search of a stream that had deleted nothing covers its backups, and so every disk. */
+  private static boolean hasUnsearchedDisk(Rows rows, StreamInfo stream) {
+    MisplacedValues searched = rows.get(MisplacedValues.TABLE, stream.id());
+    return searched != null && !searched.coversBackups() && StreamOnDisk.isOnLostDisk(rows, stream);
+  }
+
+  /**
+   * Under version 1, that release sealed what was nobody's under everyone named. And it counted the
+   * maps in a descriptor, whatever the policy said.
+   */
+  private static boolean readsOtherwise(Policy policy, boolean anyAmbiguousIndex) {
+    return (policy.version() == 1 && policy.quarantines())
+        || (anyAmbiguousIndex
+            && policy.readsFraming()
+            && policy.compiled().counting() != Counting.COUNT_MAPS);
+  }
+}
