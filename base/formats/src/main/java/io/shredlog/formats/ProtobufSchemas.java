@@ -31,7 +31,9 @@ final class ProtobufSchemas {
     return Schema.protobuf(new ProtobufSchemas().tree(declared));
   }
 
-  /** No event is a map's entry. Serializers differ on whether one counts, however it is declared. */
+  /**
+   * No event is a map's entry. Serializers differ on whether one counts, however it is declared.
+   */
   private List<Schema.Message> tree(List<Descriptor> declared) {
     var listed = new ArrayList<Schema.Message>();
     int implied = 0;

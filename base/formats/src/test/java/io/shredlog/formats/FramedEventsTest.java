@@ -8,6 +8,7 @@ import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.EmptiedHeaders;
@@ -29,10 +30,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Base64;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -511,8 +511,10 @@ class FramedEventsTest {
     outer.addNestedTypeBuilder().setName("A");
     outer.addNestedTypeBuilder().setName("B");
     String descriptor = Base64.getEncoder().encodeToString(file.build().toByteArray());
-    String text = "message E { message MEntry { option map_entry = true; } message A {} message B {} }";
-    String policy = "{version: 2, %s type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}";
+    String text =
+        "message E { message MEntry { option map_entry = true; } message A {} message B {} }";
+    String policy =
+        "{version: 2, %s type: schema, entities: {E.A: {clear: [$]}, E.B: {clear: [$]}}}";
     Event second = event(hex(1, "040002"));
 
     for (String schema : List.of(descriptor, text)) {

@@ -113,7 +113,10 @@ class MaskedEventsTest {
         List<Event> expected = stream.open(sealed);
         assertThat(erasedPaths(expected)).as(policy).containsAll(erasedPaths(scrubbed));
         // What only a key could take is quarantined, so the erasure waits.
-        assertThat(scrubbed.equals(expected) || stream.scan(scrubbed, Form.MASKED).usesQuarantineKey()).as(policy).isTrue();
+        assertThat(
+                scrubbed.equals(expected) || stream.scan(scrubbed, Form.MASKED).usesQuarantineKey())
+            .as(policy)
+            .isTrue();
       }
     }
   }
@@ -160,7 +163,10 @@ class MaskedEventsTest {
   @Test
   void aLesserIdUnderALivingKeyKeepsItsValue() {
     var stream = new FramedStream(PAYERS.formatted("refuse", BOTH_KEYS)).erase("1");
-    String value = PAID.valueText().replace("\"1\":{\"payer", "\"3\":{\"payer").replace("8}},", "8},\"3\":{}},");
+    String value =
+        PAID.valueText()
+            .replace("\"1\":{\"payer", "\"3\":{\"payer")
+            .replace("8}},", "8},\"3\":{}},");
     List<Event> scrubbed = stream.mask(List.of(Event.of(0, null, value)), Form.PRODUCED);
 
     Event sealed = stream.seal(scrubbed, Form.MASKED).getFirst();

@@ -64,7 +64,9 @@ record TangledEvents(Format format, Random random) {
     return stream;
   }
 
-  /** With {@code linking}, one role's sealed key may be all that links another's id to its values. */
+  /**
+   * With {@code linking}, one role's sealed key may be all that links another's id to its values.
+   */
   String policy(boolean linking) {
     while (true) {
       var text = new StringBuilder("version: 2\nunattributed: quarantine\nnot_ids: [guest]\n");

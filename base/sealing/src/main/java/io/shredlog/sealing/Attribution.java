@@ -333,7 +333,9 @@ final class Attribution {
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
   }
 
-  /** The erased all have one entry. What was kept apart from them must not become theirs for that. */
+  /**
+   * The erased all have one entry. What was kept apart from them must not become theirs for that.
+   */
   private boolean isAboutOnePerson() {
     return cast.people.size() == 1
         && !(rules.quarantinesUnowned() && (cast.hasSeveralGone() || lacksAnId()));

@@ -61,7 +61,8 @@ final class ErasedLinks {
     for (int depth : depths) {
       Place place = depth < trail.size() ? trail.get(depth) : null;
       if (place != null && namesOnTrail[depth] != 0) {
-        Name name = names.computeIfAbsent(namesOnTrail[depth], n -> new Name(n < 0, new HashSet<>()));
+        Name name =
+            names.computeIfAbsent(namesOnTrail[depth], n -> new Name(n < 0, new HashSet<>()));
         name.maps.add(new KeysAt(place.path(), place.name().role()));
         bound.add(name);
       } else {
@@ -79,7 +80,8 @@ final class ErasedLinks {
   /** Whether a binding may have been one with another that has a better id for the role. */
   boolean mayBeOutranked(int role, int binding, int rank) {
     return bestRanksByRole.getOrDefault(role, Map.of()).entrySet().stream()
-        .anyMatch(other -> other.getValue() < rank && mayHaveBeenOne(of(binding), other.getKey(), role));
+        .anyMatch(
+            other -> other.getValue() < rank && mayHaveBeenOne(of(binding), other.getKey(), role));
   }
 
   /** Whether a binding may have been one with another that has any id for the role. */

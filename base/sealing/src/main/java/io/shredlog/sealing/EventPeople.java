@@ -213,7 +213,9 @@ final class EventPeople {
   private void withdrawDoubtfulIds() {
     ErasedLinks known = Objects.requireNonNull(links);
     int[] named =
-        IntStream.range(0, parts.size()).filter(part -> parts.get(part, RANK) < LAST_RANK).toArray();
+        IntStream.range(0, parts.size())
+            .filter(part -> parts.get(part, RANK) < LAST_RANK)
+            .toArray();
     for (int part : named) {
       known.offer(role(part), binding(part), parts.get(part, RANK));
     }
@@ -232,7 +234,8 @@ final class EventPeople {
 
   /** Whether a part with no id may have had one, by a name that is now erased. */
   boolean mayHaveLostItsId(int part) {
-    return hasErasedName() && Objects.requireNonNull(links).mayHaveLostAnId(role(part), binding(part));
+    return hasErasedName()
+        && Objects.requireNonNull(links).mayHaveLostAnId(role(part), binding(part));
   }
 
   /** The entry in {@link #people} of whoever has the part, or -1 if it has no id. */

@@ -86,7 +86,9 @@ public final class Misplacement {
       return ofAnyRelease && !amended && plan.lacksAnOwner(event, stored);
     }
     boolean unattributed =
-        ofAnyRelease && (plan.verdicts.underQuarantineKey.get(event) || (plan.verdicts.refused.get(event) && !keptMore));
+        ofAnyRelease
+            && (plan.verdicts.underQuarantineKey.get(event)
+                || (plan.verdicts.refused.get(event) && !keptMore));
     return plan.lacksAnOwner(event, stored) || (unattributed && plan.hasValues(event));
   }
 

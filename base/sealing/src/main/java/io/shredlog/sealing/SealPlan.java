@@ -470,7 +470,10 @@ public final class SealPlan {
     envelopes.bindsNamesAsText = rules().release().covers(Release.V0_3);
     int lost = 0;
     for (int event = 0; event < types.size(); event++) {
-      sealEvent(event, masked && (verdicts.refused.get(event) || verdicts.underQuarantineKey.get(event)), out);
+      sealEvent(
+          event,
+          masked && (verdicts.refused.get(event) || verdicts.underQuarantineKey.get(event)),
+          out);
       lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
@@ -486,7 +489,8 @@ public final class SealPlan {
       }
     }
     boolean marksPart =
-        verdicts.partlyQuarantined.get(event) && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
+        verdicts.partlyQuarantined.get(event)
+            && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
     boolean quarantined =
         marksPart
             || (verdicts.underQuarantineKey.get(event) && !anyErased)

@@ -29,8 +29,8 @@ public record StreamRules(
     Assigned NONE = _ -> List.of();
 
     /**
-     * Follows the one owner of an event that was quarantined only for values that were nobody's. Those
-     * are theirs, and the rest stays with the people whom it names. No hash is ever this.
+     * Follows the one owner of an event that was quarantined only for values that were nobody's.
+     * Those are theirs, and the rest stays with the people whom it names. No hash is ever this.
      */
     KeyId ONLY_UNNAMED = new KeyId(0, 1);
 

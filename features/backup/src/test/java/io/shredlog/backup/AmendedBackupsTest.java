@@ -234,6 +234,11 @@ class AmendedBackupsTest {
     assertThat(drill.open(sealed)).map(Event::valueText).isEqualTo(before).contains("junk");
     assertThat(sealed.get(1).headerText("shredlog-quarantined")).isEqualTo("true");
     owner.erase("ben", KEY_DESTROYED);
-    assertThat(drill.open(sealed)).noneMatch(event -> event.valueText().contains("ZED"));
+    assertThat(drill.open(sealed)).map(Event::valueText).isEqualTo(before);
+    assertThat(sealed)
+        .filteredOn(event -> String.valueOf(event.valueText()).contains("pair"))
+        .hasSize(version.contains("1") ? 1 : 0)
+        .allMatch(event -> "part".equals(event.headerText("shredlog-quarantined")))
+        .noneMatch(event -> event.valueText().contains("ZED"));
   }
 }

@@ -9,23 +9,23 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.env.NodeId;
-import io.shredlog.envsim.SimDisk;
-import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.SchemaRoutes;
 import io.shredlog.sealing.schema.Schema;
-import io.shredlog.erasureapi.CopyHandler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -80,7 +80,14 @@ class RemainsTest {
     int laggard = quayside.leader(0) % 3 + 1;
     quayside.world.runFor(Duration.ofSeconds(3));
     quayside.load(0, 0, 1, List.of(WRONG), true);
-    quayside.world.network().intercept((_, to, method, _) -> to.equals(new NodeId(laggard)) && method.startsWith("raft.") ? null : Duration.ZERO);
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.equals(new NodeId(laggard)) && method.startsWith("raft.")
+                    ? null
+                    : Duration.ZERO);
     quayside.world.runFor(Duration.ofSeconds(5));
     trim(quayside, 1);
     inherit(quayside);
@@ -150,7 +157,12 @@ class RemainsTest {
   void aDeletedEventWhoseSchemaIsMissingRaisesTheAlarmThatSaysSo() {
     var quayside = sealed(149, "{version: 2, entities: {e: {clear: [key, $]}}}");
     var framed = new Event(0, 0, null, new byte[] {0, 0, 0, 0, 9, 2}, List.of());
-    quayside.load(0, 0, 1, List.of(SecondSearchTest.sealedBy(quayside, "entities: {e: {clear: [value]}}", framed)), true);
+    quayside.load(
+        0,
+        0,
+        1,
+        List.of(SecondSearchTest.sealedBy(quayside, "entities: {e: {clear: [value]}}", framed)),
+        true);
     quayside.append(0, List.of(delivered(3, 4)));
     trim(quayside, 1);
     inherit(quayside);
@@ -161,7 +173,8 @@ class RemainsTest {
     assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
     assertThat(quayside.alarms())
         .anyMatch(one -> one.kind().equals("unknown-schema") && one.message().contains("schema 9"));
-    quayside.call(SchemaRoutes.ADD, new Definition(9, null, Schema.Format.AVRO, "\"int\"", null, null, null));
+    quayside.call(
+        SchemaRoutes.ADD, new Definition(9, null, Schema.Format.AVRO, "\"int\"", null, null, null));
     quayside.awaitErasure("4", ErasureState.ERASED);
   }
 

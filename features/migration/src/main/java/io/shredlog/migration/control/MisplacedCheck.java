@@ -88,10 +88,7 @@ public final class MisplacedCheck {
     if (!MisplacedValues.knowsInheritance(image)) {
       occupy(
           "",
-          () ->
-              node.metadata()
-                  .update(MisplacedCheck::inheritAll)
-                  .thenRunAsync(this::tick, loop));
+          () -> node.metadata().update(MisplacedCheck::inheritAll).thenRunAsync(this::tick, loop));
     } else if (SecondSearch.isDue(image)) {
       occupy("", () -> SecondSearch.order(node).thenRunAsync(this::tick, loop));
     }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's range files. A file has its name only once it is whole, checked and synced. Calls
- * block on the disk, except {@link #has}, {@link #present}, {@link #openDrafts} and {@link #nanosSinceReadBack}.
- * Thread-safe.
+ * block on the disk, except {@link #has}, {@link #present}, {@link #openDrafts} and {@link
+ * #nanosSinceReadBack}. Thread-safe.
  */
 public final class RangeFiles {
   /** Release 0.1.0 kept such a file beside each range. */

@@ -94,7 +94,8 @@ public record MisplacedValues(
   public static void inheritAgain(Transaction tx, StreamInfo stream) {
     MisplacedValues before = tx.get(TABLE, stream.id());
     boolean coversBackups = !stream.migrating() && (before == null || before.coversBackups);
-    awaitSearch(tx, stream, new MisplacedValues(0, true, coversBackups, before != null && before.found));
+    awaitSearch(
+        tx, stream, new MisplacedValues(0, true, coversBackups, before != null && before.found));
     if (stream.migrating() && stream.oldestGeneration() > 0) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
     }

@@ -40,7 +40,10 @@ final class AuditedSeals {
     var drafts = new HashSet<Draft>();
     for (History replica : copy.replicas()) {
       // Before the files, so that a draft which is named meanwhile is in one or the other.
-      replica.rangeFiles().openDrafts().forEach(file -> drafts.add(new Draft(replica.group(), file)));
+      replica
+          .rangeFiles()
+          .openDrafts()
+          .forEach(file -> drafts.add(new Draft(replica.group(), file)));
       List<String> kept = replica.keptFiles(1);
       if (kept == null) {
         return;
@@ -57,7 +60,8 @@ final class AuditedSeals {
     }
     // A running backfill always has some, so each position waits only for those of its own time.
     if (Collections.disjoint(awaited, unverified)
-        && awaitedDrafts.stream().noneMatch(draft -> drafts.contains(draft) || draft.isIn(unverified))) {
+        && awaitedDrafts.stream()
+            .noneMatch(draft -> drafts.contains(draft) || draft.isIn(unverified))) {
       through = unverified.isEmpty() && drafts.isEmpty() ? position : awaitedAt;
       awaited = unverified;
       awaitedDrafts = drafts;
