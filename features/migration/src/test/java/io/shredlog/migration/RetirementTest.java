@@ -92,6 +92,29 @@ class RetirementTest {
   }
 
   @Test
+  void aNodeThatIsSlowToCheckItsReplicasIsNotCalledSilent() {
+    var quayside = new Quayside(59, 1);
+    quayside.append(0, Orders.history(0, 200, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover().machine(3).kill();
+    quayside.call(MigrationRoutes.RETIRE, ORDERS);
+    quayside.awaitStatus(s -> s.waitingFor().toString().contains("node-3, which does not answer"));
+
+    quayside.machine(2).slowDisk(Duration.ofSeconds(20));
+    var said = new ArrayList<String>();
+    for (int i = 0; i < 10; i++) {
+      said.addAll(quayside.status().waitingFor());
+    }
+    List<String> ofTheSlow =
+        said.stream().filter(line -> line.contains("node-2")).distinct().toList();
+    assertEquals(List.of("Waiting for node-2 to check its replicas."), ofTheSlow);
+    assertEquals(LOG_NODES, quayside.disksShowing(Orders.SECRET));
+
+    quayside.machine(2).slowDisk(Duration.ofMillis(2));
+    quayside.cluster.startAll();
+    quayside.await(Step.RETIRE);
+  }
+
+  @Test
   void aReplicaThatMovesMidMigrationTakesItsRangesAndNobodyErased() {
     var quayside = new Quayside(54, 2).declare("app", Reads.OPEN);
     List<Event> events = quayside.append(0, Orders.history(0, 1500, 50));

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The trouble of a node that can reach none of the nodes with some role. */
 public final class RoleReach implements FitnessWatch.Trouble {
-  private static final Method<Nothing, Nothing> PING =
+  /** Any running node answers it, however busy its workers are. */
+  public static final Method<Nothing, Nothing> PING =
       Method.of("health.ping", Method.Lane.CONTROL, Nothing.class, Nothing.class);
+
   private static final Duration PERIOD = Duration.ofMillis(700);
   private static final long SILENCE_NANOS = Duration.ofMillis(2500).toNanos();
   private static final int MOST_ASKED = 6;

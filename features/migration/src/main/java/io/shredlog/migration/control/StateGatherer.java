@@ -4,8 +4,10 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.health.RoleReach;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.PartitionProgress;
@@ -75,19 +77,29 @@ record StateGatherer(NodeContext node) {
     String name = NodeInfo.nameOf(rows, host);
     return node.env()
         .rpc()
-        .call(host, Readiness.ASK, query, PER_TRY)
-        .handle(
-            (answer, error) -> {
-              if (error != null) {
-                return Optional.of(
-                    "Waiting for %s, which does not answer. Start it, or see `shredlog node remove`."
-                        .formatted(name));
-              }
-              return answer.replicasUnready() == 0
-                  ? Optional.empty()
-                  : Optional.of(
-                      "Waiting for %s to fetch and read back the new stream in %d partitions."
-                          .formatted(name, answer.replicasUnready()));
-            });
+        .call(host, Readiness.ASK, query, LIMIT)
+        .thenApply(answer -> describe(name, answer))
+        .exceptionallyCompose(
+            _ ->
+                node.env()
+                    .rpc()
+                    .call(host, RoleReach.PING, Nothing.NOTHING, PER_TRY)
+                    .handle((_, error) -> Optional.of(unanswered(name, error != null))));
+  }
+
+  private static Optional<String> describe(String name, Readiness.Answer answer) {
+    return answer.replicasUnready() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "Waiting for %s to fetch and read back the new stream in %d partitions."
+                .formatted(name, answer.replicasUnready()));
+  }
+
+  /** A busy node can miss a time limit too, and must not be taken for one to remove. */
+  private static String unanswered(String name, boolean silent) {
+    return silent
+        ? "Waiting for %s, which does not answer. Start it, or see `shredlog node remove`."
+            .formatted(name)
+        : "Waiting for %s to check its replicas.".formatted(name);
   }
 }

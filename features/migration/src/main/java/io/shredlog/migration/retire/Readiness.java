@@ -8,7 +8,11 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeScanner;
 import io.shredlog.raft.GroupId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Says whether this node's replicas could do without the old stream. */
 public final class Readiness {
@@ -21,16 +25,32 @@ public final class Readiness {
   /** How many of them are absent, behind, short of a file, or overdue for reading one back. */
   public record Answer(long replicasUnready) {}
 
-  private Readiness() {}
+  private final Env env;
+  private final Histories histories;
 
-  public static void serve(Env env, Histories histories) {
-    env.rpc().serve(ASK, (_, query) -> env.threads().disk().submit(() -> answer(histories, query)));
+  /** The passes under way. Each lists every replica's folder, so callers share one. */
+  private final Map<Query, CompletableFuture<Answer>> passes = new HashMap<>();
+
+  private Readiness(Env env, Histories histories) {
+    this.env = env;
+    this.histories = histories;
   }
 
-  private static Answer answer(Histories histories, Query query) {
+  public static void serve(Env env, Histories histories) {
+    var readiness = new Readiness(env, histories);
+    env.rpc().serve(ASK, (_, query) -> readiness.join(query));
+  }
+
+  private synchronized CompletableFuture<Answer> join(Query query) {
+    passes.values().removeIf(CompletableFuture::isDone);
+    return passes.computeIfAbsent(query, _ -> env.threads().disk().submit(() -> answer(query)));
+  }
+
+  private Answer answer(Query query) {
+    Set<GroupId> groups = Set.copyOf(query.groups);
     long ready =
         histories.all().stream()
-            .filter(history -> query.groups.contains(history.group()) && isReady(history, query))
+            .filter(history -> groups.contains(history.group()) && isReady(history, query))
             .count();
     return new Answer(query.groups.size() - ready);
   }
