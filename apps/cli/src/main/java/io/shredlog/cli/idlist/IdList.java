@@ -35,6 +35,13 @@ public record IdList(List<String> ids, List<String> remarks) {
       Pattern.compile("(.*:)?-?[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\2\\d{3})*");
   private static final Pattern IP_ADDRESS = Pattern.compile("(.*:)?\\d{1,3}(\\.[12]\\d\\d){3}");
 
+  private static final Pattern NO_WORD = Pattern.compile("[\\d@]");
+  private static final Pattern BARS = Pattern.compile("^\\||\\|$|\\h\\|\\h");
+
+  /** A spreadsheet's mark of text, a mail program's name or link, a bullet, or a list's number. */
+  private static final Pattern DRESSED =
+      Pattern.compile("^['\u2018\u2019\u201c`]|<.+>$|(?i:^mailto:)|^([-*#\u2022\u2013]|\\d+[.)])\\h");
+
   /** What the user said about the file, where they did. */
   public record Hints(
       @Nullable String column, @Nullable Boolean header, @Nullable Character delimiter) {}
@@ -45,17 +52,22 @@ public record IdList(List<String> ids, List<String> remarks) {
   /** Reads the whole file, or refuses it. */
   public static IdList read(byte[] bytes, Hints hints) {
     List<Row> all = Sheet.read(bytes, hints.delimiter);
-    List<Row> rows = all.stream().filter(row -> row.filled() > 0).toList();
+    List<Row> filled = all.stream().filter(row -> row.filled() > 0).toList();
+    Drawing drawing = Drawing.around(filled);
+    List<Row> rows = drawing.rows();
     // A decimal comma splits a rounded number in two.
     rows.forEach(row -> refuseIfRounded(String.join(",", row.cells()), "Line " + row.line()));
     var list = new IdList(new ArrayList<>(), new ArrayList<>());
     if (!rows.isEmpty()) {
-      list.take(rows, layoutOf(rows, hints));
+      Layout layout = layoutOf(rows, hints);
+      requireNoUnknownHeader(rows, layout, hints);
+      list.take(rows, layout);
     }
     if (list.ids.isEmpty()) {
       throw Refusal.invalid("The file holds no ids. Check the file, or --column.");
     }
-    if (rows.size() < all.size()) {
+    drawing.skipped().forEach(list::skip);
+    if (filled.size() < all.size()) {
       list.remarks.add(
           all.stream()
               .filter(row -> row.filled() == 0)
@@ -71,6 +83,22 @@ public record IdList(List<String> ids, List<String> remarks) {
       if (GROUPED.matcher(id).matches() && !IP_ADDRESS.matcher(id).matches()) {
         throw Refusal.invalid(
             "The id %s looks like a number with its thousands marked. Export the column as text or, if the ids are written so, add --grouped-digits."
+                .formatted(id));
+      }
+    }
+  }
+
+  /** Refuses an id with more around it, as a list that was made by hand has. It matches nobody. */
+  public void refuseDressedIds() {
+    boolean fewHaveSpaces = 2 * ids.stream().filter(id -> id.contains(" ")).count() < ids.size();
+    for (String id : ids) {
+      if (BARS.matcher(id).find()) {
+        throw Refusal.invalid(
+            "'%s' looks like a row of a table. Give --delimiter '|' or, if the ids are written so, --as-written."
+                .formatted(id));
+      } else if (DRESSED.matcher(id).find() || (fewHaveSpaces && id.contains(" "))) {
+        throw Refusal.invalid(
+            "The line with %s seems to hold more than an id. Leave only the id or, if it is written so, add --as-written."
                 .formatted(id));
       }
     }
@@ -111,7 +139,7 @@ public record IdList(List<String> ids, List<String> remarks) {
       // A stray delimiter may have shifted an empty cell into the column. A lone cell is a remark.
       boolean noId = id.isEmpty() && !(misshapen && row.filled() > 1);
       if (index <= layout.headerRow || noId || repeatsHeader) {
-        remarks.add("Skipped line " + row.line() + ": " + String.join(", ", row.cells()));
+        skip(row);
       } else if (misshapen) {
         throw Refusal.invalid(
             "Line %d has %s columns than %s, so --column can't be trusted. Correct the file."
@@ -124,6 +152,25 @@ public record IdList(List<String> ids, List<String> remarks) {
       } else {
         ids.add(checked(id, "Line " + row.line()));
       }
+    }
+  }
+
+  private void skip(Row row) {
+    remarks.add("Skipped line " + row.line() + ": " + String.join(", ", row.cells()));
+  }
+
+  /** A header in any language has no digit or address in it, where the ids below it all do. */
+  private static void requireNoUnknownHeader(List<Row> rows, Layout layout, Hints hints) {
+    List<String> cells =
+        rows.stream().map(row -> row.cell(layout.column)).filter(id -> !id.isEmpty()).toList();
+    if (layout.headerRow < 0
+        && hints.header == null
+        && cells.size() > 1
+        && !NO_WORD.matcher(cells.getFirst()).find()
+        && cells.stream().skip(1).allMatch(id -> NO_WORD.matcher(id).find())) {
+      throw Refusal.invalid(
+          "'%s' is unlike the ids below it. If it is a header, give --header; if not, --no-header."
+              .formatted(cells.getFirst()));
     }
   }
 

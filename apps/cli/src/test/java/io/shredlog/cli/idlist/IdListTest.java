@@ -31,6 +31,8 @@ class IdListTest {
         "Erasures, March;;\n\nTicket;\"user_id\";Note\nT-1;17;a, b\nT-2;;no id yet\nT-3;0042;\n",
         "name\tperson id\nJane\t17\nname\tperson id\nJo\t=\"0042\"\n",
         "sep=|\nid|name\n17|a,b;c\n0042|d\n",
+        " user_id \n---------\n      17\n    0042\n(2 rows)\n\n",
+        "ID\n--\n17\n0042\n\n2 rows selected.\n",
       })
   void aMessyFileGivesWhatACleanListDoes(String file) {
     assertThat(read(file, NONE).ids()).containsExactly("17", "0042");
@@ -53,6 +55,8 @@ class IdListTest {
         arguments("address,user_id,phone\nQuay,5,555\n17,556\n", "Line 3 has fewer columns"),
         arguments("name,note,user_id\nBob,x,16\nLovelace, Ada,,17\n", "Line 3 has more columns"),
         arguments("1\n2\"\n3\n", "Line 2 has a quotation mark"),
+        arguments("E-Mail-Adresse\nada@example.org\n", "--header"),
+        arguments(" kunde\n-------\n 17\n(1 Zeile)\n", "--header"),
         arguments("PK\3\4\0\0", "not text"),
         arguments("id\n\n", "no ids"),
         arguments("", "no ids"));
@@ -64,6 +68,30 @@ class IdListTest {
     assertThatThrownBy(() -> read(file, NONE))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'001017\n",
+        "Ada <ada@example.org>\n",
+        "mailto:ada@example.org\n",
+        "- 17\n- 18\n",
+        "1. 17\n2. 18\n",
+        "17\n18 (asked twice)\n19\n",
+        "+----+\n| 17 |\n| 18 |\n+----+\n"
+      })
+  void anIdWithMoreAroundItIsRefused(String file) {
+    assertThatThrownBy(() -> read(file, NONE).refuseDressedIds())
+        .hasMessageContaining("--as-written");
+  }
+
+  @Test
+  void aDrawnTableIsReadByItsBars() {
+    String table = "+--+--+\n| name | user_id |\n+--+--+\n| Jo | auth0 |\n+--+--+\n1 row in set\n";
+    assertThat(read(table, new Hints(null, null, '|')).ids()).containsExactly("auth0");
+    read("auth0|7\no'neil@example.org\n-1\n", NONE).refuseDressedIds();
+    read("Jo Roe\nJane Doe\n", NONE).refuseDressedIds();
   }
 
   @Test
