@@ -1,5 +1,7 @@
 package io.shredlog.sealing;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.sealing.json.Skeletons;
@@ -56,7 +58,22 @@ public final class Policy {
     return new Policy(text, List.of());
   }
 
-  /** The same, for events that the policies of earlier generations have sealed. */
+  /**
+   * Reads a file that a user gives for a stream which has these policies. One with no version is
+   * version 2, unless it is one of them. Its {@link #text} then says so, since a stored policy with
+   * no version is version 1.
+   */
+  public static Policy given(String text, @Nullable String... present) {
+    Policy asStored = parse(text);
+    return Arrays.asList(present).contains(text) ? asStored : parse(PolicyParser.withVersion(text));
+  }
+
+  /** Reads an amendment, which has the version of the present policy unless it says another. */
+  public static Policy amending(String text, @Nullable String present) {
+    return present != null && parse(present).version() == 1 ? parse(text) : given(text);
+  }
+
+  /** The same as {@link #parse}, for events that the policies of earlier generations have sealed. */
   public static Policy succeeding(List<Policy> earlier, String text) {
     return new Policy(text, earlier);
   }

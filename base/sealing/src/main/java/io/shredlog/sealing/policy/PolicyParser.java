@@ -41,6 +41,12 @@ public final class PolicyParser {
     return new PolicyParser().policy(Yaml.parse(FILE, text));
   }
 
+  /** A valid policy's text, with {@code version: 2} added if it has no version. */
+  public static String withVersion(String text) {
+    Yaml root = Yaml.parse(FILE, text);
+    return root.entries().containsKey("version") ? text : root.withEntry("version", "2");
+  }
+
   private CompiledPolicy policy(Yaml root) {
     Map<String, Yaml> fields =
         root.fields(

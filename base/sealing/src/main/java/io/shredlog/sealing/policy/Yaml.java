@@ -1,5 +1,9 @@
 package io.shredlog.sealing.policy;
 
+import java.util.stream.IntStream;
+import java.util.regex.Pattern;
+import java.util.Optional;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 import io.shredlog.env.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,15 +26,18 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  */
 public final class Yaml {
   private static final String MERGE_KEY = "<<";
+  private static final Pattern ODD_SPACE = Pattern.compile("[^#]*[\\p{Zs}\\u200b&&[^ ]]");
   private static final int MOST_ALIASES = 10_000;
   private static final int MOST_MERGE_DEPTH = 8;
 
   private final String file;
+  private final String source;
   private final Node node;
   private final int line;
 
-  private Yaml(String file, Node node, Node lineOf) {
+  private Yaml(String file, String source, Node node, Node lineOf) {
     this.file = file;
+    this.source = source;
     this.node = node;
     this.line = lineOf.getStartMark().map(Mark::getLine).orElse(0) + 1;
   }
@@ -43,20 +50,46 @@ public final class Yaml {
           new Compose(settings)
               .composeString(text)
               .orElseThrow(() -> error(file, 1, "The file is empty."));
-      return new Yaml(file, root, root);
+      return new Yaml(file, text, root, root);
     } catch (MarkedYamlEngineException e) {
       int line = e.getProblemMark().map(Mark::getLine).orElse(0) + 1;
-      String hint = hintFor(text.lines().skip(line - 1).findFirst().orElse(""));
+      // The parser may notice such a space only some lines later.
+      String hint =
+          oddSpace(text, 1, line)
+              .orElseGet(() -> hintFor(text.lines().skip(line - 1).findFirst().orElse("")));
       throw error(file, line, "This is not valid YAML (" + e.getProblem().strip() + ")." + hint);
     } catch (YamlEngineException | StackOverflowError e) {
       throw error(file, 1, "This cannot be read as YAML. Check that it is a text file in UTF-8.");
     }
   }
 
+  /** The file's text with one more entry in this map, its root, and no line moved. */
+  String withEntry(String key, String value) {
+    var map = (MappingNode) node;
+    Mark first = map.getValue().getFirst().getKeyNode().getStartMark().orElseThrow();
+    boolean inBraces = map.getFlowStyle() == FlowStyle.FLOW;
+    Mark place = inBraces ? first : map.getEndMark().orElseThrow();
+    int at = source.offsetByCodePoints(0, place.getIndex());
+    String before = source.substring(0, at);
+    String entry =
+        inBraces
+            ? "\"%s\": %s, ".formatted(key, value)
+            : "%s%s%s: %s\n"
+                .formatted(
+                    before.endsWith("\n") ? "" : "\n", " ".repeat(first.getColumn()), key, value);
+    return before + entry + source.substring(at);
+  }
+
+  /** Names the last of these lines to have a space that YAML takes for a letter. */
+  private static Optional<String> oddSpace(String text, int first, int last) {
+    List<String> lines = text.lines().toList();
+    return IntStream.rangeClosed(first, Math.min(last, lines.size()))
+        .filter(line -> ODD_SPACE.matcher(lines.get(line - 1)).lookingAt())
+        .mapToObj(" Line %d has a no-break space, or one like it. Type an ordinary one."::formatted)
+        .reduce((_, later) -> later);
+  }
+
   private static String hintFor(String line) {
-    if (line.indexOf('\u00a0') >= 0) {
-      return " The line has a no-break space. Type an ordinary one.";
-    }
     if (line.contains("$") && line.contains("[")) {
       return " Inside a [list], put quotes around a path that has [ or { in it.";
     }
@@ -70,7 +103,7 @@ public final class Yaml {
 
   /** A complaint about this part. */
   public Refusal error(String sentence) {
-    return error(file, line, sentence);
+    return error(file, line, sentence + oddSpace(source, line, line).orElse(""));
   }
 
   public int line() {
@@ -89,9 +122,9 @@ public final class Yaml {
   public String flowText() {
     if (node instanceof MappingNode map && map.getValue().size() == 1) {
       NodeTuple entry = map.getValue().getFirst();
-      return new Yaml(file, entry.getKeyNode(), node).text()
+      return new Yaml(file, source, entry.getKeyNode(), node).text()
           + ": "
-          + new Yaml(file, entry.getValueNode(), node).text();
+          + new Yaml(file, source, entry.getValueNode(), node).text();
     }
     return text();
   }
@@ -108,7 +141,7 @@ public final class Yaml {
   /** A list's items. Anything else counts as a list of one, and nothing as an empty one. */
   public List<Yaml> items() {
     if (node instanceof SequenceNode list) {
-      return list.getValue().stream().map(item -> new Yaml(file, item, item)).toList();
+      return list.getValue().stream().map(item -> new Yaml(file, source, item, item)).toList();
     }
     return isBlank() ? List.of() : List.of(this);
   }
@@ -140,8 +173,8 @@ public final class Yaml {
       throw error("A map of keys and values is expected here.");
     }
     for (NodeTuple entry : map.getValue()) {
-      var key = new Yaml(file, entry.getKeyNode(), entry.getKeyNode());
-      if (entries.put(key.text(), new Yaml(file, entry.getValueNode(), entry.getKeyNode()))
+      var key = new Yaml(file, source, entry.getKeyNode(), entry.getKeyNode());
+      if (entries.put(key.text(), new Yaml(file, source, entry.getValueNode(), entry.getKeyNode()))
           != null) {
         throw key.error("'" + key.text() + "' is repeated. Keep one.");
       }
