@@ -1,7 +1,5 @@
 package io.shredlog.sealing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.sealing.json.Skeletons;
@@ -16,12 +14,14 @@ import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
 import io.shredlog.sealing.schema.Counting;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stream's policy: what stays clear, and whose everything else is. Immutable. */
 public final class Policy {
@@ -73,7 +73,9 @@ public final class Policy {
     return present != null && parse(present).version() == 1 ? parse(text) : given(text);
   }
 
-  /** The same as {@link #parse}, for events that the policies of earlier generations have sealed. */
+  /**
+   * The same as {@link #parse}, for events that the policies of earlier generations have sealed.
+   */
   public static Policy succeeding(List<Policy> earlier, String text) {
     return new Policy(text, earlier);
   }

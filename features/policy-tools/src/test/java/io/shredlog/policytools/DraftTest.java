@@ -336,7 +336,8 @@ class DraftTest {
     String draft = settled(assertUnsure(events, "stand for many people"));
     assertThat(draft).doesNotContain("u999999");
     assertThat(check(draft, events).failure(false)).get().asString().contains("many people");
-    assertThat(check(draft + "not_ids: [" + word + "]\n", events).failure(false)).isEmpty();
+    String mended = draft.replace(": refuse", ": quarantine-history") + "not_ids: [" + word + "]\n";
+    assertThat(check(mended, events).failure(false)).isEmpty();
   }
 
   @Test
@@ -344,7 +345,7 @@ class DraftTest {
     List<Event> events = withPlaceholder("u999999", 200_000, 4000);
     var surveyor = new Surveyor(Tools.HASHER, null, List.of(), Schemas.NONE);
     surveyor.read(Tools.batch(events, 0, events.size()), Form.PRODUCED, 0);
-    assertThat(Drafter.draft(surveyor.survey().finish(), List.of()))
+    assertThat(Drafter.draft(surveyor.survey().finish(), List.of(), _ -> Survey.empty()))
         .contains("stand for many people");
   }
 

@@ -57,7 +57,9 @@ class FramedDraftTest {
 
   private static Policy draft(List<Event> events) {
     List<FieldPath> types = TypeFinder.find(survey(events, null, List.of()));
-    return Policy.parse(Drafter.draft(survey(events, null, types), types));
+    return Policy.parse(
+        Drafter.draft(
+            survey(events, null, types), types, tried -> survey(events, tried, List.of())));
   }
 
   @Test

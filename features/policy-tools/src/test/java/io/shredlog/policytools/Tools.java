@@ -62,7 +62,8 @@ final class Tools {
 
   static String suggest(List<Event> events) {
     List<FieldPath> types = TypeFinder.find(survey(events, null, List.of()));
-    return Drafter.draft(survey(events, null, types), types);
+    return Drafter.draft(
+        survey(events, null, types), types, tried -> survey(events, tried, List.of()));
   }
 
   static CheckReport check(String policy, List<Event> events) {

@@ -52,7 +52,9 @@ final class IdOptions {
   @Option(names = "--grouped-digits", description = "Ids such as 12.345 in the file are meant so.")
   private boolean groupedDigits;
 
-  @Option(names = "--as-written", description = "Ids such as '17 or Ada <a@b.org> in the file are meant so.")
+  @Option(
+      names = "--as-written",
+      description = "Ids such as '17 or Ada <a@b.org> in the file are meant so.")
   private boolean asWritten;
 
   @Mixin private Escapes escapes = new Escapes();

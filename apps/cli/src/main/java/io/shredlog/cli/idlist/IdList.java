@@ -40,7 +40,8 @@ public record IdList(List<String> ids, List<String> remarks) {
 
   /** A spreadsheet's mark of text, a mail program's name or link, a bullet, or a list's number. */
   private static final Pattern DRESSED =
-      Pattern.compile("^['\u2018\u2019\u201c`]|<.+>$|(?i:^mailto:)|^([-*#\u2022\u2013]|\\d+[.)])\\h");
+      Pattern.compile(
+          "^['\u2018\u2019\u201c`]|<.+>$|(?i:^mailto:)|^([-*#\u2022\u2013]|\\d+[.)])\\h");
 
   /** What the user said about the file, where they did. */
   public record Hints(

@@ -25,6 +25,9 @@ final class CheckText {
             ? "Would be quarantined:"
             : "Would be quarantined in history, and refused when appended:",
         text);
+    report
+        .idWarnings()
+        .forEach(warning -> text.append("WARNING: ").append(warning.message()).append("\n\n"));
     if (!report.unsure().isEmpty()) {
       text.append("Guesses to settle before the policy can be attached:\n");
       report.unsure().forEach(guess -> text.append("  ").append(guess).append('\n'));

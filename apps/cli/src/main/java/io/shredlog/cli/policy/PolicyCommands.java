@@ -3,6 +3,8 @@ package io.shredlog.cli.policy;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.Documents;
 import io.shredlog.policytools.PolicyRoutes;
@@ -15,10 +17,12 @@ import io.shredlog.policytools.survey.Survey;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.FieldPath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,12 +59,15 @@ public final class PolicyCommands {
         description = "Read about this many, spread over history. By default, all.")
     long events = Long.MAX_VALUE;
 
-    final Survey survey(long most, @Nullable Policy policy, List<FieldPath> type)
-        throws IOException {
+    final Survey survey(long most, @Nullable Policy policy, List<FieldPath> type) {
       if (most < 1) {
         throw Refusal.invalid("--events must be 1 or more.");
       } else if (sample != null) {
-        return SampleFile.survey(sample, most, policy, type).finish();
+        try {
+          return SampleFile.survey(sample, most, policy, type).finish();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
       } else if (stream == null) {
         throw Refusal.invalid("Name a stream, or give --sample FILE.");
       }
@@ -80,7 +87,7 @@ public final class PolicyCommands {
     @Nullable List<String> type;
 
     @Override
-    protected void run() throws IOException {
+    protected void run() {
       List<FieldPath> typePaths =
           type != null
               ? type.stream().map(FieldPath::parseType).toList()
@@ -89,7 +96,11 @@ public final class PolicyCommands {
         say(
             "No field looks like the entity type, so the draft has one entity. If there is one, give --type.");
       }
-      String draft = Drafter.draft(survey(events, null, typePaths), typePaths);
+      String draft =
+          Drafter.draft(
+              survey(events, null, typePaths),
+              typePaths,
+              tried -> survey(events, tried, List.of()));
       List<String> unsure = Policy.parse(draft).unsure();
       if (!unsure.isEmpty()) {
         say("The draft has guesses. Settle each one under `unsure`, and then remove that list.");
@@ -113,13 +124,24 @@ public final class PolicyCommands {
 
     @Override
     protected void run() throws IOException {
-      Policy policy = Policy.parse(Documents.text(file));
+      Policy policy = Policy.given(Documents.text(file), presentPolicy());
       CheckReport report = PolicyChecker.check(policy, survey(events, policy, List.of()));
       print(report, () -> CheckText.of(report));
       Optional<String> failure = report.failure(strict);
       if (failure.isPresent()) {
         throw Refusal.conflict(failure.get());
       }
+    }
+
+    private @Nullable String presentPolicy() {
+      if (sample != null || stream == null) {
+        return null;
+      }
+      return Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
+          .filter(view -> view.name().equals(stream))
+          .findAny()
+          .map(StreamRoutes.StreamView::policy)
+          .orElse(null);
     }
   }
 

@@ -1,15 +1,15 @@
 package io.shredlog.sealing.policy;
 
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import java.util.Optional;
-import org.snakeyaml.engine.v2.common.FlowStyle;
 import io.shredlog.env.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;

@@ -27,7 +27,8 @@ public record CheckReport(
     List<EntityReport> entities,
     List<FindingCount> findings,
     List<String> unknownSchemas,
-    List<MisreadKeys> misreadKeys) {
+    List<MisreadKeys> misreadKeys,
+    List<IdWarning> idWarnings) {
 
   /**
    * Record keys that may name other people than they seem to.
@@ -135,6 +136,7 @@ public record CheckReport(
         unattributed + drifted > 0
             || hasSuspects()
             || !crowds.isEmpty()
+            || !idWarnings.isEmpty()
             || fields().anyMatch(field -> field.goesWith != null);
     return Optional.of(
             "The policy does not pass a strict check. See the report's findings, drift and warnings.")

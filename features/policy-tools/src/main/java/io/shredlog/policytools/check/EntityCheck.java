@@ -54,6 +54,11 @@ final class EntityCheck {
         entity.name(), true, sample.events(), drifted, fields, unused, owners.crowds());
   }
 
+  /** Its people, with what they own once it has made its report. */
+  List<Role> roles() {
+    return owners.roles();
+  }
+
   private void visit(Field field, Place place) {
     Rule rule = typePaths.contains(field.toString()) ? Rule.CLEAR : place.value();
     if (field.step() == Step.KEY && entity.keyIsJson() && field.shape().inside() != null) {

@@ -7,6 +7,7 @@ import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.evidence.Tie;
 import io.shredlog.policytools.survey.Row;
 import io.shredlog.sealing.policy.Entity;
+import io.shredlog.sealing.policy.PersonRule;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,30 +17,36 @@ import java.util.Optional;
 final class OwnerCheck {
   private final Evidence evidence;
   private final List<Field> fields;
-  private final List<List<Field>> idsByRole;
+  private final List<Role> roles;
   private final Map<Integer, Crowd> crowds = new LinkedHashMap<>();
 
   OwnerCheck(Entity entity, List<Field> parts, List<Row> rows) {
     this.evidence = new Evidence(rows);
     this.fields = parts.stream().flatMap(Field::withDescendants).toList();
-    this.idsByRole =
+    this.roles =
         entity.roles().stream()
-            .map(
-                role ->
-                    role.ids().stream()
-                        .flatMap(
-                            id -> fields.stream().filter(f -> f.toString().equals(id.toString())))
-                        .toList())
+            .map(rule -> new Role(entity.name(), rule.idPrefix(), idsOf(rule), fields, evidence))
             .toList();
+  }
+
+  private List<Field> idsOf(PersonRule rule) {
+    return rule.ids().stream()
+        .flatMap(id -> fields.stream().filter(field -> field.toString().equals(id.toString())))
+        .toList();
+  }
+
+  List<Role> roles() {
+    return roles;
   }
 
   /** Takes a role's fields, and returns the id that one of them seems to go with instead. */
   Optional<String> check(int role, List<Field> owned) {
-    List<Field> ids = idsByRole.get(role);
+    List<Field> ids = roles.get(role).ids;
     List<Field> values =
         owned.stream()
             .filter(field -> field.isLeaf() && !ids.isEmpty() && ids.getFirst().reaches(field))
             .toList();
+    roles.get(role).owned.addAll(values);
     for (Field field : values) {
       boolean everyId = evidence.tie(ids, field).wanders();
       evidence
@@ -65,7 +72,8 @@ final class OwnerCheck {
   private Optional<Field> likelierId(List<Field> ids, Field field) {
     Tie tie = evidence.tie(ids, field);
     boolean sharedContact = Signs.isContact(field) && tie.isShared();
-    return idsByRole.stream()
+    return roles.stream()
+        .map(other -> other.ids)
         .filter(other -> !other.isEmpty() && other.getFirst().reaches(field))
         .filter(other -> !tie.isSteady() && evidence.prefers(other, ids, field))
         .map(List::getFirst)

@@ -17,20 +17,21 @@ public final class PolicyChecker {
     CompiledPolicy compiled = policy.compiled();
     var misread = new ArrayList<CheckReport.MisreadKeys>();
     var entities = new ArrayList<EntityReport>();
+    var roles = new ArrayList<Role>();
     survey
         .types()
         .forEach(
             (type, sample) -> {
               Entity entity =
                   type.equals(Policy.NO_VALUE) ? compiled.noValue() : compiled.byName().get(type);
-              if (entity != null) {
-                KeyCheck.of(entity, compiled, sample.key()).ifPresent(misread::add);
+              if (entity == null) {
+                entities.add(EntityReport.bare(type, false, sample.events()));
+                return;
               }
-              entities.add(
-                  entity == null
-                      ? EntityReport.bare(type, false, sample.events())
-                      : new EntityCheck(entity, compiled, sample)
-                          .report(survey.drifted().getOrDefault(type, 0L)));
+              KeyCheck.of(entity, compiled, sample.key()).ifPresent(misread::add);
+              var check = new EntityCheck(entity, compiled, sample);
+              entities.add(check.report(survey.drifted().getOrDefault(type, 0L)));
+              roles.addAll(check.roles());
             });
     compiled.declared().stream()
         .filter(entity -> !survey.types().containsKey(entity.name()))
@@ -51,6 +52,7 @@ public final class PolicyChecker {
         entities,
         List.copyOf(survey.findings().values()),
         List.copyOf(survey.unknownSchemas()),
-        misread);
+        misread,
+        IdCheck.of(roles));
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +21,8 @@ public final class Evidence {
 
   private record Cell(Seat seat, int hash) {}
 
-  private record Pair(int id, int value, int row) {}
+  /** The hashes of an id and of a value that one event has together. */
+  public record Pair(int id, int value, int row) {}
 
   private static final class Company {
     final Set<Integer> others = new HashSet<>();
@@ -76,6 +78,7 @@ public final class Evidence {
         pairs.size(),
         (int) pairs.stream().filter(pair -> pair.id == pair.value).count(),
         byValue.size(),
+        byId.size(),
         repeated(byId),
         mixed(byId),
         repeated(byValue),
@@ -139,7 +142,7 @@ public final class Evidence {
   }
 
   /** Where a person has a list of values, the first stands for them all. */
-  private List<Pair> pairs(List<Field> idPlaces, Field field) {
+  public List<Pair> pairs(List<Field> idPlaces, Field field) {
     Map<Seat, Integer> ids = seats.computeIfAbsent(List.copyOf(idPlaces), this::seatsOf);
     int lists = idPlaces.getFirst().lists().size();
     var done = new HashSet<Seat>();
@@ -158,6 +161,28 @@ public final class Evidence {
     var ids = new HashMap<Seat, Integer>();
     idPlaces.forEach(id -> cellsOf(id).forEach(cell -> ids.putIfAbsent(cell.seat, cell.hash)));
     return ids;
+  }
+
+  /** The hashes of the ids that each place gave, where no earlier one had an id. */
+  public Map<Field, Set<Integer>> idsTakenFrom(List<Field> idPlaces) {
+    var taken = new HashSet<Seat>();
+    var ids = new LinkedHashMap<Field, Set<Integer>>();
+    for (Field place : idPlaces) {
+      cellsOf(place).stream()
+          .filter(cell -> taken.add(cell.seat))
+          .forEach(cell -> ids.computeIfAbsent(place, _ -> new HashSet<>()).add(cell.hash));
+    }
+    return ids;
+  }
+
+  /** For each id's hash, that of what the survey put {@link Row#CORE} or {@link Row#SORT} below. */
+  public Map<Integer, Integer> notesOn(Field id, String step) {
+    Map<Seat, Integer> ids = seatsOf(List.of(id));
+    var notes = new HashMap<Integer, Integer>();
+    cells.getOrDefault(Row.below(id.place(), step), List.of()).stream()
+        .filter(note -> ids.containsKey(note.seat))
+        .forEach(note -> notes.put(ids.get(note.seat), note.hash));
+    return notes;
   }
 
   private List<Cell> cellsOf(Field field) {

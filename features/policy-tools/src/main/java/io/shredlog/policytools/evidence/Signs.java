@@ -34,6 +34,33 @@ public final class Signs {
         && couldBeId(field);
   }
 
+  /** The words that say who an id is: buyer, for each of buyer, buyer_id and data.buyer.id. */
+  public static List<String> stemOf(Field id) {
+    List<String> words = id.pathWords();
+    return !words.isEmpty() && Vocabulary.ID.contains(words.getLast())
+        ? words.subList(0, words.size() - 1)
+        : words;
+  }
+
+  public static boolean isNumbered(Field id) {
+    return id.shape().mostly(Trait.NUMBER) || id.shape().mostly(Trait.DIGITS);
+  }
+
+  /** Whether it lists what sort of event this is, which consumers go by after an erasure too. */
+  public static boolean namesEventType(Field field) {
+    List<String> words = field.words();
+    boolean named =
+        (words.size() > 1
+                && Set.of("type", "kind").contains(field.lastWord())
+                && Set.of("message", "event").contains(words.get(words.size() - 2)))
+            || (words.equals(List.of("event", "name")) && isChoice(field));
+    return named
+        && field.step() != Field.Step.NAMES
+        && field.children().isEmpty()
+        && !hasPersonalValues(field)
+        && !isUnreadable(field);
+  }
+
   /** Whether it identifies the row of a change event, whose other values are meant to change. */
   public static boolean identifiesRow(Field id) {
     return (isOwnId(id) || isContact(id))

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param together how often the two were seen together
  * @param equal how often they were the same text
+ * @param ids how many different ids there were
  * @param repeatedIds ids seen more than once
  * @param splitIds ids seen with several values
  * @param repeatedValues values seen more than once
@@ -19,6 +20,7 @@ public record Tie(
     int together,
     int equal,
     int values,
+    int ids,
     int repeatedIds,
     int splitIds,
     int repeatedValues,
@@ -27,7 +29,7 @@ public record Tie(
     @Nullable String widestAt) {
 
   /** The fewest cases that are taken for a pattern. */
-  static final int ENOUGH = 3;
+  public static final int ENOUGH = 3;
 
   /** Whether the field is a copy of the id. */
   public boolean isCopy() {
@@ -44,9 +46,9 @@ public record Tie(
     return values > 1 && together >= 10 * ENOUGH && repeatedIds < ENOUGH;
   }
 
-  /** Whether a value keeps its id. */
+  /** Whether a value keeps its id, though there are other ids that it could have had. */
   public boolean isExclusive() {
-    return repeatedValues >= ENOUGH && 50 * sharedValues <= repeatedValues;
+    return ids > 1 && repeatedValues >= ENOUGH && 50 * sharedValues <= repeatedValues;
   }
 
   public boolean isOneToOne() {

@@ -22,7 +22,11 @@ enum Doubt {
   GUESSED_OWNER("Nothing shows whose this is, so it is listed under the nearest person"),
   NO_OWNER("Nothing shows which person's this is, so it is not listed"),
   GUESSED_CODE("This is listed as clear by its name alone, and may describe a person"),
-  GUESSED_CLEAR("This is listed as clear only because its events name nobody");
+  GUESSED_CLEAR("This is listed as clear only because its events name nobody"),
+  KEEPS_DAMAGE(
+      "`quarantine-history` keeps a damaged event only until the first of its people is erased, and the others' values go with it. Under `refuse` it holds the migration up instead"),
+  KEEPS_THE_NAMELESS(
+      "`quarantine-history` keeps values that no id owns, and erasures wait until they are assigned or destroyed. Under `refuse` they hold the migration up instead");
 
   final String text;
 

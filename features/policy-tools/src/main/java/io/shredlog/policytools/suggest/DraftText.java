@@ -43,9 +43,10 @@ final class DraftText {
       List<String> typePaths,
       List<EntityDraft> drafts,
       @Nullable Sample untyped,
-      List<String> unknownSchemas) {
+      List<String> unknownSchemas,
+      DryRun tried) {
     var text = new DraftText();
-    text.unsure(drafts, untyped, unknownSchemas);
+    text.unsure(drafts, untyped, unknownSchemas, tried);
     if (!typePaths.isEmpty()) {
       text.line("type: " + oneOrList(typePaths));
     }
@@ -62,12 +63,15 @@ final class DraftText {
     if (untyped != null) {
       text.line("# Not JSON, or with no type: " + count(untyped.events()));
     }
-    text.line("unattributed: quarantine-history # Keeps such events in history, refuses new ones.");
+    text.line("unattributed: " + (tried.quarantines() ? "quarantine-history" : "refuse"));
     return text.yaml.toString();
   }
 
   private void unsure(
-      List<EntityDraft> drafts, @Nullable Sample untyped, List<String> unknownSchemas) {
+      List<EntityDraft> drafts,
+      @Nullable Sample untyped,
+      List<String> unknownSchemas,
+      DryRun tried) {
     var lines = new ArrayList<String>();
     if (!unknownSchemas.isEmpty()) {
       lines.add(
@@ -81,6 +85,7 @@ final class DraftText {
       doubts.add(Doubt.UNREADABLE, "the values that are not JSON");
       lines.addAll(doubts.lines(Policy.UNKNOWN_TYPE));
     }
+    lines.addAll(tried.guesses());
     yaml.append(lines.isEmpty() ? "" : UNSURE);
     lines.forEach(line -> line("  - " + scalar(line)));
   }
@@ -104,7 +109,7 @@ final class DraftText {
     }
   }
 
-  private static String count(long events) {
+  static String count(long events) {
     return String.format(Locale.ROOT, "%,d event%s", events, events == 1 ? "" : "s");
   }
 

@@ -3,7 +3,9 @@ package io.shredlog.policytools.suggest;
 import static io.shredlog.sealing.Policy.ANY_TYPE;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.policytools.evidence.Field;
+import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.survey.FieldSummary;
 import io.shredlog.policytools.survey.Survey;
 import io.shredlog.policytools.survey.Survey.Sample;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Drafts a policy from a survey. Whatever it had to guess, it lists under {@code unsure}. */
@@ -31,12 +34,17 @@ public final class Drafter {
     this.samples = new TreeMap<>(survey.types());
   }
 
-  /** The policy's YAML, for a survey that was made with these paths for the type. */
-  public static String draft(Survey survey, List<FieldPath> typePaths) {
-    return new Drafter(survey, typePaths).draft();
+  /**
+   * The policy's YAML, for a survey that was made with these paths for the type.
+   *
+   * @param dryRun surveys the same events under a policy
+   */
+  public static String draft(
+      Survey survey, List<FieldPath> typePaths, Function<Policy, Survey> dryRun) {
+    return new Drafter(survey, typePaths).draft(dryRun);
   }
 
-  private String draft() {
+  private String draft(Function<Policy, Survey> dryRun) {
     Sample untyped = samples.remove(Policy.UNKNOWN_TYPE);
     if (samples.keySet().stream().allMatch(Policy.NO_VALUE::equals)) {
       throw Refusal.invalid(
@@ -56,9 +64,38 @@ public final class Drafter {
     if (types.size() > MOST_TYPES_APART) {
       poolAlikeTypes(types, knownIds);
     }
-    List<EntityDraft> drafts = types.stream().map(type -> new EntityDraft(type, knownIds)).toList();
+    List<FieldSummary> inTombstones =
+        types.stream().anyMatch(type -> isKeyedByThings(type, knownIds)) ? List.of() : knownIds;
+    List<EntityDraft> drafts =
+        types.stream()
+            .map(
+                type ->
+                    new EntityDraft(
+                        type, type.type().equals(Policy.NO_VALUE) ? inTombstones : knownIds))
+            .toList();
     IdSpaces.compare(drafts);
-    return DraftText.of(typePaths, drafts, untyped, unknownSchemas);
+    Policy first =
+        Policy.parse(DraftText.of(typePaths, drafts, untyped, unknownSchemas, DryRun.NOT_YET));
+    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first)));
+    return DraftText.of(typePaths, drafts, untyped, unknownSchemas, tried);
+  }
+
+  /**
+   * Whether its keys are made up, and never people's ids, as in a table of addresses. A tombstone's
+   * key then names nobody, though some person has the same number.
+   */
+  private static boolean isKeyedByThings(Events type, List<FieldSummary> knownIds) {
+    List<Field> keys =
+        type.dataFields().stream()
+            .filter(field -> field.isInKey() && field.lists().isEmpty() && Signs.couldBeId(field))
+            .toList();
+    if (type.type().equals(Policy.NO_VALUE) || keys.stream().noneMatch(Signs::isOpaque)) {
+      return false;
+    }
+    return PersonFinder.find(type, knownIds, new Doubts()).stream()
+        .filter(person -> person.id().lists().isEmpty())
+        .noneMatch(
+            person -> keys.stream().anyMatch(key -> type.evidence().tie(person.ids, key).isCopy()));
   }
 
   /** A few stray test records are better refused than given rules. */

@@ -1,6 +1,7 @@
 package io.shredlog.policytools.suggest;
 
 import io.shredlog.policytools.evidence.Field;
+import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.survey.Trait;
 import io.shredlog.policytools.survey.Vocabulary;
 import java.util.HashMap;
@@ -72,11 +73,11 @@ final class IdSpaces {
   }
 
   private static boolean isNumbered(Person person) {
-    return person.id().shape().mostly(Trait.NUMBER) || person.id().shape().mostly(Trait.DIGITS);
+    return Signs.isNumbered(person.id());
   }
 
   private static boolean isWorker(Person person) {
-    return Vocabulary.anyIn(Person.stemOf(person.id()), Vocabulary.WORKERS);
+    return Vocabulary.anyIn(Signs.stemOf(person.id()), Vocabulary.WORKERS);
   }
 
   private static boolean byEmail(Person person) {
@@ -89,7 +90,7 @@ final class IdSpaces {
   }
 
   private static boolean clash(Detail one, Detail other) {
-    if (Person.stemOf(one.person.id()).equals(Person.stemOf(other.person.id()))) {
+    if (Signs.stemOf(one.person.id()).equals(Signs.stemOf(other.person.id()))) {
       return false;
     }
     List<Integer> shared = one.byId.keySet().stream().filter(other.byId::containsKey).toList();

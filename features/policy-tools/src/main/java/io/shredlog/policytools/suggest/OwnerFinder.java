@@ -46,17 +46,17 @@ final class OwnerFinder {
             .toList();
     this.strangers =
         otherIds.stream()
-            .filter(id -> Vocabulary.ID.contains(id.lastWord()) && !Person.stemOf(id).isEmpty())
+            .filter(id -> Vocabulary.ID.contains(id.lastWord()) && !Signs.stemOf(id).isEmpty())
             .filter(
                 id ->
                     Stream.of(Vocabulary.DEALINGS, Vocabulary.GOODS, Vocabulary.PERSONAL)
-                        .noneMatch(words -> anyIn(Person.stemOf(id), words)))
+                        .noneMatch(words -> anyIn(Signs.stemOf(id), words)))
             .map(Person::new)
             .toList();
   }
 
   Verdict decide(Field field) {
-    if (events.isType(field) || events.envelope().owns(field)) {
+    if (events.isType(field) || events.envelope().owns(field) || Signs.namesEventType(field)) {
       return Verdict.CLEAR;
     }
     List<Person> near = peopleFor(field);

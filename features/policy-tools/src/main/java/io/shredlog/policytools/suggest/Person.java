@@ -4,7 +4,6 @@ import io.shredlog.policytools.evidence.Field;
 import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.survey.FieldSummary;
 import io.shredlog.policytools.survey.Trait;
-import io.shredlog.policytools.survey.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,16 +22,8 @@ final class Person {
     return ids.getFirst();
   }
 
-  /** The words that say who an id is: buyer, for each of buyer, buyer_id and data.buyer.id. */
-  static List<String> stemOf(Field id) {
-    List<String> words = id.pathWords();
-    return !words.isEmpty() && Vocabulary.ID.contains(words.getLast())
-        ? words.subList(0, words.size() - 1)
-        : words;
-  }
-
   Stream<List<String>> stems() {
-    return ids.stream().map(Person::stemOf);
+    return ids.stream().map(Signs::stemOf);
   }
 
   /** The length of the longest stem that the field is named for, as buyer_name is for buyer. */

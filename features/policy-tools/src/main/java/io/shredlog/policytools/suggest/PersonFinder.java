@@ -61,7 +61,20 @@ final class PersonFinder {
   private void byPrimaryKey() {
     if (events.envelope().isChange()) {
       fields.stream().filter(field -> field.isInKey() && isEmail(field)).forEach(this::addByEmail);
+      fields.stream()
+          .filter(key -> key.isInKey() && key.shape().mostly(Trait.WRAPPED_ID))
+          .flatMap(key -> plainAddressIn(key).stream())
+          .findFirst()
+          .ifPresent(this::addByEmail);
     }
+  }
+
+  /** The row's address, where the key has it inside other text. */
+  private Optional<Field> plainAddressIn(Field key) {
+    return fields.stream()
+        .filter(field -> !field.isInKey() && field.lists().isEmpty() && isEmail(field))
+        .filter(field -> tie(key, field).splitIds() + tie(key, field).sharedValues() == 0)
+        .min(Comparator.comparing(field -> !isPlain(field)));
   }
 
   private void byName() {
@@ -147,7 +160,7 @@ final class PersonFinder {
 
   /** Whether it is the id of the person whom its object is about, such as user_id or its key. */
   private boolean isSelf(Field field) {
-    List<String> stem = Person.stemOf(field);
+    List<String> stem = Signs.stemOf(field);
     return field.withDescendants().anyMatch(this::isId)
         && !stem.isEmpty()
         && (isAnyone(stem) || isEmail(field) || stem.getLast().equals(events.subject()));
@@ -171,6 +184,7 @@ final class PersonFinder {
     List<Field> personal =
         fields.stream()
             .filter(field -> field.isLeaf() && field.shape().scalars() > 0)
+            .filter(field -> !Signs.namesEventType(field))
             .filter(
                 field -> Signs.seemsPersonal(field) || (field.isInKey() && !Signs.isOpaque(field)))
             .sorted(
@@ -319,7 +333,7 @@ final class PersonFinder {
         person.ids.add(id);
         return false;
       } else if (person.id().siblings().anyMatch(id::equals)
-          && Person.stemOf(id).equals(Person.stemOf(person.id()))) {
+          && Signs.stemOf(id).equals(Signs.stemOf(person.id()))) {
         doubts.add(Doubt.SECOND_ID, id);
         return false;
       }
@@ -336,11 +350,11 @@ final class PersonFinder {
                 .flatMap(known -> envelope.imageOf(known).stream())
                 .anyMatch(image -> !image.contains(id));
     // A change can give a row to another customer, but can't give it another id of its own.
-    if (!id.lists().equals(person.id().lists()) || (otherImage && !Person.stemOf(id).isEmpty())) {
+    if (!id.lists().equals(person.id().lists()) || (otherImage && !Signs.stemOf(id).isEmpty())) {
       return false;
     }
     Tie tie = evidence.tie(person.ids, id);
-    List<String> stem = Person.stemOf(id);
+    List<String> stem = Signs.stemOf(id);
     return tie.equal() == tie.together()
         && person
             .stems()
@@ -385,6 +399,7 @@ final class PersonFinder {
   }
 
   private static boolean isEmail(Field field) {
-    return field.shape().mostly(Trait.EMAIL) && Signs.couldBeId(field);
+    FieldSummary shape = field.shape();
+    return shape.mostly(Trait.EMAIL) && !shape.mostly(Trait.WRAPPED_ID) && Signs.couldBeId(field);
   }
 }

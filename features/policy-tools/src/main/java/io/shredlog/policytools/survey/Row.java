@@ -16,6 +16,12 @@ public record Row(int partition, long offset, int[] tickets, byte[] cells) {
   public static final int HEADERS = 2;
   public static final int VALUE = 3;
 
+  /** The step from a policy's id to the plainer id that it holds, where it holds one. */
+  public static final String CORE = "\0core";
+
+  /** The step from a policy's id to its sort, such as a number or a UUID. */
+  public static final String SORT = "\0sort";
+
   static final int CELL_BYTES = 3 * Integer.BYTES;
 
   /**

@@ -2,6 +2,7 @@ package io.shredlog.policytools.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.sealing.CaseFolding;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealedPlaces;
 import io.shredlog.sealing.json.JsonTape;
@@ -11,8 +12,11 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts an event's parts into their shapes, and hands their values to its row. */
@@ -21,6 +25,14 @@ final class ShapeWriter {
   private static final int MOST_ELEMENTS_IN_A_ROW = 16;
   private static final int MOST_NAMES_REMEMBERED = 10_000;
 
+  /** What a field's name says about ids. */
+  private enum Naming {
+    NO_ID,
+    MAYBE_ID,
+    /** The policy has an id under that name. */
+    ID
+  }
+
   /** Where a value is. Values that are not {@code inRow} are only counted. */
   private record Spot(
       FieldSummary shape,
@@ -28,18 +40,18 @@ final class ShapeWriter {
       int elements,
       int lists,
       int depth,
-      boolean mayBeId,
+      Naming naming,
       boolean inRow,
       SealedPlaces planned) {
-    static Spot top(FieldSummary shape, int place, SealedPlaces planned) {
-      return new Spot(shape, place, 0, 0, 0, place == Row.KEY, true, planned);
+    static Spot top(FieldSummary shape, int place, Naming naming, SealedPlaces planned) {
+      return new Spot(shape, place, 0, 0, 0, naming, true, planned);
     }
 
     Spot in(SealedPlaces other) {
-      return new Spot(shape, place, elements, lists, depth, mayBeId, inRow, other);
+      return new Spot(shape, place, elements, lists, depth, naming, inRow, other);
     }
 
-    Spot below(FieldSummary child, String step, boolean id) {
+    Spot below(FieldSummary child, String step, Naming id) {
       boolean wanted = inRow && !(depth == 0 && step.equals("schema"));
       return new Spot(
           child,
@@ -55,7 +67,8 @@ final class ShapeWriter {
     Spot element(FieldSummary child, String step, int position) {
       boolean wanted = inRow && lists < Integer.BYTES && position < MOST_ELEMENTS_IN_A_ROW;
       int at = elements | (position << (Byte.SIZE * lists));
-      boolean id = mayBeId || step.equals(FieldSummary.NAMES);
+      Naming id =
+          naming == Naming.NO_ID && step.equals(FieldSummary.NAMES) ? Naming.MAYBE_ID : naming;
       return new Spot(
           child,
           Row.below(place, step),
@@ -72,7 +85,12 @@ final class ShapeWriter {
   private final boolean sketching;
   private final Predicate<String> meansNobody;
   private final JsonTape[] tapes = new JsonTape[MOST_DEPTH + 1];
-  private final Map<String, Boolean> idNames = new HashMap<>();
+  private final Map<String, Naming> namings = new HashMap<>();
+
+  /** The last name in the path of each of the policy's ids. The key's is empty. */
+  private final Set<String> idNames;
+
+  private final boolean ignoresCase;
 
   /** What the policy's plan makes of the event being counted. */
   SealedPlaces planned = SealedPlaces.UNKNOWN;
@@ -86,6 +104,27 @@ final class ShapeWriter {
     this.sketching = policy == null;
     this.meansNobody =
         policy == null ? Vocabulary::meansNobody : text -> isNotAnId(policy.compiled(), text);
+    this.idNames = policy == null ? Set.of() : idNamesOf(policy.compiled());
+    this.ignoresCase = policy != null && policy.ignoresCase();
+  }
+
+  private static Set<String> idNamesOf(CompiledPolicy policy) {
+    return Stream.concat(policy.declared().stream(), Stream.of(policy.noValue()))
+        .flatMap(entity -> entity.roles().stream())
+        .flatMap(role -> role.ids().stream())
+        .map(
+            id ->
+                id.steps().stream()
+                    .flatMap(step -> Stream.ofNullable(step.name()))
+                    .reduce("", (_, later) -> later))
+        .collect(Collectors.toSet());
+  }
+
+  private Naming namingOf(String name) {
+    if (idNames.contains(name)) {
+      return Naming.ID;
+    }
+    return name.isEmpty() || Vocabulary.mayBeId(name) ? Naming.MAYBE_ID : Naming.NO_ID;
   }
 
   private static boolean isNotAnId(CompiledPolicy policy, String text) {
@@ -96,18 +135,18 @@ final class ShapeWriter {
   /** The bytes may be what the key decodes to, and then differ in length from those sent. */
   void key(FieldSummary shape, byte[] bytes, int start, int length, int sentLength) {
     countSize(shape, sentLength);
-    bytes(Spot.top(shape, Row.KEY, planned.key()), bytes, start, length);
+    bytes(Spot.top(shape, Row.KEY, namingOf(""), planned.key()), bytes, start, length);
   }
 
   void header(
       FieldSummary headers, String name, int position, byte[] bytes, int start, int length) {
-    Spot header = member(Spot.top(headers, Row.HEADERS, planned), name, position);
+    Spot header = member(Spot.top(headers, Row.HEADERS, Naming.NO_ID, planned), name, position);
     countSize(header.shape, length);
     bytes(header.in(planned.header(name, position)), bytes, start, length);
   }
 
   void json(FieldSummary shape, JsonTape tape) {
-    value(Spot.top(shape, Row.VALUE, planned.value()), tape, 0);
+    value(Spot.top(shape, Row.VALUE, Naming.NO_ID, planned.value()), tape, 0);
     RequiredFields.markCloudEvent(shape, "");
     RequiredFields.markConnect(tape, shape);
   }
@@ -174,10 +213,10 @@ final class ShapeWriter {
         return object.element(member, FieldSummary.EACH, position);
       }
     }
-    if (idNames.size() == MOST_NAMES_REMEMBERED) {
-      idNames.clear();
+    if (namings.size() == MOST_NAMES_REMEMBERED) {
+      namings.clear();
     }
-    return object.below(member, name, idNames.computeIfAbsent(name, Vocabulary::mayBeId));
+    return object.below(member, name, namings.computeIfAbsent(name, this::namingOf));
   }
 
   private FieldSummary counted(FieldSummary shape) {
@@ -201,7 +240,7 @@ final class ShapeWriter {
     }
     spot.shape.add(Trait.HOLDS_JSON, 1);
     FieldSummary inside = counted(spot.shape.makeInside());
-    value(spot.below(inside, FieldSummary.INSIDE, false).in(spot.planned.inside()), tape, 0);
+    value(spot.below(inside, FieldSummary.INSIDE, Naming.NO_ID).in(spot.planned.inside()), tape, 0);
     RequiredFields.markConnect(tape, inside);
     return true;
   }
@@ -264,14 +303,37 @@ final class ShapeWriter {
     if (look != null) {
       shape.add(look, 1);
     }
-    if ((look == null || look == Trait.PROSE) && spot.mayBeId && shape.wantsOddOnes()) {
+    boolean mayBeId = spot.naming != Naming.NO_ID;
+    if ((look == null || look == Trait.PROSE) && mayBeId && shape.wantsOddOnes()) {
       shape.oddOnes().add(row.hash(text));
     }
     if (sketching) {
       shape.addHash(row.hash(text));
     }
-    if (spot.inRow) {
-      row.add(spot.place, spot.elements, text, spot.mayBeId, look == Trait.EMAIL);
+    // A draft must not take a key that only holds an address for the address.
+    if (spot.naming == Naming.ID || (mayBeId && look == Trait.EMAIL)) {
+      Trait disguise = IdText.disguiseOf(text, look == Trait.EMAIL);
+      if (disguise != null) {
+        shape.add(disguise, 1);
+      }
     }
+    if (spot.inRow) {
+      String compared = ignoresCase ? CaseFolding.fold(text) : text;
+      row.add(
+          spot.place, spot.elements, compared, mayBeId || look == Trait.PHONE, look == Trait.EMAIL);
+      if (spot.naming == Naming.ID) {
+        addCoreAndSort(spot, text);
+      }
+    }
+  }
+
+  /** The core is a ticket too, so that the events of both forms are sampled together. */
+  private void addCoreAndSort(Spot spot, String id) {
+    String core = IdText.coreOf(id);
+    if (!core.equals(id)) {
+      String compared = ignoresCase ? CaseFolding.fold(core) : core;
+      row.add(Row.below(spot.place, Row.CORE), spot.elements, compared, true, false);
+    }
+    row.add(Row.below(spot.place, Row.SORT), spot.elements, IdText.sortOf(id), false, false);
   }
 }

@@ -48,5 +48,9 @@ public enum Trait {
   /** A scalar that the policy's own plan seals. */
   IN_A_HOLE,
   /** One that it leaves as it is, and that is more than a type's empty value. */
-  LEFT_CLEAR
+  LEFT_CLEAR,
+  /** An id inside other text, as in {@code Struct{id=17}} or {@code users/17}. */
+  WRAPPED_ID,
+  /** An id whose bytes are spelt in base64 or hexadecimal. */
+  ENCODED_ID
 }

@@ -25,6 +25,10 @@ public final class Vocabulary {
   public static final Set<String> WORKERS =
       of("courier driver employee staff agent teacher doctor merchant vendor");
 
+  /** What names someone until it is known who they are. */
+  public static final Set<String> STAND_INS =
+      of("visitor guest anonymous anon session cookie device");
+
   /** Someone whose details are kept in another person's record. */
   public static final Set<String> THIRD_PARTIES =
       of("spouse partner guardian emergency kin manager referee beneficiary friend invitee");

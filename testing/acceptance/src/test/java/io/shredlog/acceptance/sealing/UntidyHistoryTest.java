@@ -72,8 +72,10 @@ class UntidyHistoryTest {
       shelf.append(history);
       assertThat(new DiskScan("canary").findsAny(cluster.folder())).isTrue();
 
-      String draft = shredlog.run("policy", "suggest", "old").out();
-      assertThat(draft).doesNotContain("canary", "unsure");
+      String guessing = shredlog.run("policy", "suggest", "old").out();
+      String draft = guessing.replaceFirst("unsure:\n  - .*damaged.*: 20 events.*\n", "");
+      assertThat(guessing).contains("unsure:").doesNotContain("canary");
+      assertThat(draft).doesNotContain("unsure", "\n  - ");
       Path refusing =
           shelf.file(
               "refusing.yaml",

@@ -1,0 +1,34 @@
+package io.shredlog.policytools.check;
+
+/**
+ * A sign that erasing someone by the id that a request names would miss some of their values.
+ *
+ * @param places the paths that show it, and never a value
+ */
+public record IdWarning(String type, Sign sign, String places) {
+  /** What the events show. */
+  public enum Sign {
+    TWO_IDS(
+        "The same email addresses or phone numbers come with different ids. This may be a second id for the same person, and erasing by one would miss the other"),
+    TWO_SPELLINGS(
+        "One id seems to be written in two ways, which name two people, and erasing by one would miss the other"),
+    SECOND_ID(
+        "This names people in some events, and stands beside another id in others. It may be a second id for the same person, and erasing by the other would miss those events"),
+    NOT_THEIR_KEY(
+        "A record with no value is named by its key, but other events with those keys belong to another id. The key may be a row's, or a second id for the same person"),
+    WRAPPED("This id wraps or encodes another, and erasing by the plain one would reach nothing"),
+    FEW_VALUES(
+        "This id has few values for the personal details that it owns. It may be an application's or an organisation's");
+
+    private final String text;
+
+    Sign(String text) {
+      this.text = text;
+    }
+  }
+
+  /** One line for the policy's author. */
+  public String message() {
+    return "%s: %s: %s".formatted(type, sign.text, places);
+  }
+}

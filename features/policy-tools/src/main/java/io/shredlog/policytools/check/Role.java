@@ -1,0 +1,76 @@
+package io.shredlog.policytools.check;
+
+import io.shredlog.policytools.evidence.Evidence;
+import io.shredlog.policytools.evidence.Field;
+import io.shredlog.policytools.evidence.Tie;
+import io.shredlog.policytools.survey.Row;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One entry under an entity's {@code people}, with what the sampled events show of it. */
+final class Role {
+  /** The ids that one of a role's places gave, as hashes. */
+  static final class Series {
+    final Role role;
+    final Field place;
+    final Set<Integer> ids;
+
+    private Series(Role role, Field place, Set<Integer> ids) {
+      this.role = role;
+      this.place = place;
+      this.ids = ids;
+    }
+
+    @Override
+    public String toString() {
+      return place + " in " + role.type;
+    }
+  }
+
+  final String type;
+  final String kind;
+  final List<Field> ids;
+
+  /** Every field of its entity. */
+  final List<Field> fields;
+
+  final Evidence evidence;
+  final List<Series> series = new ArrayList<>();
+
+  /** The values that are sealed as theirs, once the check has been through the entity. */
+  final List<Field> owned = new ArrayList<>();
+
+  /** The hash of each id's sort, such as a number or a UUID. */
+  final Map<Integer, Integer> sorts = new HashMap<>();
+
+  Role(String type, String kind, List<Field> ids, List<Field> fields, Evidence evidence) {
+    this.type = type;
+    this.kind = kind;
+    this.ids = ids;
+    this.fields = fields;
+    this.evidence = evidence;
+    evidence.idsTakenFrom(ids).forEach((id, taken) -> series.add(new Series(this, id, taken)));
+    ids.forEach(id -> sorts.putAll(evidence.notesOn(id, Row.SORT)));
+  }
+
+  Field id() {
+    return ids.getFirst();
+  }
+
+  /** How many different people the sample has in this role. */
+  int people() {
+    return series.stream().mapToInt(one -> one.ids.size()).sum();
+  }
+
+  Tie tie(Field field) {
+    return evidence.tie(ids, field);
+  }
+
+  @Override
+  public String toString() {
+    return id() + " in " + type;
+  }
+}

@@ -1,0 +1,93 @@
+package io.shredlog.policytools.survey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an id's text for the plainer id that it wraps or encodes. */
+final class IdText {
+  private static final int LONGEST = 200;
+  private static final Pattern EMAIL = Pattern.compile("[\\p{L}\\p{N}_.+'&-]++@[\\p{L}\\p{N}.-]++");
+  private static final Pattern UUID =
+      Pattern.compile(
+          "(?<!\\p{XDigit})(\\p{XDigit}{8})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{12})(?!\\p{XDigit})");
+  private static final Pattern DIGITS = Pattern.compile("-?\\d+");
+  private static final Pattern LAST_NUMBER = Pattern.compile("(?<!\\d)0*(\\d+?)\\W*+\\z");
+
+  /** What a program's own way of printing an object leaves around an id, or a path to one. */
+  private static final Pattern WRAPPING =
+      Pattern.compile(
+          "[{}<>\\[\\]\"]|\\w=[^=]|\\w\\(.*\\)\\z|'\\z|^\\h|\\s\\z|(^urn:.*:|\\p{L}/)(\\d+|[\\p{XDigit}-]{32,36})\\z");
+
+  private static final Pattern BASE64 =
+      Pattern.compile("([\\p{Alnum}+/]{4})*+([\\p{Alnum}+/]{2}==|[\\p{Alnum}+/]{3}=)?");
+
+  /**
+   * Three bytes need no padding. A positive number's start with one of these, and a word's don't.
+   */
+  private static final Pattern THREE_BYTES =
+      Pattern.compile("(?=.*[a-z+/])(?=.*[A-Z])(?![A-Z][a-z]++\\d*+\\z)[A-Za-f]...");
+
+  private static final Pattern FEW_BYTES = Pattern.compile("0x(\\p{XDigit}{2}){1,8}");
+
+  private IdText() {}
+
+  /** {@link Trait#WRAPPED_ID} or {@link Trait#ENCODED_ID}, if nobody would type it so. */
+  static @Nullable Trait disguiseOf(String text, boolean hasEmail) {
+    if (text.length() > LONGEST || TextGuesser.isBinary(text.strip())) {
+      return null;
+    } else if (hasEmail) {
+      return EMAIL.matcher(text).matches() ? null : Trait.WRAPPED_ID;
+    } else if (decoded(text) != null) {
+      return Trait.ENCODED_ID;
+    }
+    return WRAPPING.matcher(text).find() ? Trait.WRAPPED_ID : null;
+  }
+
+  /** The address, UUID or number that it holds, in its plainest form, or else the text itself. */
+  static String coreOf(String text) {
+    if (text.length() > LONGEST) {
+      return text;
+    }
+    String decoded = decoded(text);
+    String plain = decoded == null ? text.replace("%40", "@") : decoded;
+    Matcher email = EMAIL.matcher(plain);
+    Matcher uuid = UUID.matcher(plain);
+    Matcher number = LAST_NUMBER.matcher(plain);
+    if (plain.indexOf('@') > 0 && email.find()) {
+      return email.group();
+    } else if (uuid.find()) {
+      return UUID.matcher(uuid.group()).replaceFirst("$1-$2-$3-$4-$5");
+    }
+    return number.find() ? number.group(1) : plain;
+  }
+
+  /** Ids of different sorts come from different series. */
+  static String sortOf(String text) {
+    if (DIGITS.matcher(text).matches()) {
+      return "number";
+    }
+    return text.indexOf('@') > 0 ? "address" : UUID.matcher(text).matches() ? "uuid" : "text";
+  }
+
+  private static @Nullable String decoded(String text) {
+    if (FEW_BYTES.matcher(text).matches()) {
+      return new BigInteger(text.substring(2), 16).toString();
+    } else if (text.isEmpty() || !BASE64.matcher(text).matches()) {
+      return null;
+    }
+    byte[] bytes = Base64.getDecoder().decode(text);
+    String asText = new String(bytes, UTF_8);
+    if (bytes.length > 3 && asText.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      return asText;
+    } else if (!text.endsWith("=") && !THREE_BYTES.matcher(text).matches()) {
+      return null;
+    }
+    return bytes.length == 16 ? HexFormat.of().formatHex(bytes) : new BigInteger(bytes).toString();
+  }
+}

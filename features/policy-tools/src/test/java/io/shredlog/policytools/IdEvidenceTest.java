@@ -1,0 +1,401 @@
+package io.shredlog.policytools;
+
+import static io.shredlog.policytools.Tools.check;
+import static io.shredlog.policytools.Tools.event;
+import static io.shredlog.policytools.Tools.many;
+import static io.shredlog.policytools.Tools.masked;
+import static io.shredlog.policytools.Tools.suggest;
+import static io.shredlog.policytools.check.IdWarning.Sign.FEW_VALUES;
+import static io.shredlog.policytools.check.IdWarning.Sign.NOT_THEIR_KEY;
+import static io.shredlog.policytools.check.IdWarning.Sign.SECOND_ID;
+import static io.shredlog.policytools.check.IdWarning.Sign.TWO_IDS;
+import static io.shredlog.policytools.check.IdWarning.Sign.TWO_SPELLINGS;
+import static io.shredlog.policytools.check.IdWarning.Sign.WRAPPED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.policytools.check.CheckReport;
+import io.shredlog.policytools.check.IdWarning;
+import io.shredlog.policytools.check.IdWarning.Sign;
+import io.shredlog.records.Event;
+import io.shredlog.sealing.Policy;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Streams in which erasing the id that a request names would miss something, and ordinary ones. */
+class IdEvidenceTest {
+  private final Random random = new Random(1);
+
+  private static String uuid(int person) {
+    return UUID.nameUUIDFromBytes(("" + person).getBytes(UTF_8)).toString();
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** Draws the warning from the check, with or without its guesses settled, and from the draft. */
+  private static void assertDraftShows(List<Event> events, Sign sign) {
+    String draft = suggest(events);
+    CheckReport report =
+        assertCheckShows(draft.replaceFirst("unsure:\n(  - .*\n)+", ""), events, sign);
+    assertThat(Policy.parse(draft).unsure())
+        .containsAll(report.idWarnings().stream().map(IdWarning::message).toList());
+    assertThat(draft).doesNotContain("example.org");
+  }
+
+  private static CheckReport assertCheckShows(String policy, List<Event> events, Sign sign) {
+    CheckReport report = check(policy, events);
+    assertThat(report.idWarnings()).as(policy).extracting(IdWarning::sign).contains(sign);
+    assertThat(report.failure(true)).isPresent();
+    return report;
+  }
+
+  private static void assertQuiet(List<Event> events) {
+    String draft = suggest(events);
+    assertThat(check(draft, events).idWarnings()).as(draft).isEmpty();
+  }
+
+  /** Orders and logins, which spell a person's id in their own ways, as JSON. */
+  private static List<Event> twoTypes(
+      int people, String detail, IntFunction<String> inOrders, IntFunction<String> inLogins) {
+    return many(
+        4 * people,
+        i ->
+            event(
+                null,
+                "{'type':'%s','user_id':%s," + detail + "}",
+                i % 2 == 0 ? "order" : "login",
+                (i % 2 == 0 ? inOrders : inLogins).apply(i % people),
+                i % people));
+  }
+
+  private static String text(Object id) {
+    return "\"" + id + "\"";
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'email':'u%d@example.org'", "'phone':'+49151%07d'"})
+  void oneContactUnderTwoIdsIsFoundInAShortHistoryAndALongOne(String contact) {
+    for (int people : List.of(9, 20_001)) {
+      assertDraftShows(twoTypes(people, contact, p -> "" + p, p -> text(uuid(p))), TWO_IDS);
+    }
+    assertDraftShows(twoTypes(61, contact, p -> "" + p, p -> "" + (9000 - p)), TWO_IDS);
+  }
+
+  @Test
+  void aFewPeopleWhoseIdChangedItsSortAreFound() {
+    assertDraftShows(
+        many(
+            3000,
+            i ->
+                event(
+                    null,
+                    "{'user_id':%s,'email':'u%d@example.org'}",
+                    i > 2950 ? text(uuid(i % 500)) : "" + i % 500,
+                    i % 500)),
+        TWO_IDS);
+  }
+
+  @Test
+  void oneIdInTwoSpellingsIsFoundWithNoContact() {
+    String bio = "'bio':'about %d'";
+    List<IntFunction<String>> uuids =
+        List.of(
+            p -> uuid(p).replace("-", ""),
+            p -> uuid(p).replace("-", "").toUpperCase(Locale.ROOT),
+            p -> "{" + uuid(p) + "}",
+            p -> "user_" + uuid(p));
+    for (IntFunction<String> other : uuids) {
+      assertDraftShows(
+          twoTypes(61, bio, p -> text(uuid(p)), p -> text(other.apply(p))), TWO_SPELLINGS);
+    }
+    for (String form : List.of("gid://shop/Customer/%d", "U-%d", "%08d", "user:%d")) {
+      assertDraftShows(twoTypes(61, bio, p -> "" + p, p -> text(form.formatted(p))), TWO_SPELLINGS);
+    }
+    assertDraftShows(twoTypes(20_001, bio, p -> "" + p, p -> text("U-" + p)), TWO_SPELLINGS);
+  }
+
+  @Test
+  void anIdThatNobodyWouldTypeIsFoundByItself() {
+    List<IntFunction<String>> forms =
+        List.of(
+            p -> "Struct{id=" + p + "}",
+            p -> "Some(" + p + ")",
+            p -> "mailto:u" + p + "@example.org",
+            p -> "u" + p + "%40example.org",
+            p -> "users/" + p,
+            p -> base64(BigInteger.valueOf(4700 + p).toByteArray()),
+            p -> base64(BigInteger.valueOf(100_000 + p).toByteArray()),
+            p -> base64(("User:" + (1000 + p)).getBytes(UTF_8)));
+    for (IntFunction<String> form : forms) {
+      assertDraftShows(
+          many(200, i -> event(null, "{'customer_id':'%s','bio':'a b'}", form.apply(i % 50))),
+          WRAPPED);
+    }
+  }
+
+  @Test
+  void aKeyThatHoldsTheRowsAddressGivesWayToTheAddress() {
+    List<Event> events =
+        many(
+            200,
+            i ->
+                event(
+                    "Struct{email=u%d@example.org}".formatted(i % 50),
+                    "{'op':'u','source':{'table':'members'},'before':null,'after':{'email':'u%d@example.org','city':'c%<d_'}}",
+                    i % 50));
+
+    String draft = suggest(events);
+    assertThat(masked(draft, events, "u7@example.org")).as(draft).doesNotContain("c7_", "=u7@");
+    assertCheckShows("entities: {e: {people: [{id: key, owns: [$]}]}}", events, WRAPPED);
+  }
+
+  private List<Event> logins(int clients, boolean usersKeepTheirs) {
+    return many(
+        400,
+        i ->
+            event(
+                null,
+                "{'type':'login','clientId':'app%d','userId':'%s','ipAddress':'203.0.113.%d'}",
+                usersKeepTheirs ? i % 100 % clients : random.nextInt(clients),
+                uuid(i % 100),
+                1 + random.nextInt(250)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 12})
+  void anIdWithFewValuesIsNotGivenPeoplesAddresses(int clients) {
+    for (boolean kept : List.of(true, false)) {
+      List<Event> events = logins(clients, kept);
+      assertThat(Policy.parse(suggest(events)).unsure()).anyMatch(g -> g.contains("$.ipAddress"));
+      assertCheckShows(
+          "entities: {e: {people: [{id: $.clientId, owns: [$.ipAddress]}, {id: $.userId}]}}",
+          events,
+          FEW_VALUES);
+    }
+  }
+
+  @Test
+  void anIdWithFewValuesIsFoundThoughNoOtherIsKnown() {
+    assertDraftShows(
+        many(200, i -> event(null, "{'client_id':'web','ip':'203.0.113.%d'}", i % 90)), FEW_VALUES);
+  }
+
+  /** Each session has two clicks before its login, and two after. */
+  private static List<Event> clicks(int sessions, String session, boolean twoTypes) {
+    return many(
+        4 * sessions,
+        i ->
+            event(
+                null,
+                "{'type':'%s',%s'%s':'s%dx','ip':'10.0.%d.%d'}",
+                twoTypes && i % 4 < 2 ? "browse" : "click",
+                i % 4 < 2 ? "" : "\"user_id\":" + i / 12 + ",",
+                session,
+                i / 4,
+                i / 4 / 250,
+                i / 4 % 250));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 20_000})
+  void anAddressFromBeforeALoginIsFound(int sessions) {
+    assertCheckShows(
+        "entities: {e: {clear: [$.type], people: [{id: [$.user_id, $.sid], owns: [$.ip]}]}}",
+        clicks(sessions, "sid", false),
+        SECOND_ID);
+    assertCheckShows(
+        "{type: $.type, entities: {browse: {people: [{id: $.sid, owns: [$.ip]}]}, click: {people: [{id: $.user_id, owns: [$.ip, $.sid]}]}}}",
+        clicks(sessions, "sid", true),
+        SECOND_ID);
+    assertDraftShows(clicks(sessions, "visitor_id", true), SECOND_ID);
+    assertDraftShows(clicks(sessions, "visitor_id", false), SECOND_ID);
+  }
+
+  @Test
+  void anAddressInOneTombstonesKeyIsFound() {
+    var events =
+        new ArrayList<>(many(90, i -> event("u" + i + "@example.org", "{'user_id':%d}", i)));
+    events.add(Event.of(0, "u7@example.org", null));
+
+    assertDraftShows(events, NOT_THEIR_KEY);
+  }
+
+  /** Row N belongs to customer N plus the gap, and one row in five is deleted. */
+  private static List<Event> table(String name, String idColumn, int gap) {
+    var events = new ArrayList<Event>();
+    for (int row = 1; row <= 200; row++) {
+      String key = "{\"id\":" + row + "}";
+      events.add(
+          event(
+              key,
+              "{'op':'c','source':{'table':'%s'},'before':null,'after':{%s'%s':%d,'street':'%<d Dock Road'}}",
+              name,
+              gap == 0 ? "" : "\"id\":" + row + ",",
+              idColumn,
+              row + gap));
+      if (row % 5 == 0) {
+        events.add(Event.of(0, key, null));
+      }
+    }
+    return events;
+  }
+
+  @Test
+  void aChildRowsTombstoneNamesNobody() {
+    List<Event> events = table("addresses", "customer_id", 50);
+    String draft = suggest(events);
+
+    assertThat(draft.substring(draft.indexOf("no_value:"))).doesNotContain("people:");
+    assertThat(check(draft, events).failure(true)).as(draft).isEmpty();
+    assertCheckShows(
+        draft.replaceFirst("no_value:\n", "no_value:\n    people: [{id: \"key:\\$.id\"}]\n"),
+        events,
+        NOT_THEIR_KEY);
+    assertQuiet(table("customers", "id", 0));
+  }
+
+  @Test
+  void ordinaryIdsDrawNoWarning() {
+    String letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789";
+    var forms = new ArrayList<IntFunction<String>>();
+    for (String form :
+        List.of(
+            "%d",
+            "C%03d",
+            "Cust%04d",
+            "cus_%d",
+            "auth0|%024x",
+            "%024x",
+            "0x%040x",
+            "+49151%07d",
+            "o'neil+%d@example.org",
+            "acme:%d")) {
+      forms.add(form::formatted);
+    }
+    for (int length : List.of(8, 12, 20, 28)) {
+      forms.add(
+          p ->
+              new Random(p * 7919L)
+                  .ints(length, 0, letters.length())
+                  .mapToObj(at -> letters.substring(at, at + 1))
+                  .collect(Collectors.joining()));
+    }
+    forms.add(p -> List.of("Adam", "Bram", "Cleo", "Edda", "Finn").get(p % 5) + (p < 5 ? "" : p));
+    for (IntFunction<String> form : forms) {
+      IntFunction<String> id = p -> text(form.apply(p));
+      assertQuiet(twoTypes(61, "'email':'u%d@example.org'", id, id));
+    }
+  }
+
+  @Test
+  void spellingsThatNameOnePersonDrawNoWarning() {
+    String email = "'email':'u%d@example.org'";
+    assertQuiet(twoTypes(61, email, p -> p + ".0", p -> text(p)));
+    assertQuiet(
+        twoTypes(61, email, p -> text(uuid(p)), p -> text(uuid(p).toUpperCase(Locale.ROOT))));
+    List<Event> cased = twoTypes(61, email, p -> text("ada" + p), p -> text("Ada" + p));
+    String policy = "entities: {e: {people: [{id: $.user_id, owns: [$.email]}]}}\n";
+    assertCheckShows(policy, cased, TWO_IDS);
+    assertThat(check(policy + "ids: ignore-case", cased).idWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%d", "\"u-%d\""})
+  void householdsFriendsSellersAndOrdersNumbersDrawNoWarning(String form) {
+    for (int people : List.of(40, 3000, 100_000)) {
+      IntFunction<Event> mixed =
+          i -> {
+            int person = random.nextInt(people);
+            String id = form.formatted(person);
+            String other = form.formatted(random.nextInt(people));
+            String seller = form.formatted(people + random.nextInt(people));
+            int household = person % 20 == 1 ? person - 1 : person;
+            return switch (i % 5) {
+              case 0 ->
+                  event(
+                      "" + person,
+                      "{'type':'signup','user_id':%s,'email':'h%d@example.org','invited_via':%s}",
+                      id,
+                      household,
+                      other);
+              case 1 ->
+                  event(
+                      "" + i,
+                      "{'type':'order','id':%d,'buyer_id':%s,'buyer_email':'h%d@example.org','seller_id':%s,'quantity':%d}",
+                      i,
+                      id,
+                      household,
+                      seller,
+                      1 + i % 9);
+              case 2 -> event(null, "{'type':'shop','seller_id':%s,'bio':'b %d'}", seller, i);
+              case 3 ->
+                  event(
+                      null,
+                      "{'type':'ticket','agent_id':%s,'agent_note':'n %d','customer_id':%s}",
+                      form.formatted(3 * people + i % 4),
+                      i,
+                      id);
+              default ->
+                  event(
+                      null,
+                      "{'type':'view','user_id':%s,'session_id':'s%d','ip':'10.0.0.%d'}",
+                      id,
+                      i / 10,
+                      i % 251);
+            };
+          };
+      assertQuiet(many(5000, mixed));
+    }
+  }
+
+  @Test
+  void aDraftQuarantinesOnlyWhatHistoryHasAndSaysSo() {
+    var events = new ArrayList<>(many(50, i -> event(null, "{'user_id':%d,'bio':'a b'}", i)));
+    assertThat(Policy.parse(suggest(events)).quarantines()).isFalse();
+
+    events.add(event(null, "{'user_id':1,'bio':'torn"));
+    events.add(event(null, "{'user_id':1,'user_id':2,'bio':'a b'}"));
+    events.add(event(null, "{'bio':'a b'}"));
+    Policy draft = Policy.parse(suggest(events));
+    assertThat(draft.quarantines()).isTrue();
+    assertThat(draft.unsure())
+        .satisfiesExactly(
+            guess -> assertThat(guess).contains("damaged", "2 events"),
+            guess -> assertThat(guess).contains("no id owns", "1 event, such as 0:52"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'messageType':['urn:message:Shop:T%d','urn:message:Shop:IEvent']",
+        "'headers':{'EnclosedMessageTypes':['Shop.T%d, Shop, Version=1']}",
+        "'@type':['T%d']",
+        "'eventName':['T%d']",
+        "'event_types':['T%d']"
+      })
+  void aListOfTypesOutlivesAnErasure(String types) {
+    List<Event> events =
+        many(
+            200,
+            i ->
+                event(
+                    null,
+                    "{" + types + ",'message':{'userId':%d,'email':'u%<d@example.org'}}",
+                    i % 2,
+                    i % 61));
+
+    assertThat(masked(suggest(events), events)).contains("T0", "T1").doesNotContain("example.org");
+  }
+}
