@@ -173,6 +173,9 @@ class DrillTest {
     keepers.forEach(keeper -> owner.cluster.machine(keeper).pause());
     drill.sleep(Duration.ofSeconds(4));
 
+    assertThat(drill.fetch(drill.leader(), 0).batches()).isEmpty();
+    // Until its leases have run out it can't tell whether it was paused, and refuses for that.
+    drill.sleep(Duration.ofSeconds(2));
     assertServesNothing(drill);
     keepers.forEach(keeper -> owner.cluster.machine(keeper).resume());
     assertThat(drill.names()).containsExactly("ADA");
