@@ -15,3 +15,5 @@ A keeper that can't read its log within 2 s tells of nothing, like one on an emp
 **Tests.** `GrantLeaseTest.aNodeWithNoLeaseTakesNobodyForAnAdministratorUntilHalfOfTheKeepersAnswer` and `keepersThatAreCutOffFromTheControllerAreGivenARemovalBeforeItIsReported`. For the rest, `aNodeWithNoLeaseLearnsOfARemovalWhoseMetadataNoKeeperGot` and the two after it. `LostMajorityTest` has the refusal on real processes.
 
 **Cost.** On a secure cluster with no controller, `node vouch` needs half of the keepers, as `cluster recover` did already. Either takes 2 s longer if one is silent. Keepers answer one more call.
+
+**Later.** [vigil-5's fix](bug-vigil-5-restored-before-the-keepers.md) brought the wait back, and removed `LoggedNotes` with its exception.

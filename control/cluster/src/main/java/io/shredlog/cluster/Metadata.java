@@ -66,8 +66,14 @@ public interface Metadata {
    */
   CompletableFuture<Void> awaitEnforced();
 
-  /** Sends this node's image to the keepers that lack it, for {@link #hearKeepers} to find. */
-  void lodgeWithKeepers();
+  /**
+   * Completes once most of the keepers have this node's image, so that {@link #hearKeepers} finds
+   * it. Refuses retriably if they are out of reach.
+   */
+  CompletableFuture<Void> lodgeWithKeepers();
+
+  /** Whether keepers hold this cluster's metadata, as none do a drill's. */
+  boolean isHeldByKeepers();
 
   /**
    * Takes whatever newer metadata half of the keepers have, which needs no leader, and refuses

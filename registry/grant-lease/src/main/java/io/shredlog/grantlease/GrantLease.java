@@ -1,14 +1,11 @@
 package io.shredlog.grantlease;
 
-import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
-import io.shredlog.cluster.access.Users;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -20,12 +17,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A recovered controller passes every version, whatever it lacks. So only administrators are
  * served, and only for a rescue, until the keepers' notes have been applied to it, and after a
- * start until {@link Continuity} is shown.
+ * start until {@link Continuity} is shown. A rescue that changes anything then goes by the metadata
+ * of half of the keepers, since most of them have it before any revocation is noted.
  */
 public final class GrantLease {
   private static final Duration RENEW_EVERY = Duration.ofMillis(700);
@@ -46,6 +40,7 @@ public final class GrantLease {
   /** Less than the silence after which a command stops waiting for a node to hear of its change. */
   private static final long CURRENT_FOR_NANOS = Duration.ofMillis(2500).toNanos();
 
+  private static final Duration SAVING = Duration.ofSeconds(1);
   private static final long SETTLING_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A revocation, as the name of a note. One name a version, so that racing writers all count. */
@@ -59,7 +54,6 @@ public final class GrantLease {
   private final Metadata metadata;
   private final Ledger ledger;
   private final Continuity continuity;
-  private final Alarms alarms;
   private final Clock clock;
   private final Loop loop;
   private final boolean secure;
@@ -80,7 +74,6 @@ public final class GrantLease {
     this.metadata = node.metadata();
     this.ledger = Ledger.connect(node);
     this.continuity = new Continuity(node, this::lacksNoRevocation);
-    this.alarms = node.alarms();
     this.clock = node.env().clock();
     this.loop = node.env().threads().controlLoop();
     this.secure = node.settings().secure();
@@ -113,42 +106,31 @@ public final class GrantLease {
     return !secure || (isHeld() && !lacksRevocationOf(user));
   }
 
+  /** Whether only the keepers' metadata can now say who the administrators are. */
+  public boolean needsKeepersWord() {
+    return secure
+        && (!isHeld() || (!hasAllRevocations(metadata.image()) && metadata.isHeldByKeepers()));
+  }
+
   /**
-   * For the ways out of having no leader, and so no lease. Completes once this node's image has
-   * every revocation of an administrator that is in the metadata of half of the keepers. It refuses
-   * one whose removal, demotion or reset a keeper has only logged.
+   * For a rescue, which can't wait for a leader. Completes once this node's image has every
+   * revocation of an administrator that is in the metadata of half of the keepers.
    */
   public CompletableFuture<Void> standInForLease(String administrator) {
-    if (!secure || isHeld()) {
+    if (!needsKeepersWord()) {
       return Futures.done();
     }
     return metadata
         .hearKeepers()
-        .thenAcceptBoth(
-            ledger.loggedNotes(prefix),
-            (forks, notes) -> {
-              Image image = metadata.image();
-              User here = image.get(User.TABLE, administrator);
+        .thenAccept(
+            forks -> {
+              User here = metadata.image().get(User.TABLE, administrator);
               if (!forks.stream()
-                      .allMatch(
-                          fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))
-                  || isDeposed(administrator, image, oldestFirst(notes))) {
+                  .allMatch(
+                      fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))) {
                 throw outOfTouch();
               }
             });
-  }
-
-  /** If the notes would leave the image no administrator, they depose none, or nobody could act. */
-  private static boolean isDeposed(String name, Image image, List<Revocations.Note> notes) {
-    Predicate<User> stands =
-        user ->
-            notes.stream()
-                .filter(note -> note.user().equals(user.name()) && !note.isIn(image))
-                .allMatch(note -> isSameAdministrator(user, note.left()));
-    List<User> all =
-        image.all(User.TABLE).stream().filter(user -> user.has(Grant.ADMIN, null)).toList();
-    return all.stream().anyMatch(stands)
-        && all.stream().anyMatch(user -> user.name().equals(name) && !stands.test(user));
   }
 
   private static boolean isSameAdministrator(@Nullable User here, @Nullable User there) {
@@ -184,26 +166,6 @@ public final class GrantLease {
     return user != null
         && user.has(Grant.ADMIN, null)
         && lastNotes.stream().noneMatch(note -> note.user().equals(name) && !note.isIn(image));
-  }
-
-  /**
-   * The administrator whose token this is by a reset that only the keepers have told of. Nobody
-   * else may be left to recover the controller.
-   */
-  public Optional<String> resetAdministrator(String token) {
-    if (!isHeld()) {
-      return Optional.empty();
-    }
-    Image image = metadata.image();
-    var newest = new TreeMap<String, Revocations.Note>();
-    lastNotes.forEach(note -> newest.put(note.user(), note));
-    return newest.values().stream()
-        .filter(note -> !note.isIn(image))
-        .flatMap(note -> Stream.ofNullable(note.left()))
-        .filter(left -> left.has(Grant.ADMIN, null))
-        .filter(Users.holding(token))
-        .map(User::name)
-        .findAny();
   }
 
   /** Refuses, retriably, unless the lease {@link #covers} the user. */
@@ -247,22 +209,26 @@ public final class GrantLease {
     String ofUser = prefix + user + "/";
     Image image = metadata.image();
     long version = image.version();
-    return ledger
-        .note(ofUser + version, Revocations.noteOf(image, user))
+    return metadata
+        .lodgeWithKeepers()
+        .thenCompose(_ -> ledger.note(ofUser + version, Revocations.noteOf(image, user)))
+        .thenCompose(
+            _ -> {
+              // A note that is left behind only takes room.
+              if (Revocations.areChecked(image)) {
+                ledger.notes(ofUser).thenAccept(notes -> forgetOlder(notes.keySet(), version));
+              }
+              var outlasted = loop.sleep(LedgerCalls.LONGEST_LEASE);
+              // A keeper that had stopped before saving the metadata would lack it by now.
+              return loop.sleep(SAVING)
+                  .thenCompose(_ -> metadata.lodgeWithKeepers())
+                  .thenCompose(_ -> outlasted);
+            })
         .exceptionally(
             _ -> {
               throw Refusal.timedOut(
                   "The change is made, but the keepers are out of reach, so a node that is cut off"
                       + " may not enforce it. Start the keepers, and run the command again.");
-            })
-        .thenCompose(
-            _ -> {
-              metadata.lodgeWithKeepers();
-              // A note that is left behind only takes room.
-              if (Revocations.areChecked(image)) {
-                ledger.notes(ofUser).thenAccept(notes -> forgetOlder(notes.keySet(), version));
-              }
-              return loop.sleep(LedgerCalls.LONGEST_LEASE);
             });
   }
 
@@ -315,15 +281,7 @@ public final class GrantLease {
     return ledger
         .notes(prefix)
         .thenApply(GrantLease::oldestFirst)
-        .thenCompose(notes -> metadata.transact(tx -> Revocations.makeAgain(tx, recovered, notes)))
-        .thenAccept(spared -> spared.forEach(this::warnOfSpared));
-  }
-
-  private void warnOfSpared(String user) {
-    String message =
-        "The controller's recovery has undone a revocation of '%s', who is now the only administrator. Grant admin to another user, and revoke it again."
-            .formatted(user);
-    alarms.remember(Alarm.of("revocation-undone", message).about(user), Duration.ofDays(1));
+        .thenCompose(notes -> metadata.update(tx -> Revocations.makeAgain(tx, recovered, notes)));
   }
 
   private static List<Revocations.Note> oldestFirst(Map<String, byte[]> notes) {

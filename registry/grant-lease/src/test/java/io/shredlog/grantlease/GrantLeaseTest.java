@@ -3,12 +3,12 @@ package io.shredlog.grantlease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.cluster.access.UserRoutes;
@@ -19,14 +19,15 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
+import io.shredlog.keeper.Ledger;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,17 @@ import org.junit.jupiter.api.Test;
 class GrantLeaseTest {
   private static final List<NodeId> CONTROLLERS = nodes(1, 3);
   private static final List<NodeId> OUTLYING = nodes(4, 5);
+  private static final List<String> LODGING = List.of("metadata.stamp", "metadata.seed");
   private static final List<Integer> SURVIVORS = List.of(3, 4, 5);
   private static final List<NodeId> KEEPERS =
       nodes(ClusterSettings.FIRST_KEEPER, ClusterSettings.FIRST_KEEPER + 3);
 
   private final SimWorld world = new SimWorld(5);
   private final SimCluster<GrantLease> cluster =
-      new SimCluster<>(
-          world, ClusterSettings.local("sim", 5, 4, 9092, true), GrantLeaseTest::start);
+      new SimCluster<>(world, ClusterSettings.local("sim", 5, 4, 9092, true), this::start);
+
+  /** Revocations are only noted in the ledger, as release 0.3.0 could leave them. */
+  private boolean onlyNotes;
 
   @BeforeEach
   void twoUsersMayOpen() {
@@ -122,7 +126,7 @@ class GrantLeaseTest {
   }
 
   @Test
-  void aNodeWithNoLeaseLearnsOfARemovalWhoseMetadataNoKeeperGot() {
+  void aNodeWithNoLeaseLearnsOfARemovalFromKeepersThatHadStoppedFollowingTheController() {
     call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
     loseEveryLeaderAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
 
@@ -141,27 +145,54 @@ class GrantLeaseTest {
     Stream.of("ada", "ben")
         .forEach(
             user -> call(UserRoutes.GRANT, new Change(user, List.of(Grant.ADMIN), null, null)));
+    String old = call(UserRoutes.RESET, new Named("ada")).token();
     loseEveryLeaderAfter(
         () -> {
           call(UserRoutes.RESET, new Named("ada"));
           call(UserRoutes.REVOKE, open("ben"));
         });
 
-    assertThatThrownBy(() -> world.await(cluster.services(3).standInForLease("ada")))
-        .hasMessageContaining("out of touch");
+    assertThat(standsIn("ada")).isTrue();
+    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), old)).isEmpty();
     assertThat(standsIn("ben")).isTrue();
     assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
   }
 
   @Test
-  void norTheOnlyAdministratorOfWhomItKnows() {
+  void itTakesTheSuccessorOfTheOnlyAdministratorOfWhomItKnew() {
+    loseEveryLeaderAfter(this::adaSucceedsTheAdministrator);
+
+    assertThat(rescues(3, ClusterSettings.ADMINISTRATOR)).isFalse();
+    assertThat(rescues(3, "ada")).isTrue();
+  }
+
+  @Test
+  void itTakesAnAdministratorWhoWasDemotedAndPromotedManyTimes() {
+    var admin = new Change("ada", List.of(Grant.ADMIN), null, null);
+    for (int round = 0; round < 3; round++) {
+      call(UserRoutes.GRANT, admin);
+      call(UserRoutes.REVOKE, admin);
+    }
     loseEveryLeaderAfter(
         () -> {
-          call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
-          call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
+          call(UserRoutes.GRANT, admin);
+          call(UserRoutes.REVOKE, open("ben"));
         });
 
-    assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
+    assertThat(rescues(3, "ada")).isTrue();
+  }
+
+  @Test
+  void aRevocationIsNotReportedUntilMostKeepersHaveItsMetadata() {
+    keepFromKeepers(method -> method.startsWith("metadata."));
+
+    assertThatThrownBy(() -> call(UserRoutes.REMOVE, new Named("ada")))
+        .hasMessageContaining("run the command again");
+  }
+
+  private void adaSucceedsTheAdministrator() {
+    call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+    call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
   }
 
   @Test
@@ -292,47 +323,29 @@ class GrantLeaseTest {
   }
 
   @Test
-  void aRecoveryKeepsTheLastAdministratorAndSaysSo() {
-    loseTheControllerAfter(
-        () -> {
-          call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
-          call(UserRoutes.REMOVE, new Named(ClusterSettings.ADMINISTRATOR));
-        });
+  void aRecoveryKeepsTheSuccessorOfTheOnlyAdministratorWhomTheSurvivorsKnew() {
+    loseTheControllerAfterReported(this::adaSucceedsTheAdministrator);
 
     recover();
     world.runFor(Duration.ofSeconds(10));
 
-    assertThat(cluster.services(3).covers(ClusterSettings.ADMINISTRATOR)).isTrue();
-    assertThat(world.await(cluster.context(3).alarms().list()))
-        .extracting(Alarm::kind)
-        .contains("revocation-undone");
-    assertThat(alarmsOnRestartAfter(Duration.ofHours(23))).contains("revocation-undone");
-    assertThat(alarmsOnRestartAfter(Duration.ofHours(1))).doesNotContain("revocation-undone");
-  }
-
-  private List<String> alarmsOnRestartAfter(Duration time) {
-    for (int id : cluster.ids()) {
-      cluster.machine(id).kill();
-      cluster.machine(id).jumpWallClock(time);
-    }
-    cluster.startAll();
-    world.runFor(Duration.ofSeconds(20));
-    return world.await(cluster.context(3).alarms().list()).stream().map(Alarm::kind).toList();
+    assertThat(rescues(3, ClusterSettings.ADMINISTRATOR)).isFalse();
+    assertThat(rescues(3, "ada")).isTrue();
+    assertThat(cluster.services(3).covers("ada")).isTrue();
   }
 
   @Test
   void anAdministratorWhoseResetNoSurvivorHasIsKnownByTheNewTokenAlone() {
-    String old = call(UserRoutes.RESET, new Named(ClusterSettings.ADMINISTRATOR)).token();
-    var tokens = new ArrayList<String>();
-    loseTheControllerAfter(
-        () ->
-            List.of(ClusterSettings.ADMINISTRATOR, "ben")
-                .forEach(user -> tokens.add(call(UserRoutes.RESET, new Named(user)).token())));
+    var admin = new Named(ClusterSettings.ADMINISTRATOR);
+    String old = call(UserRoutes.RESET, admin).token();
+    var issued = new AtomicReference<UserRoutes.Issued>();
+    loseTheControllerAfterReported(() -> issued.set(call(UserRoutes.RESET, admin)));
 
-    GrantLease lease = cluster.services(3);
-    assertThat(lease.resetAdministrator(tokens.getFirst())).contains(ClusterSettings.ADMINISTRATOR);
-    assertThat(lease.resetAdministrator(tokens.getLast())).isEmpty();
-    assertThat(lease.resetAdministrator(old)).isEmpty();
+    world.await(cluster.context(3).metadata().hearKeepers());
+
+    var image = cluster.context(3).metadata().image();
+    assertThat(Users.principalOfToken(image, issued.get().token())).contains(admin.user());
+    assertThat(Users.principalOfToken(image, old)).isEmpty();
   }
 
   @Test
@@ -349,13 +362,16 @@ class GrantLeaseTest {
   }
 
   @Test
-  @KnownBug("vigil-5")
-  void nodesThatAreAllRestoredServeNoRemovedAdministratorWhileTheKeepersAreAway() {
-    call(UserRoutes.GRANT, new Change("ada", List.of(Grant.ADMIN), null, null));
+  void nodesThatAreAllRestoredLetNoRemovedAdministratorChangeAnything() {
+    restoreWithoutKeepersAfter(this::adaSucceedsTheAdministrator);
+    assertThat(rescues(1, ClusterSettings.ADMINISTRATOR)).as("with no keeper").isFalse();
 
-    restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+    Stream.of(101, 102).forEach(cluster::start);
+    assertThat(rescues(1, ClusterSettings.ADMINISTRATOR)).as("with half").isFalse();
+    world.runFor(Duration.ofSeconds(15));
 
-    assertThat(cluster.services(1).coversRescueBy("ada")).isFalse();
+    assertThat(rescues(1, ClusterSettings.ADMINISTRATOR)).isFalse();
+    assertThat(rescues(1, "ada")).isTrue();
   }
 
   @Test
@@ -382,14 +398,29 @@ class GrantLeaseTest {
 
   /** No node that survives has heard of the changes, but the keepers' ledger has. */
   private void loseTheControllerAfter(Runnable changes) {
-    SURVIVORS.forEach(id -> cluster.machine(id).cutPower());
+    onlyNotes = true;
+    loseTheControllerAfter(changes, method -> method.startsWith("metadata."));
+  }
+
+  /** The keepers hear of the changes only as a revocation tells them. */
+  private void loseTheControllerAfterReported(Runnable changes) {
+    loseTheControllerAfter(
+        changes, method -> method.startsWith("metadata.") && !LODGING.contains(method));
+  }
+
+  private void keepFromKeepers(Predicate<String> methods) {
     world
         .network()
         .intercept(
             (from, to, method, _) ->
-                method.startsWith("metadata.") && (KEEPERS.contains(from) || KEEPERS.contains(to))
+                methods.test(method) && (KEEPERS.contains(from) || KEEPERS.contains(to))
                     ? null
                     : Duration.ZERO);
+  }
+
+  private void loseTheControllerAfter(Runnable changes, Predicate<String> keptFromKeepers) {
+    SURVIVORS.forEach(id -> cluster.machine(id).cutPower());
+    keepFromKeepers(keptFromKeepers);
     world.runFor(Duration.ofSeconds(5));
     changes.run();
     List.of(1, 2).forEach(id -> cluster.machine(id).cutPower());
@@ -400,7 +431,7 @@ class GrantLeaseTest {
   }
 
   private void loseEveryLeaderAfter(Runnable changes) {
-    loseTheControllerAfter(changes);
+    loseTheControllerAfterReported(changes);
     cluster.ids().forEach(id -> cluster.machine(id).kill());
     Stream.of(3, 101, 102).forEach(cluster::start);
     world.runFor(Duration.ofSeconds(10));
@@ -411,6 +442,14 @@ class GrantLeaseTest {
         cluster.services(3).standInForLease(administrator).handle((_, error) -> error == null));
   }
 
+  /** What the admin API asks before a rescue that changes anything. */
+  private boolean rescues(int node, String user) {
+    return world.await(
+            cluster.services(node).standInForLease(user).handle((_, error) -> error == null))
+        && !cluster.services(node).lacksRevocationOf(user)
+        && cluster.context(node).access().allows(user, Grant.ADMIN, null);
+  }
+
   private void recover() {
     world.await(
         cluster
@@ -419,14 +458,26 @@ class GrantLeaseTest {
             .call("test", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING));
   }
 
-  private static @Nullable GrantLease start(NodeContext node) {
+  private @Nullable GrantLease start(NodeContext node) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
       return null;
     }
     GrantLease lease = GrantLease.start(node);
-    UserAdmin.serve(node.admin(), node.env(), node.metadata(), lease::endOlderRights);
+    UserAdmin.serve(
+        node.admin(),
+        node.env(),
+        node.metadata(),
+        user -> onlyNotes ? note(node, user) : lease.endOlderRights(user));
     return lease;
+  }
+
+  private static CompletableFuture<Void> note(NodeContext node, String user) {
+    var image = node.metadata().image();
+    String name =
+        "%s%s/%s/%d"
+            .formatted(Ledger.REVOCATION_NOTES, node.settings().clusterId(), user, image.version());
+    return Ledger.connect(node).note(name, Revocations.noteOf(image, user));
   }
 
   private boolean serves(int node, String user) {

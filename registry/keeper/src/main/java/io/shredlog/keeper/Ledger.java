@@ -122,12 +122,6 @@ public interface Ledger {
   CompletableFuture<SortedMap<String, byte[]>> notes(String prefix);
 
   /**
-   * The same with no leader: those that any keeper which answers has logged. Some may never be
-   * committed, or have been deleted.
-   */
-  CompletableFuture<SortedMap<String, byte[]>> loggedNotes(String prefix);
-
-  /**
    * Makes this cluster, which must have an id of its own, the owner, in a new epoch. The last owner
    * is refused for ever, and this completes once its leases have run out.
    */

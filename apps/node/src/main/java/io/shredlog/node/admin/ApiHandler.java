@@ -38,7 +38,7 @@ public final class ApiHandler implements HttpHandler {
 
   /**
    * What an operator needs when neither the controller nor the ledger has a leader. It names no
-   * person, and what changes anything needs the word of half of the keepers instead.
+   * person.
    */
   private static final Set<Route<?, ?>> WITHOUT_LEASE =
       Set.of(
@@ -47,7 +47,11 @@ public final class ApiHandler implements HttpHandler {
           PartitionRecovery.RECOVER_CONTROLLER,
           Vouching.VOUCH);
 
-  /** The starts of the paths that an operator may need to bring the keepers back. */
+  /**
+   * The starts of the paths that an operator may need to bring the keepers' ledger back. What
+   * changes anything there needs the word of half of the keepers, if this node may lack a
+   * revocation.
+   */
   private static final List<String> RESCUES = List.of("cluster/", "keeper/", "node/");
 
   private final NodeContext context;
@@ -69,6 +73,9 @@ public final class ApiHandler implements HttpHandler {
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     try {
+      if (isRescue(exchange.getRequestURI().getPath().substring(PREFIX.length()))) {
+        tokens.hearKeepersIfInDoubt(exchange);
+      }
       answer(exchange, tokens.principalOf(exchange));
     } catch (Refusal | Tokens.Unknown | CompletionException failure) {
       Throwable cause = Futures.cause(failure);
@@ -77,6 +84,10 @@ public final class ApiHandler implements HttpHandler {
       }
       Tokens.refuse(exchange, failure);
     }
+  }
+
+  private static boolean isRescue(String path) {
+    return RESCUES.stream().anyMatch(path::startsWith);
   }
 
   private void answer(HttpExchange exchange, String principal) throws IOException {
@@ -129,7 +140,7 @@ public final class ApiHandler implements HttpHandler {
         || route.grant() == Grant.EXPORT) {
       partitions.confirmAwake().join();
     }
-    if (route.changes() && WITHOUT_LEASE.contains(route)) {
+    if (route.changes() && isRescue(route.path())) {
       grants.standInForLease(principal).join();
     }
     boolean granted = admit(exchange, route);
@@ -162,8 +173,7 @@ public final class ApiHandler implements HttpHandler {
   /** Refuses a caller who may not use the route now. Gives whether they may see all its answer. */
   private boolean admit(HttpExchange exchange, Route<?, ?> route) {
     String principal = tokens.principalOf(exchange);
-    boolean rescues =
-        RESCUES.stream().anyMatch(route.path()::startsWith) && grants.coversRescueBy(principal);
+    boolean rescues = isRescue(route.path()) && grants.coversRescueBy(principal);
     if (!rescues && !WITHOUT_LEASE.contains(route)) {
       grants.require(principal);
     }

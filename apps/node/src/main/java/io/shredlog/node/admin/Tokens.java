@@ -1,9 +1,10 @@
 package io.shredlog.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
-import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.grantlease.GrantLease;
@@ -23,10 +24,6 @@ record Tokens(Metadata metadata, GrantLease grants) {
 
   /** Throws {@link Unknown}, or a refusal if this node can't tell. */
   String principalOf(HttpExchange exchange) {
-    Optional<String> recoverer = recovererOf(exchange);
-    if (recoverer.isPresent()) {
-      return recoverer.get();
-    }
     boolean current = grants.isCurrent();
     String principal =
         tokenOf(exchange)
@@ -38,12 +35,19 @@ record Tokens(Metadata metadata, GrantLease grants) {
     return principal;
   }
 
-  /** Who asks to recover the controller, with a token that only the keepers know of. */
-  private Optional<String> recovererOf(HttpExchange exchange) {
-    String path = ApiHandler.PREFIX + PartitionRecovery.RECOVER_CONTROLLER.path();
-    return exchange.getRequestURI().getPath().equals(path)
-        ? tokenOf(exchange).flatMap(grants::resetAdministrator)
-        : Optional.empty();
+  /** For a rescue, by an administrator whose token may be known only to the keepers. */
+  void hearKeepersIfInDoubt(HttpExchange exchange) {
+    boolean known =
+        tokenOf(exchange)
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token))
+            .map(name -> metadata.image().get(User.TABLE, name))
+            .filter(user -> user.has(Grant.ADMIN, null))
+            .isPresent();
+    if (!known
+        && metadata.isHeldByKeepers()
+        && (grants.needsKeepersWord() || !grants.isCurrent())) {
+      metadata.hearKeepers().join();
+    }
   }
 
   private static Optional<String> tokenOf(HttpExchange exchange) {

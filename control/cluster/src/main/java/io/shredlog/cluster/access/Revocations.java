@@ -1,6 +1,5 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
@@ -8,7 +7,6 @@ import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.core.Terms;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -83,41 +81,30 @@ public final class Revocations {
    *
    * @param recovered an image from before the notes were read
    * @param notes all of them, oldest first
-   * @return the users who keep what they had lost, as nobody else is an administrator
    */
-  public static List<String> makeAgain(Transaction tx, Image recovered, List<Note> notes) {
+  public static void makeAgain(Transaction tx, Image recovered, List<Note> notes) {
     long recoveries = Terms.recoveries(recovered.version());
-    var spared = new ArrayList<String>();
     if (checked(tx) >= recoveries) {
-      return spared;
+      return;
     }
     for (int i = 0; i < notes.size(); i++) {
       Note note = notes.get(i);
       if (!note.isIn(tx)) {
         boolean newest =
             notes.stream().skip(i + 1L).noneMatch(later -> later.user.equals(note.user));
-        if (!makeAgain(tx, note, newest)) {
-          spared.add(note.user);
-        }
+        makeAgain(tx, note, newest);
         record(tx, note.user, note.id, note.number);
       }
     }
     tx.put(CHECKED, RECOVERIES, recoveries);
-    return spared;
   }
 
-  private static boolean makeAgain(Transaction tx, Note note, boolean newest) {
+  private static void makeAgain(Transaction tx, Note note, boolean newest) {
     User user = tx.get(User.TABLE, note.user);
     if (user == null) {
-      return true;
+      return;
     }
     User left = note.left;
-    boolean endsAdmin =
-        user.has(Grant.ADMIN, null) && (left == null || !left.has(Grant.ADMIN, null));
-    if (endsAdmin
-        && tx.all(User.TABLE).stream().filter(u -> u.has(Grant.ADMIN, null)).count() == 1) {
-      return false;
-    }
     if (left == null) {
       UserAdmin.delete(tx, user.name());
     } else {
@@ -130,7 +117,6 @@ public final class Revocations {
               user.rights().stream().filter(held -> left.has(held.grant(), held.stream())).toList(),
               user.groups().stream().filter(left::mayUseGroup).toList()));
     }
-    return true;
   }
 
   private static long checked(Rows rows) {

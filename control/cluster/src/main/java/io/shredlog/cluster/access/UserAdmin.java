@@ -129,24 +129,30 @@ public final class UserAdmin {
     return metadata
         .latest()
         .thenCompose(
-            before -> enforced(name, tx -> delete(tx, name)).thenApply(_ -> require(before, name)))
+            before ->
+                enforced(name, tx -> deleteUnlessLastAdministrator(tx, name))
+                    .thenApply(_ -> require(before, name)))
         .thenApply(_ -> NOTHING);
   }
 
-  static Nothing delete(Transaction tx, String name) {
+  private static Nothing deleteUnlessLastAdministrator(Transaction tx, String name) {
     User user = tx.get(User.TABLE, name);
     if (user != null) {
-      tx.delete(User.TABLE, name);
+      delete(tx, name);
       keepAnAdministrator(tx, user);
-      // A later user of that name must not inherit them.
-      for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-        ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
-        if (consumer != null) {
-          tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared());
-        }
-      }
     }
     return NOTHING;
+  }
+
+  static void delete(Transaction tx, String name) {
+    tx.delete(User.TABLE, name);
+    // A later user of that name must not inherit them.
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
+      if (consumer != null) {
+        tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared());
+      }
+    }
   }
 
   private <T> CompletableFuture<T> enforced(String user, Function<Transaction, T> change) {

@@ -27,7 +27,7 @@ public final class Users {
   }
 
   /** Tests whether a user has this admin token. */
-  public static Predicate<User> holding(String token) {
+  private static Predicate<User> holding(String token) {
     byte[] hash = Secrets.hash(token).getBytes(US_ASCII);
     return user -> MessageDigest.isEqual(hash, user.verifiers().tokenHash().getBytes(US_ASCII));
   }

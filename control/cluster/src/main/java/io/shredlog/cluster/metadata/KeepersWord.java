@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 public record KeepersWord(Env env, String cluster) {
   private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
+  private static final Duration LODGE_AGAIN_AFTER = Duration.ofMillis(300);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
 
   /** Borrowed keepers are not among them, as they follow another cluster's controller. */
@@ -38,7 +39,7 @@ public record KeepersWord(Env env, String cluster) {
   }
 
   /** Those that may hold the metadata, if only as a deposit. */
-  private static List<NodeId> holdersIn(Rows rows) {
+  static List<NodeId> holdersIn(Rows rows) {
     InheritedKeepers inherited = InheritedKeepers.unadopted(rows);
     return inherited != null ? inherited.hosts() : keepersIn(rows);
   }
@@ -138,7 +139,8 @@ public record KeepersWord(Env env, String cluster) {
           Refusal.unavailable(
               "This node of a drill reaches neither its controller nor the keepers' leader. Start either, or restore a new drill."));
     }
-    return stampsOfHalf(image)
+    return stamps(image)
+        .thenApply(stamps -> requireHalfWithMetadata(image, stamps))
         .thenCompose(
             stamps ->
                 Futures.all(
@@ -149,21 +151,48 @@ public record KeepersWord(Env env, String cluster) {
         .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
   }
 
-  /** Sends an image to those of its own keepers that say that they are behind it. */
-  void lodge(StoredImage image) {
-    for (NodeId keeper : keepersIn(image)) {
-      stampOf(keeper)
-          .thenAccept(
-              stamp -> {
-                if (stamp.version() < image.version()) {
-                  env.rpc()
-                      .send(
-                          keeper,
-                          ControllerCalls.SEED,
-                          new ControllerCalls.Offer(cluster, image.whole()));
-                }
-              });
+  /** One on an empty folder can tell of no change. */
+  private static Map<NodeId, Stamp> requireHalfWithMetadata(
+      Image image, Map<NodeId, Stamp> stamps) {
+    long knowing = stamps.values().stream().filter(stamp -> stamp.version() > 0).count();
+    if (2 * knowing < holdersIn(image).size()) {
+      throw Refusal.unavailable(
+          "Half of the keepers must say who the administrators are. Start them, and try again.");
     }
+    return stamps;
+  }
+
+  /** Completes once most of an image's holders have it, and sends it to its keepers that don't. */
+  CompletableFuture<Void> lodge(StoredImage image, long deadlineNanos) {
+    int holders = holdersIn(image).size();
+    return stamps(image)
+        .thenCompose(
+            stamps -> {
+              List<NodeId> behind =
+                  stamps.entrySet().stream()
+                      .filter(said -> said.getValue().version() < image.version())
+                      .map(Map.Entry::getKey)
+                      .toList();
+              behind.stream()
+                  .filter(keepersIn(image)::contains)
+                  .forEach(
+                      keeper ->
+                          env.rpc()
+                              .send(
+                                  keeper,
+                                  ControllerCalls.SEED,
+                                  new ControllerCalls.Offer(cluster, image.whole())));
+              if (holders == 0 || 2 * (stamps.size() - behind.size()) > holders) {
+                return Futures.done();
+              }
+              if (env.clock().nanos() - deadlineNanos > 0) {
+                throw Refusal.unavailable("Most of the keepers are out of reach. Start them.");
+              }
+              return env.threads()
+                  .sharedLoop()
+                  .sleep(LODGE_AGAIN_AFTER)
+                  .thenCompose(_ -> lodge(image, deadlineNanos));
+            });
   }
 
   private CompletableFuture<Optional<StoredImage>> fetch(NodeId keeper) {

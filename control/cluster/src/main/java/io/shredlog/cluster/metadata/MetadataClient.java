@@ -349,8 +349,14 @@ public final class MetadataClient implements Metadata {
   }
 
   @Override
-  public void lodgeWithKeepers() {
-    new KeepersWord(env, cluster).lodge(cache.stored());
+  public CompletableFuture<Void> lodgeWithKeepers() {
+    return new KeepersWord(env, cluster)
+        .lodge(cache.stored(), env.clock().nanos() + PATIENCE.toNanos());
+  }
+
+  @Override
+  public boolean isHeldByKeepers() {
+    return !KeepersWord.holdersIn(image()).isEmpty();
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the ledger's leader on behalf of one cluster. */
@@ -237,22 +235,6 @@ public final class LedgerClient implements Ledger {
   public CompletableFuture<SortedMap<String, byte[]>> notes(String prefix) {
     return call(LedgerCalls.NOTES, new LedgerCalls.Named(cluster, prefix))
         .thenApply(LedgerCalls.Notes::byName);
-  }
-
-  @Override
-  public CompletableFuture<SortedMap<String, byte[]>> loggedNotes(String prefix) {
-    var heard = new ConcurrentSkipListMap<String, byte[]>();
-    var request = new LedgerCalls.Named(cluster, prefix);
-    return Futures.all(
-            leaders.keepers().hosts().stream()
-                .map(
-                    keeper ->
-                        env.rpc()
-                            .call(keeper, LedgerCalls.LOGGED_NOTES, request, PER_TRY)
-                            .thenAccept(notes -> heard.putAll(notes.byName()))
-                            .handle((_, _) -> true))
-                .toList())
-        .thenApply(_ -> heard);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,18 +60,6 @@ public final class LedgerMachine implements StateMachine<Outcome> {
         .rpc()
         .serve(
             LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
-    setup
-        .env()
-        .rpc()
-        .serve(
-            LedgerCalls.LOGGED_NOTES,
-            (_, prefix) -> replica().loop().compose(() -> loggedNotes(prefix.name())));
-  }
-
-  private CompletableFuture<LedgerCalls.Notes> loggedNotes(String prefix) {
-    return new LoggedNotes(replica(), setup.env().threads().live(), prefix)
-        .addTo(new TreeMap<>(state.notes(prefix)), replica().status().appliedIndex() + 1)
-        .thenApply(LedgerCalls.Notes::new);
   }
 
   /** On the leader: whether the master key no longer depends on these keepers in any way. */

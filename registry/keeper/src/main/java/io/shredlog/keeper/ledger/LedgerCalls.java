@@ -39,8 +39,6 @@ public final class LedgerCalls {
       new Method<>("ledger.secret", CONTROL, Codec.cbor(Named.class), Codec.BYTES);
   public static final Method<Named, Notes> NOTES =
       Method.of("ledger.notes", LIVE, Named.class, Notes.class);
-  public static final Method<Named, Notes> LOGGED_NOTES =
-      Method.of("keeper.logged-notes", LIVE, Named.class, Notes.class);
   public static final Method<Submission, Outcome> SUBMIT =
       Method.of("ledger.submit", LIVE, Submission.class, Outcome.class).asChange();
 
