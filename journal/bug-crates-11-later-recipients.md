@@ -12,5 +12,4 @@
 
 **Cost.** A note in the ledger for each such consumer.
 
-**Still open, with no fix.** A stream with no policy must be served while the keepers are away, also to a consumer that is new. If the log nodes are lost before the keepers return, nothing that survives knows of it.
-The note is written in the background for that reason, so it can also be a moment behind. `SinceTheBackupTest.evenIfTheKeepersWereAwayFromThenOn` is expected to fail.
+**What was left.** That note was written in the background, so a consumer that first read while the keepers were away was lost with the log nodes. This was first thought to have no fix. [lead-20](bug-lead-20-served-before-it-was-recorded.md) has it.

@@ -1,11 +1,12 @@
 package io.shredlog.cluster;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 
 /** Decides what each consumer is served. Thread-safe, and cheap enough for every fetch. */
 public interface Consumers {
   /** The decision. */
-  sealed interface Route permits View, Refused {}
+  sealed interface Route permits View, Unnoted, Refused {}
 
   /**
    * What to serve.
@@ -18,6 +19,9 @@ public interface Consumers {
   record View(int generation, boolean stored, List<String> types, boolean quarantine)
       implements Route {}
 
+  /** Serve nothing yet, and ask again once it is {@code noted}, which may never complete. */
+  record Unnoted(CompletableFuture<Void> noted) implements Route {}
+
   /** Serve nothing, and answer with an authorization error. An alarm has been raised. */
   record Refused(String reason) implements Route {}
 
@@ -29,4 +33,7 @@ public interface Consumers {
 
   /** The name that a consumer's row has. Client ids that can't be shown all share one. */
   String recordedName(String consumer);
+
+  /** What keeps consumers' names in the ledger. */
+  ConsumerNotes notes();
 }

@@ -25,6 +25,11 @@ public final class AlteredNodes {
           public String recordedName(String consumer) {
             return node.consumers().recordedName(consumer);
           }
+
+          @Override
+          public ConsumerNotes notes() {
+            return node.consumers().notes();
+          }
         };
     return with(node, node.memoryBytes(), node.access(), router);
   }

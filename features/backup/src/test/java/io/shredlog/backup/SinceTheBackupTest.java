@@ -19,13 +19,14 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
@@ -445,17 +446,64 @@ class SinceTheBackupTest {
   }
 
   @Test
-  @KnownBug("crates-11")
-  void evenIfTheKeepersWereAwayFromThenOn() {
+  void whileTheKeepersAreAwayOnlyAConsumerThatTheyKnowIsServed() {
     Site owner = Site.owner(22, null).visit("ada");
     owner.backUp(store);
+    declare(owner, "billing");
+    owner.sleep(Duration.ofSeconds(1));
     List<NodeId> keepers = owner.settings.foundersWith(Role.KEEPER);
     keepers.forEach(keeper -> owner.cluster.machine(keeper.value()).kill());
     declare(owner, "crm");
-    owner.loseLogNodes();
-    keepers.forEach(keeper -> owner.cluster.start(keeper.value()));
 
-    assertThat(recipientsAfterATakeover(owner)).contains("crm");
+    owner.eventually("the known one is served", () -> isServed(owner, "billing"));
+    assertThat(isServed(owner, "crm")).isFalse();
+    assertThat(isServed(owner, "stranger")).isFalse();
+
+    keepers.forEach(keeper -> owner.cluster.start(keeper.value()));
+    owner.eventually("it is served", () -> isServed(owner, "crm"));
+    assertThat(recipientsAfterATakeover(owner)).contains("billing", "crm");
+  }
+
+  @Test
+  void aReceiptNamesAConsumerThatCameWhileTheControllerWasAwayThoughItsNodeRestarted() {
+    Site owner = Site.withOwnController(37).withStream(POLICY).visit("ada");
+    owner.cluster.machine(4).kill();
+
+    assertThat(isServed(owner, "newcomer")).isTrue();
+    owner.loseLogNodes();
+    owner.cluster.startAll();
+
+    assertThat(unconfirmedOnceErased(owner)).containsExactly("newcomer");
+  }
+
+  @Test
+  void andOneThatReadOnADrillUntilItIsPurged() {
+    Site owner = Site.owner(38, POLICY).visit("ada");
+    declare(owner, "retired");
+    owner.backUp(store);
+    owner.call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("retired", STREAM));
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("retired"));
+    Site drill = owner.attached().restore(store);
+
+    drill.eventually("it is served", () -> isServed(drill, "trial"));
+
+    assertThat(unconfirmedOnceErased(owner)).containsExactly("trial");
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("trial"));
+    assertThat(unconfirmedOnceErased(owner)).isEmpty();
+  }
+
+  private static boolean isServed(Site site, String consumer) {
+    var want = new Fetch.Want(Site.PARTITION, 0, 1 << 20);
+    var reader = new Fetch.Reader(consumer, true);
+    var fetch = new Fetch(reader, List.of(want), 1, 1 << 20, Duration.ofMillis(100));
+    var answer = site.world.await(site.services(site.leader()).partitions().fetch(fetch));
+    return !answer.release().getFirst().batches().isEmpty();
+  }
+
+  private static List<String> unconfirmedOnceErased(Site site) {
+    site.erase("ada", ErasureState.ERASED);
+    var issued = site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null));
+    return issued.receipts().getFirst().statement().consumersUnconfirmed();
   }
 
   private static void declare(Site site, String consumer) {

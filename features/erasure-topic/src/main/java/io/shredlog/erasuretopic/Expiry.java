@@ -7,6 +7,8 @@ import io.shredlog.erasureapi.Notices;
 import io.shredlog.erasureapi.People;
 import io.shredlog.erasureapi.Purges;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.NotedConsumers;
+import io.shredlog.keeper.NotedConsumers.Span;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Erasures.Run;
@@ -19,9 +21,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Makes each day's ids unreadable in time, and first warns about whoever hasn't read them. */
+/** Makes each day's ids unreadable in time. It warns about, and notes, whoever hasn't read them. */
 final class Expiry {
   private static final Duration CHECK_EVERY = Duration.ofSeconds(20);
   private static final Duration WARNING = Duration.ofDays(3);
@@ -30,6 +34,7 @@ final class Expiry {
   private final NodeContext node;
   private final LedgerClient ledger;
   private final People people;
+  private final NotedConsumers notes;
   private long checkAtNanos;
   private long scanned;
   // When the first id that the scan has not passed expires.
@@ -41,6 +46,7 @@ final class Expiry {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
+    this.notes = new NotedConsumers(ledger);
     this.checkAtNanos = node.env().clock().nanos();
   }
 
@@ -87,19 +93,35 @@ final class Expiry {
         && (ref.startsWith(Notices.SECRET_PREFIX) || ref.startsWith(Ledger.QUARANTINE_REF));
   }
 
+  private CompletableFuture<Purges> uncommitted() {
+    return Purges.uncommitted(
+        notes, () -> CompletableFuture.completedFuture(node.metadata().image()));
+  }
+
   private CompletableFuture<Void> warn() {
     return pressing == 0
         ? Futures.done()
-        : Purges.read(node).thenAccept(purges -> purges.unconfirmed(pressing).forEach(this::warn));
+        : uncommitted().thenCompose(known -> known.withCommits(node)).thenAccept(this::warn);
   }
 
-  private void warn(String consumer) {
-    String message =
-        ("It has not confirmed erasures whose ids expire within %d days, or have. Have it read %s,"
-                + " purge those people, and commit in a group with its own name.")
+  private void warn(Purges purges) {
+    String unread =
+        "It has not read erasures whose ids expire within %d days. Have it read %s, purge those people, and commit in a group with its own name."
             .formatted(WARNING.toDays(), Purges.TOPIC);
-    node.alarms()
-        .raise(Alarm.of("erasures-unread", message).onStream(Purges.TOPIC).onConsumer(consumer));
+    String missed =
+        "Some erased ids expired before it had read them. Have it rebuild its copy from the streams, and run `shredlog consumer purged`.";
+    var messages = new TreeMap<String, String>();
+    purges.behind(pressing).forEach(consumer -> messages.put(consumer, unread));
+    purges.missed().keySet().stream()
+        .filter(purges.readThrough()::containsKey)
+        .forEach(consumer -> messages.put(consumer, missed));
+    messages.forEach(
+        (consumer, message) ->
+            node.alarms()
+                .raise(
+                    Alarm.of("erasures-unread", message)
+                        .onStream(Purges.TOPIC)
+                        .onConsumer(consumer)));
   }
 
   private CompletableFuture<Void> expire(Instant now) {
@@ -107,13 +129,52 @@ final class Expiry {
         .call(LedgerQueries.SECRETS, new LedgerCalls.Named(ledger.cluster(), Notices.SECRET_PREFIX))
         .thenCompose(
             living -> {
-              List<CompletableFuture<Void>> days =
+              List<String> days =
                   living.names().stream()
                       .filter(secret -> !Notices.expiryOf(secret).isAfter(now))
-                      .map(this::expire)
                       .toList();
-              return Futures.all(days).thenAccept(_ -> {});
+              return days.isEmpty()
+                  ? Futures.done()
+                  : spanOf(days, 0, null)
+                      .thenCompose(span -> span == null ? Futures.done() : noteWhoMisses(span))
+                      .thenCompose(_ -> Futures.all(days.stream().map(this::expire).toList()))
+                      .thenAccept(_ -> {});
             });
+  }
+
+  /** Where those days' notices are, if they have any. A wrong clock can put days out of order. */
+  private CompletableFuture<@Nullable Span> spanOf(
+      List<String> days, long after, @Nullable Span soFar) {
+    return ledger
+        .call(LedgerQueries.STORIES, new LedgerQueries.After(after, RUNS_AT_ONCE, true, true))
+        .thenCompose(
+            page -> {
+              Span span = soFar;
+              for (Story story : page.stories()) {
+                Notice notice = story.run().context().notice();
+                if (notice != null && days.contains(notice.secret())) {
+                  var run = new Span(story.run().after(), story.run().through());
+                  span = span == null ? run : span.and(run);
+                }
+              }
+              Long next = page.next();
+              return next == null
+                  ? CompletableFuture.completedFuture(span)
+                  : spanOf(days, next, span);
+            });
+  }
+
+  /** The ids must go on time, so commits that can't be read count as none. */
+  private CompletableFuture<Void> noteWhoMisses(Span notices) {
+    return uncommitted()
+        .thenCompose(known -> known.withCommits(node).exceptionally(_ -> known))
+        .thenCompose(
+            purges ->
+                Futures.all(
+                    purges.missedIfExpired(notices).entrySet().stream()
+                        .map(missed -> notes.noteMissed(missed.getKey(), missed.getValue()))
+                        .toList()))
+        .thenAccept(_ -> {});
   }
 
   // The secret goes last: while it lives, the day is known to need expiring.

@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.keeper.client.LedgerClient;
 
 /** The cluster's side of erasure: the operators' routes, and the step to {@code erased}. */
@@ -18,6 +19,7 @@ public final class ErasureService {
     new CopyHandler(node.metadata(), ledger).serve(node.admin());
     new KeeperHandler(node, ledger).serve();
     new ReceiptHandler(node, ledger, keys).serve();
+    new PurgeHandler(node.metadata(), new NotedConsumers(ledger)).serve(node.admin());
     watch(node);
   }
 

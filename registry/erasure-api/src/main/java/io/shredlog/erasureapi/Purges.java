@@ -1,58 +1,125 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Nothing;
+import io.shredlog.keeper.NotedConsumers;
+import io.shredlog.keeper.NotedConsumers.Span;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
- * How far consumers have purged their own copies. A consumer confirms by committing on the erasure
- * topic, in a group that has its name. A tombstone's offset there is one less than its position, so
- * a committed offset is the last position purged.
+ * How far consumers have purged their own copies. A consumer has read the notices before its commit
+ * on the erasure topic, in a group that has its name. A tombstone's offset there is one less than
+ * its position, so a committed offset is the last position read.
+ *
+ * @param readThrough every group on the topic, and every consumer that was given personal data
+ * @param confirming those that are declared to commit only once they have purged
+ * @param missed where ids expired before each had read them, so that no commit counts
  */
-public record Purges(SortedMap<String, Long> purgedThrough) {
+public record Purges(
+    SortedMap<String, Long> readThrough, Set<String> confirming, Map<String, Span> missed) {
   /** The erasure topic. */
   public static final String TOPIC = "shredlog-erasures";
 
-  /** Every group on the erasure topic, and every consumer that has been given personal data. */
-  public static CompletableFuture<Purges> read(NodeContext node) {
-    Rows rows = node.metadata().image();
-    var purged = new TreeMap<String, Long>();
-    Recipients.of(rows).forEach(name -> purged.put(name, 0L));
-    if (rows.get(StreamInfo.TABLE, TOPIC) == null) {
-      return CompletableFuture.completedFuture(new Purges(purged));
+  /**
+   * As if nobody had committed. The metadata is asked for last, since a consumer's note goes only
+   * once that has its name.
+   */
+  public static CompletableFuture<Purges> uncommitted(
+      NotedConsumers notes, Supplier<CompletableFuture<Image>> metadata) {
+    return notes
+        .served()
+        .thenCompose(
+            served ->
+                metadata
+                    .get()
+                    .thenCombine(notes.missed(), (rows, missed) -> of(rows, served, missed)));
+  }
+
+  private static Purges of(Rows rows, Set<String> served, Map<String, Span> missed) {
+    var read = new TreeMap<String, Long>();
+    served.forEach(name -> read.put(name, 0L));
+    Recipients.of(rows).forEach(name -> read.put(name, 0L));
+    Set<String> confirming =
+        rows.all(ConsumerInfo.TABLE).stream()
+            .filter(consumer -> consumer.habits().commitConfirmsPurge())
+            .map(ConsumerInfo::name)
+            .collect(Collectors.toSet());
+    return new Purges(read, confirming, missed);
+  }
+
+  /** The same, with the groups' commits as they are now. */
+  public CompletableFuture<Purges> withCommits(NodeContext node) {
+    if (node.metadata().image().get(StreamInfo.TABLE, TOPIC) == null) {
+      return CompletableFuture.completedFuture(this);
     }
     return node.admin()
         .call("shredlog", OffsetRoutes.LIST, Nothing.NOTHING)
         .thenApply(
             offsets -> {
+              var read = new TreeMap<>(readThrough);
               for (OffsetRoutes.Committed committed : offsets) {
                 if (committed.stream().equals(TOPIC)) {
-                  purged.put(committed.group(), committed.offset());
+                  read.put(committed.group(), committed.offset());
                 }
               }
-              return new Purges(purged);
+              return new Purges(read, confirming, missed);
             });
   }
 
-  public List<String> confirmed(long position) {
-    return names(position, true);
+  public List<String> confirmed(Span people) {
+    return names(name -> hasRead(name, people) && confirming.contains(name));
   }
 
-  public List<String> unconfirmed(long position) {
-    return names(position, false);
+  public List<String> unconfirmed(Span people) {
+    return names(name -> !hasRead(name, people) || !confirming.contains(name));
   }
 
-  private List<String> names(long position, boolean confirmed) {
-    return purgedThrough.entrySet().stream()
-        .filter(entry -> (entry.getValue() >= position) == confirmed)
-        .map(entry -> entry.getKey())
-        .toList();
+  /** The unconfirmed that have read those notices, and whose commits say no more than that. */
+  public List<String> notified(Span people) {
+    return names(name -> hasRead(name, people) && !confirming.contains(name));
+  }
+
+  /** Those that have not committed as far as a position. */
+  public List<String> behind(long position) {
+    return names(name -> readThrough.getOrDefault(name, 0L) < position);
+  }
+
+  /** Whose missed spans would change, and to what, if these notices lost their ids now. */
+  public SortedMap<String, Span> missedIfExpired(Span notices) {
+    var changed = new TreeMap<String, Span>();
+    for (Set<String> names : List.of(readThrough.keySet(), confirming)) {
+      for (String name : names) {
+        long read = readThrough.getOrDefault(name, 0L);
+        if (read < notices.through()) {
+          var unread = new Span(Math.max(read, notices.after()), notices.through());
+          changed.put(name, unread.and(missed.getOrDefault(name, unread)));
+        }
+      }
+    }
+    return changed;
+  }
+
+  private boolean hasRead(String name, Span people) {
+    Span lost = missed.get(name);
+    return readThrough.getOrDefault(name, 0L) >= people.through()
+        && (lost == null || !lost.overlaps(people));
+  }
+
+  private List<String> names(Predicate<String> which) {
+    return readThrough.keySet().stream().filter(which).toList();
   }
 }

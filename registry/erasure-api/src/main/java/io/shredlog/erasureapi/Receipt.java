@@ -24,10 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param signature Ed25519, in hexadecimal, over the statement as compact JSON with sorted members
  */
 public record Receipt(Statement statement, String publicKey, String signature) {
-  static final int VERSION = 1;
-
-  /** A checker that knows only final receipts refuses this version, and so can't mistake one. */
-  static final int INTERIM_VERSION = 2;
+  private static final int LATEST_VERSION = 4;
 
   private static final ObjectMapper CANONICAL =
       JsonMapper.builder()
@@ -46,7 +43,9 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * @param eventsMatched {@code yes} if any had; {@code no} if none had and all history was sealed;
    *     otherwise {@code unknown}
    * @param writtenOff copies that may still hold their data, which an operator gave up on
-   * @param consumersConfirmed those who have committed past these people on the erasure topic
+   * @param consumersConfirmed those who have committed past these people on the erasure topic, and
+   *     are declared to do so only once they have purged
+   * @param consumersNotified the unconfirmed who have read these people's notices; absent if none
    * @param interim true if the people are not erased yet, and otherwise absent
    * @param mayStillHoldPlaintext in an interim receipt, the copies that the erasure waits for
    */
@@ -68,14 +67,23 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       List<String> writtenOff,
       List<String> consumersConfirmed,
       List<String> consumersUnconfirmed,
+      @Nullable List<String> consumersNotified,
       @Nullable Boolean interim,
       @Nullable List<String> mayStillHoldPlaintext) {}
+
+  /**
+   * The lowest that fits, so that older checkers read what they can. An interim receipt's is even,
+   * so a checker that knows only final ones refuses it, and can't mistake it.
+   */
+  static int versionOf(boolean interim, boolean namesNotified) {
+    return (namesNotified ? 3 : 1) + (interim ? 1 : 0);
+  }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */
   public static List<Receipt> parse(byte[] json) {
     // Asked first, or a later release's new members would make its receipts look forged.
     if (CANONICAL.readTree(json).findValues("version").stream()
-        .anyMatch(version -> version.asInt(0) > INTERIM_VERSION)) {
+        .anyMatch(version -> version.asInt(0) > LATEST_VERSION)) {
       throw Refusal.invalid(
           "The receipt has a later format than this release reads. Check it with a later release.");
     }

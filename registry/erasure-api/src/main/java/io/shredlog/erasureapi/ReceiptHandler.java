@@ -1,5 +1,8 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -145,7 +148,9 @@ public final class ReceiptHandler {
     if (!identity.owner()) {
       throw Refusal.denied("A drill issues no receipts. Ask the cluster that owns the registry.");
     }
-    var purges = Purges.read(node);
+    var purges =
+        Purges.uncommitted(new NotedConsumers(ledger), node.metadata()::latest)
+            .thenCompose(known -> known.withCommits(node));
     var copies = node.metadata().latest().thenCombine(ledger.progress(), Standing::new);
     return ledger
         .secret(SIGNING_SECRET)
@@ -214,8 +219,12 @@ public final class ReceiptHandler {
     if (unsealed && erased != null) {
       destroyed.add("their plaintext, in every copy that is not written off");
     }
+    var people = new NotedConsumers.Span(run.after(), run.through());
+    // A command of an earlier release would drop the member, and so spoil the signature.
+    List<String> notified =
+        Releases.allows(image, Release.V0_4) ? issuer.purges.notified(people) : List.of();
     return new Receipt.Statement(
-        erased == null ? Receipt.INTERIM_VERSION : Receipt.VERSION,
+        Receipt.versionOf(erased == null, !notified.isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -230,8 +239,9 @@ public final class ReceiptHandler {
         keysDestroyed > 0 ? "yes" : unsealed ? "unknown" : "no",
         destroyed,
         erased == null ? Copies.writtenOff(image, run.through()) : erased.writtenOff(),
-        issuer.purges.confirmed(run.through()),
-        issuer.purges.unconfirmed(run.through()),
+        issuer.purges.confirmed(people),
+        issuer.purges.unconfirmed(people),
+        notified.isEmpty() ? null : notified,
         erased == null ? true : null,
         erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null);
   }

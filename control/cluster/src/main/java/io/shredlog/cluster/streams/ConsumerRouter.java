@@ -5,8 +5,10 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.ConsumerNotes;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
@@ -15,6 +17,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -33,6 +38,11 @@ public final class ConsumerRouter implements Consumers {
   private final Access access;
   private final boolean secure;
   private final Map<String, Sighting> unrecorded = new ConcurrentSkipListMap<>();
+  private final ConsumerNotes notes;
+
+  /** The ids of the streams that had no room for the last consumer that was seen. */
+  private final Set<String> full = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean recording = new AtomicBoolean();
 
   public ConsumerRouter(
@@ -42,10 +52,36 @@ public final class ConsumerRouter implements Consumers {
     this.alarms = alarms;
     this.access = access;
     this.secure = secure;
+    this.notes = new ConsumerNotes(loop);
   }
 
   @Override
   public Route route(String consumer, StreamInfo stream) {
+    Route route = choose(consumer, stream);
+    if (!(route instanceof View view) || !stream.mayHoldPersonalData() || stream.isOwn()) {
+      return route;
+    }
+    Image image = metadata.image();
+    var reader =
+        new ConsumerNotes.Reader(recordedName(consumer), view.stored() ? stream.id() : null);
+    if (notes.isSettled(image, reader)) {
+      return view;
+    }
+    // The ledger must not grow by the names that the stream has no room for.
+    if (full.contains(stream.id())
+        && image.get(ConsumerInfo.TABLE, keyOf(consumer, stream)) == null) {
+      return new Unnoted(new CompletableFuture<>());
+    }
+    CompletableFuture<Void> noted = notes.note(reader);
+    return noted.isDone() ? view : new Unnoted(noted);
+  }
+
+  @Override
+  public ConsumerNotes notes() {
+    return notes;
+  }
+
+  private Route choose(String consumer, StreamInfo stream) {
     if (!access.allows(consumer, Grant.READ, stream.name())) {
       return refuse(consumer, stream, "lacks the read grant. See `shredlog grant`.");
     }
@@ -127,9 +163,11 @@ public final class ConsumerRouter implements Consumers {
       counts.computeIfAbsent(stream.id(), _ -> ConsumerInfo.of(metadata.image(), stream).size());
       if (counts.merge(stream.id(), 1, Integer::sum) <= MOST_CONSUMERS) {
         tx.put(ConsumerInfo.TABLE, row.key(), row);
+        full.remove(stream.id());
       } else {
+        full.add(stream.id());
         String message =
-            "Stream '%s' has %d consumers, and records no more. See `shredlog consumer remove`."
+            "Stream '%s' has %d consumers, and records no more. If it may hold personal data, new ones wait. See `shredlog consumer remove`."
                 .formatted(stream.name(), MOST_CONSUMERS);
         alarms.raise(Alarm.of("too-many-consumers", message).onStream(stream.name()));
       }

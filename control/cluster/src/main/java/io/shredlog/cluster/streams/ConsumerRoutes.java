@@ -121,6 +121,7 @@ public final class ConsumerRoutes {
           Named.class,
           Named.class);
 
+  /** Served with the receipts, since it changes the ledger too. */
   public static final Route<Purged, Purged> PURGED =
       Route.action(
           "consumer/purged",
@@ -143,20 +144,6 @@ public final class ConsumerRoutes {
     admin.serve(APPLY, (_, many) -> routes.apply(many.consumers()));
     admin.serve(LIST, (_, filter) -> metadata.latest().thenApply(image -> list(image, filter)));
     admin.serve(REMOVE, (_, named) -> routes.remove(named));
-    admin.serve(PURGED, (_, purged) -> routes.purged(purged.name()).thenApply(_ -> purged));
-  }
-
-  private CompletableFuture<Void> purged(String name) {
-    return metadata
-        .latest()
-        .thenCompose(
-            image -> {
-              if (!Recipients.of(image).contains(name)) {
-                throw Refusal.notFound(
-                    "No consumer '" + name + "' is known to have personal data.");
-              }
-              return metadata.update(tx -> Recipients.purged(tx, name));
-            });
   }
 
   private CompletableFuture<ConsumerView[]> apply(List<Declaration> declarations) {

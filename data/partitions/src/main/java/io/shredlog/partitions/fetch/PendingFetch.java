@@ -23,6 +23,9 @@ final class PendingFetch {
   /** How long past its deadline a fetch that has nothing waits for pages under way. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
+  /** How long a new consumer's fetch waits for the ledger. It is then told to try again. */
+  private static final Duration NOTE_WAIT = Duration.ofSeconds(2);
+
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int MAX_ROUNDS_WITH_EVENTS = 4;
 
@@ -68,6 +71,18 @@ final class PendingFetch {
 
   void start(long arrivedNanos) {
     Map<String, Consumers.Route> routes = path.routes(fetch);
+    for (Consumers.Route route : routes.values()) {
+      if (route instanceof Consumers.Unnoted(CompletableFuture<Void> noted)) {
+        path.loop
+            .within(NOTE_WAIT, noted, "The consumer is not noted yet.")
+            .whenCompleteAsync((_, _) -> start(arrivedNanos, path.routes(fetch)), path.loop);
+        return;
+      }
+    }
+    start(arrivedNanos, routes);
+  }
+
+  private void start(long arrivedNanos, Map<String, Consumers.Route> routes) {
     long now = path.nanos();
     for (Fetch.Want want : fetch.wants()) {
       PartitionPages feed = path.feed(want.partition());

@@ -127,7 +127,15 @@ class PrivacyOfficerTest {
 
   @Test
   void aConsumerLearnsWhomToPurgeAndItsCommitShowsInTheReceipt() {
-    shredlog.run("consumer", "set", "search", "--stream", Auctions.STREAM, "--reads", "open");
+    shredlog.run(
+        "consumer",
+        "set",
+        "search",
+        "--stream",
+        Auctions.STREAM,
+        "--reads",
+        "open",
+        "--commit-confirms-purge");
     shredlog.run("erase", "20", "--ref", "GDPR-20", "--yes", "--timeout", 60);
     assertThat(consumers("GDPR-20", "consumers_unconfirmed")).contains("search");
 

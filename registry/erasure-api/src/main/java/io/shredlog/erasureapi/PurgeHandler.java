@@ -1,0 +1,34 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.env.Refusal;
+import io.shredlog.keeper.NotedConsumers;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes an operator's word that a consumer no longer has what it was once served. */
+record PurgeHandler(Metadata metadata, NotedConsumers notes) {
+  void serve(AdminApi admin) {
+    admin.serve(ConsumerRoutes.PURGED, (_, asked) -> purged(asked.name()).thenApply(_ -> asked));
+  }
+
+  private CompletableFuture<Void> purged(String name) {
+    return metadata
+        .latest()
+        .thenCompose(
+            image ->
+                Recipients.of(image).contains(name)
+                    ? metadata.update(tx -> Recipients.purged(tx, name)).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(known -> notes.forget(name).thenApply(noted -> known || noted))
+        .thenAccept(
+            found -> {
+              if (!found) {
+                throw Refusal.notFound(
+                    "No consumer '" + name + "' is known to have personal data.");
+              }
+            });
+  }
+}
