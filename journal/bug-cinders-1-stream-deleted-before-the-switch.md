@@ -10,7 +10,10 @@
 
 **Tests.** `AmendmentTest.receiptsNameTheConsumersOfAStreamThatWasDeletedBeforeTheSwitch` and `andAnOpenOneThatAnEarlierReleaseRemoved`.
 
-**Cost.** A consumer of a deleted stream that had no personal data is named too, until `consumer purged`.
+**What was left.** 0.3.0 read the trail only if a stream with a policy was left at the switch, which is how it told an upgraded cluster from a new one.
+Now `Founding` marks a new cluster, and every other reads its trail once more at the switch to 0.4.0 (`EarlierRecipients`). Receipts wait for that. The test is `evenIfNoStreamWithAPolicyIsLeft`.
+Nothing recorded a deleted stream's undeclared consumers, so one name in brackets stands for them.
 
-**Still open.** The trail is read only if a stream with a policy is left at the switch, which was not so in the finder's script. That is how a new cluster is told from an upgraded one. Reading it always would have every new cluster's first erasures wait for that, and there was no time to test it.
-`evenIfNoStreamWithAPolicyIsLeft` is expected to fail.
+**Tried.** Nothing in the trail says which release wrote an event, so a cluster that 0.3.0 founded can't be spared. Streams that were said to have no personal data are left out.
+
+**Cost.** In an upgraded cluster, receipts name even the `sealed` consumers of deleted streams, and that name in brackets, until `consumer purged`.

@@ -6,6 +6,8 @@
 
 **Cause.** The reading of the audit trail drops a purged name even where its latest declaration is `open`.
 
-**Still open.** No code was tried, since it was found too late for a fix to be tested. The change that caused it stays, because it also fixed [flakes-1](bug-flakes-1-removed-but-never-declared-open.md), which left out consumers with no purge at all.
+**Fix.** The reading keeps such a name. Nodes of 0.2.0 no longer run beside later ones, but their trails remain, so each upgraded cluster [reads its trail again](bug-cinders-1-stream-deleted-before-the-switch.md).
 
-**Test.** `testing/bugs/last/last-2.py` is expected to fail.
+**Test.** `AmendmentTest.andOneThatWasPurgedWhileItStillReadOpen`.
+
+**Cost.** None beyond that reading.

@@ -1,7 +1,7 @@
 package io.shredlog.cluster;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Decides what each consumer is served. Thread-safe, and cheap enough for every fetch. */
 public interface Consumers {

@@ -40,6 +40,11 @@ public final class Recipients {
   /** By stream id and group: those that read the topic that the stream was imported from. */
   private static final Table<Former> AT_SOURCE = new Table<>("source-readers", Former.class);
 
+  /** Has one row once no recipient is left that only the audit trail knows of. */
+  private static final Table<Boolean> WHOLE = new Table<>("recipients-whole", Boolean.class);
+
+  private static final String SINCE_FOUNDING = "since-founding";
+
   /** The kind of the copy that stands for a consumer's wrongly sealed records. */
   public static final String KEPT = "kept";
 
@@ -57,6 +62,18 @@ public final class Recipients {
       }
     }
     return names;
+  }
+
+  /** Whether {@link #of} may lack those that releases before 0.3.0 told only the audit trail of. */
+  public static boolean awaitsTrail(Rows rows) {
+    return Releases.allows(rows, Release.V0_4) && rows.get(WHOLE, SINCE_FOUNDING) == null;
+  }
+
+  /** Call it once the trail has been read, or for a cluster that has no past. */
+  public static void markWhole(Transaction tx) {
+    if (awaitsTrail(tx)) {
+      tx.put(WHOLE, SINCE_FOUNDING, true);
+    }
   }
 
   /** The copies that stand for wrongly sealed records, and still hold erasures up. */

@@ -8,6 +8,7 @@ import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.migration.backfill.DiskForecast;
 import io.shredlog.migration.backfill.Sealer;
+import io.shredlog.migration.control.EarlierRecipients;
 import io.shredlog.migration.control.MigrationAdmin;
 import io.shredlog.migration.control.MigrationCoordinator;
 import io.shredlog.migration.control.MisplacedCheck;
@@ -62,6 +63,7 @@ public final class MigrationService {
     new MigrationCoordinator(node, loop).start();
     new RouteCheck(node, loop).start();
     new MisplacedCheck(node, loop).start();
+    EarlierRecipients.start(node, loop);
   }
 
   /** Makes each replica's history. */

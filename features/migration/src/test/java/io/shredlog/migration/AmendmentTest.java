@@ -13,7 +13,6 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -497,7 +496,6 @@ entities:
   }
 
   @Test
-  @KnownBug("cinders-1")
   void evenIfNoStreamWithAPolicyIsLeft() {
     assertThatTheTrailNamesThoseOfADeletedStream(false);
   }
@@ -514,9 +512,35 @@ entities:
       quayside.world.await(quayside.anyNode().streams().create(again));
     }
 
+    quayside.forget("recipients-whole", "since-founding");
     inherit(quayside);
 
-    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("lake", "mailer");
+    assertThat(Recipients.of(quayside.anyNode().metadata().image()))
+        .contains("lake", "mailer")
+        .anyMatch(name -> name.contains("undeclared"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneThatWasPurgedWhileItStillReadOpen(boolean streamDeleted) {
+    var quayside = archivedThoughSealedWrongly(148);
+    quayside.audited(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("mailer", STREAM, Reads.OPEN, null, null));
+    quayside.audited(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("mailer"));
+    if (streamDeleted) {
+      quayside.audited(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));
+    } else {
+      quayside.audited(
+          ConsumerRoutes.SET,
+          new ConsumerRoutes.Declaration("mailer", STREAM, Reads.SEALED, null, null));
+    }
+    quayside.forget("former-recipients", "mailer");
+
+    quayside.forget("recipients-whole", "since-founding");
+    quayside.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(Recipients.of(quayside.anyNode().metadata().image())).contains("mailer");
   }
 
   @Test

@@ -1,18 +1,19 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Words;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
@@ -147,6 +148,10 @@ public final class ReceiptHandler {
   private CompletableFuture<Issuer> issuer(Identity identity) {
     if (!identity.owner()) {
       throw Refusal.denied("A drill issues no receipts. Ask the cluster that owns the registry.");
+    }
+    if (Recipients.awaitsTrail(node.metadata().image())) {
+      throw Refusal.unavailable(
+          "The cluster is reading its audit trail for earlier releases' consumers. Try again.");
     }
     var purges =
         Purges.uncommitted(new NotedConsumers(ledger), node.metadata()::latest)

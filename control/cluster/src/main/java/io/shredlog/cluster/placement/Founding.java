@@ -5,6 +5,7 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Transaction;
@@ -70,6 +71,7 @@ public final class Founding {
     } else if (isDue(tx)) {
       placeFirstGroups(tx);
       Releases.switchIfDue(tx);
+      Recipients.markWhole(tx);
     }
   }
 

@@ -23,8 +23,9 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What releases before 0.3.0 recorded only in the audit trail. It is read once, at the switch. The
- * trail names streams, so each one's record begins afresh at the deletion of a namesake.
+ * What releases before 0.3.0 recorded only in the audit trail. It is read at the switches to 0.3.0
+ * and 0.4.0. The trail names streams, so each one's record begins afresh at the deletion of a
+ * namesake.
  */
 final class EarlierActions {
   private static final Set<String> OPERATIONS =
@@ -35,7 +36,16 @@ final class EarlierActions {
           "consumer remove",
           "migrate readers",
           "quarantine destroy",
+          "stream classify",
+          "stream create",
           "stream delete");
+
+  /** Stands in receipts for those whom nothing recorded but their deleted stream's rows. */
+  private static final String UNKNOWN =
+      "(any undeclared consumers of streams deleted before 0.4.0)";
+
+  private static final String HARMLESS =
+      ApiMappers.JSON.valueToTree(StreamInfo.Contents.NO_PERSONAL_DATA).asString();
 
   /** The outcomes of requests that changed nothing. */
   private static final Set<String> REFUSED = Set.of("invalid", "not-found", "conflict", "denied");
@@ -44,6 +54,12 @@ final class EarlierActions {
     final Set<String> onceSealed = new TreeSet<>();
     final Set<String> onceOpen = new TreeSet<>();
     final Set<String> removed = new TreeSet<>();
+
+    /** Those that go on being given personal data after a purge. */
+    final Set<String> stillOpen = new TreeSet<>();
+
+    /** Whether it has no personal data, by an operator's word. */
+    boolean harmless;
 
     /** Whether consumers that the trail doesn't name may have been declared sealed. */
     boolean unnamedSealed;
@@ -72,7 +88,7 @@ final class EarlierActions {
 
   private EarlierActions() {}
 
-  /** Puts it in the metadata, and ends the erasures' wait for that. */
+  /** Puts it in the metadata, and ends the erasures' and receipts' wait for that. */
   static CompletableFuture<Void> note(NodeContext node) {
     var actions = new EarlierActions();
     // Taken first, so that the trail has every migration that it knows of.
@@ -112,12 +128,21 @@ final class EarlierActions {
         // One that the trail never declared read open.
         declare(stream, name, pastOf(stream).onceSealed.contains(name) ? "" : "open");
         pastOf(stream).removed.add(name);
+        pastOf(stream).stillOpen.remove(name);
+      }
+      case "stream create", "stream classify" -> {
+        boolean harmless = HARMLESS.equals(event.details().get("contents"));
+        if (event.outcome().equals("done") || !harmless) {
+          pastOf(name).harmless = harmless;
+        }
       }
       case "consumer purged" -> {
         if (event.outcome().equals("done")) {
           ofDeleted.remove(name);
           for (Past past : streams.values()) {
-            past.onceOpen.remove(name);
+            if (!past.stillOpen.contains(name)) {
+              past.onceOpen.remove(name);
+            }
             past.removed.remove(name);
           }
         }
@@ -125,6 +150,7 @@ final class EarlierActions {
       case "migrate readers" -> {
         pastOf(stream).unnamedSealed |= "sealed".equals(event.details().get("all"));
         pastOf(stream).migrationsSince++;
+        pastOf(stream).harmless = false;
       }
       case "quarantine destroy" -> {
         if (event.outcome().equals("done")) {
@@ -135,8 +161,11 @@ final class EarlierActions {
       default -> {
         if (event.outcome().equals("done")) {
           sealedOfDeleted.put(name, pastOf(name).onceSealed);
-          ofDeleted.addAll(pastOf(name).onceSealed);
-          ofDeleted.addAll(pastOf(name).onceOpen);
+          if (!pastOf(name).harmless) {
+            ofDeleted.addAll(pastOf(name).onceSealed);
+            ofDeleted.addAll(pastOf(name).onceOpen);
+            ofDeleted.add(UNKNOWN);
+          }
           streams.remove(name);
         }
       }
@@ -163,6 +192,9 @@ final class EarlierActions {
     }
     if (reads.equals("open")) {
       past.onceOpen.add(name);
+      past.stillOpen.add(name);
+    } else {
+      past.stillOpen.remove(name);
     }
   }
 
@@ -171,9 +203,17 @@ final class EarlierActions {
   }
 
   private void record(Transaction tx, List<StreamInfo> known) {
-    if (tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) == null) {
-      return;
+    boolean first = tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) != null;
+    if (first || Recipients.awaitsTrail(tx)) {
+      recordRecipients(tx, known);
+      Recipients.markWhole(tx);
     }
+    if (first) {
+      recordSealedPast(tx, known);
+    }
+  }
+
+  private void recordRecipients(Transaction tx, List<StreamInfo> known) {
     Recipients.inherit(tx, List.copyOf(ofDeleted));
     for (StreamInfo stream : known) {
       if (stream.mayHoldPersonalData() && !stream.isOwn()) {
@@ -184,6 +224,12 @@ final class EarlierActions {
         }
         given.forEach(name -> Recipients.wasOpen(tx, stream.id(), name));
       }
+    }
+  }
+
+  /** Only once: done again, it would undo the purges and migrations since. */
+  private void recordSealedPast(Transaction tx, List<StreamInfo> known) {
+    for (StreamInfo stream : known) {
       if (stream.policy() == null || StreamInfo.withId(tx, stream.id()) == null) {
         continue;
       }
