@@ -74,24 +74,21 @@ public final class ConsumerNotes {
    */
   public CompletableFuture<Void> note(Reader reader) {
     Map<Reader, CompletableFuture<Void>> notes = recent;
-    CompletableFuture<Void> noted = notes.get(reader);
-    if (noted == null) {
-      var fresh = new CompletableFuture<Void>();
-      noted = Objects.requireNonNullElse(notes.putIfAbsent(reader, fresh), fresh);
-      if (fresh.equals(noted)) {
-        Errand.apart(() -> loop.execute(() -> write(reader, fresh, notes)));
-      }
-    }
+    CompletableFuture<Void> noted = notes.computeIfAbsent(reader, _ -> begin(reader, notes));
     CompletableFuture<Void> before = older.get(reader);
     return before != null && before.isDone() ? before : noted;
   }
 
-  private void write(
-      Reader reader, CompletableFuture<Void> noted, Map<Reader, CompletableFuture<Void>> notes) {
-    loop.when(
-        Objects.requireNonNull(writer).apply(reader),
-        _ -> noted.complete(null),
-        _ -> loop.after(RETRY, () -> notes.remove(reader)));
+  private CompletableFuture<Void> begin(Reader reader, Map<Reader, CompletableFuture<Void>> notes) {
+    var noted = new CompletableFuture<Void>();
+    Runnable write =
+        () ->
+            loop.when(
+                Objects.requireNonNull(writer).apply(reader),
+                _ -> noted.complete(null),
+                _ -> loop.after(RETRY, () -> notes.remove(reader)));
+    Errand.apart(() -> loop.execute(write));
+    return noted;
   }
 
   /** Marks these readers, which the ledger must have, and no others. */

@@ -461,7 +461,9 @@ class SinceTheBackupTest {
 
     keepers.forEach(keeper -> owner.cluster.start(keeper.value()));
     owner.eventually("it is served", () -> isServed(owner, "crm"));
-    assertThat(recipientsAfterATakeover(owner)).contains("billing", "crm");
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    assertThat(unconfirmedOnceErased(heir)).contains("billing", "crm");
   }
 
   @Test
@@ -501,8 +503,9 @@ class SinceTheBackupTest {
   }
 
   private static List<String> unconfirmedOnceErased(Site site) {
-    site.erase("ada", ErasureState.ERASED);
-    var issued = site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null));
+    site.erase("ada", ErasureState.KEY_DESTROYED);
+    var issued =
+        site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null, true));
     return issued.receipts().getFirst().statement().consumersUnconfirmed();
   }
 

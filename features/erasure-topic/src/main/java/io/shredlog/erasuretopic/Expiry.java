@@ -113,7 +113,7 @@ final class Expiry {
     var messages = new TreeMap<String, String>();
     purges.behind(pressing).forEach(consumer -> messages.put(consumer, unread));
     purges.missed().keySet().stream()
-        .filter(purges.readThrough()::containsKey)
+        .filter(consumer -> purges.readThrough().containsKey(consumer))
         .forEach(consumer -> messages.put(consumer, missed));
     messages.forEach(
         (consumer, message) ->
