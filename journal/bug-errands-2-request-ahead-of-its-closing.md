@@ -8,7 +8,7 @@
 
 **First fix.** After 7 s of silence on its connection, a change waited a second for its closing. That left a closing that came later, or never.
 
-**Fix.** A request can be no older than the last thing that its sender heard from the node.
+**Second fix.** A request can be no older than the last thing that its sender heard from the node.
 
 - HTTP refuses a change after 7 s of silence, or of a stall in its handshake, head or body (`Transit`). The node closes a connection that has been idle for 6 s, so an idle client opens another and is not refused.
 - Every answer has the node's time. The command echoes that of its probe, and the change is refused 4 s after it. That holds whatever lies between them. The console only reads.
@@ -23,17 +23,38 @@
 **Cost.** A program that keeps an HTTP connection without a pool must open another after 6 s, not 30. Each idle Kafka connection costs two packets a second, and is dropped after a cut of two minutes.
 An idle librdkafka or Python admin client fails once if someone else has made or altered the stream meanwhile. A change after a silence still waits a second.
 
-**Still open.** Both cases need a proxy that holds a request for over 7 s, and hides that its sender has gone.
+## What a proxy could still do, and what that fix broke (errands-2, field-8, field-10)
 
-- A Kafka tool other than Java's can still delete or trim a stream that nobody has altered, with the events that were appended meanwhile. The node gets the same bytes at the same times as from a tool that was idle and is waiting. That tool doesn't ask again, so a node that refused the one would always fail the other.
-  The test is `aKafkaDeletionThatAProxyHeldUpSparesAStreamThatNobodyHasAltered`.
-- An HTTP program that echoes no time is believed if its new connection was held up too. The echo closes that.
+**Found by** a review of the known issues, and a tester of field reports (both models).
 
-**Why it stays open.** A node can tell a held request from a fresh one only by something that its sender has heard lately. A proxy may answer for the sender below TLS and Kafka's protocol, so that must be in the request, or in a second one.
+- A deletion from any client but Java's, held by a proxy, destroyed the events that were appended meanwhile.
+- field-8: Java's client with `retries=0` failed after every pause, since each of its requests was made to come again.
+- field-10: a tool that waited for a group's consumer to stop could not reset or delete the group, since the last commit counted as a change.
 
-| way | why it fails |
+**Cause.** The node asked who had sent the request, and not what it would destroy. It gets the same bytes at the same times from a held request as from a tool that was idle, so only that question has an answer.
+
+**Fix.**
+
+- No client is refused for its silence alone. A deletion, or a trim to the end, asks each partition's leader when it last took an event, and is refused if that was in the silence. A trim to a given offset takes only what its sender knew of.
+- A refused deletion gets `NOT_CONTROLLER`. Java's client, kafka-python and kafkajs then ask again, which proves that they still wait.
+- librdkafka asks again for nothing (it was tried with a closed connection, and errors 5, 6, 7, 13, 14, 41 and 89). It is told that the last log node is the controller, and that node closes its idle connections (`IdleAdministrators`).
+- Members' commits no longer count against a reset or deletion of their group. Kafka's own rule, that the group be empty, still holds.
+- Over HTTP, the four operations that destroy must echo the node's time if a proxy's header shows that one has read them. A proxy that only passes TLS on can't hold a new connection's request unseen, since the handshake needs the sender.
+
+| weighed, and dropped | why |
 |---|---|
-| A time in the request | Kafka's deletions have no field for it. An HTTP program that echoes none sends the same bytes whenever it sends them. To require the echo would refuse `curl`, and every script for 0.1.0 and 0.2.0. |
-| A reply that makes the tool ask again | Tried with librdkafka 2.0.2 against a mock broker: closing the connection, and errors 5, 6, 7, 13, 14, 41 and 89. Each time it sent `DeleteTopics` once, and failed. |
-| Closing every idle connection | Every idle librdkafka client would log in again every few seconds, and a deletion that crossed the closing would fail. |
-| Refusing if events were appended in the silence | That is any program which makes a stream, writes to it for ten seconds and deletes it. It would fail each time, with no fault at all. |
+| Refusing every deletion after a silence | Fails every idle librdkafka tool, with nothing at stake. |
+| Closing idle librdkafka connections on every node | An idle client would reconnect and log an error every few seconds, for ever. On one node, it soon settles on another. |
+| Answering `REQUEST_TIMED_OUT` | librdkafka reports that as success when its operation timeout is 0. |
+| Requiring the echo of every HTTP deletion | Breaks `curl` and every script, where no proxy is involved. |
+
+**Tests.** `LateRequestsTest.kafkaRequestsThatAProxyHeldUpSpareTheEventsThatWereAppendedMeanwhile` and `aDeletionThatAProxyHasReadWholeMustEchoTheTime`; `IdleAdminTest`, with all four families. The expected-failure test deleted an empty stream, which destroys nothing, and the first of these replaces it. It also takes over the case of Java's client.
+
+**Cost.** A node looks at each replica's end four times a second (`LastAppends`), so an event from just before a silence can count as within it. An idle librdkafka administrator may log a disconnection or two. While the last log node is dead and still listed, its topic calls wait.
+
+**Limits.** In each, the node sees just what it sees in a case that must work.
+
+- A held reset or deletion of an empty group replaces what its members committed meanwhile, as on Kafka. No event is lost.
+- Java's client with `retries=0` fails once if it deletes a stream that took events in its silence. Clients other than Java's fail once if they trim such a partition to its end, or reset a group whose consumer uses `assign()`.
+- An open cluster has no handshake, so a new connection's first request can't be dated. It listens only on loopback, and trusts every process there.
+- An event that is appended in the moment between the check and the deletion goes with the stream.

@@ -107,7 +107,7 @@ public final class KafkaService implements AutoCloseable {
     var first = new FirstPositions(node, nowhere);
     shared.addAll(new GroupAdminApi(node, gate, first, readers).apis());
     shared.addAll(new MembershipApi(node, gate, first, readers).apis());
-    var late = new LateChanges(node, coordinator, offsets, partitions::confirmAwake);
+    var late = new LateChanges(node, guard, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
@@ -130,6 +130,7 @@ public final class KafkaService implements AutoCloseable {
               Limits.standard(),
               count -> filesAllow(node, partitions, count),
               () -> Directions.isCutOff(node),
+              peer -> IdleAdministrators.isClosedBy(node, peer),
               forOneConnection));
     } catch (RuntimeException e) {
       imports.close();

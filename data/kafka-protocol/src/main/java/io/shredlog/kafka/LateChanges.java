@@ -1,11 +1,13 @@
 package io.shredlog.kafka;
 
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Errand;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.EmbeddedCoordinator;
@@ -13,6 +15,9 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Limits;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
+import io.shredlog.partitions.LastAppends;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +29,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -39,9 +45,12 @@ import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a request that its sender has given up on from undoing what was done since. Kafka's
+ * Keeps a request that its sender has given up on from destroying what is newer than it. Kafka's
  * requests don't say when they were sent, and a proxy hides a cut. So one that ends a long silence
- * is refused if what it acts on has changed in that silence. Thread-safe.
+ * is refused if what it would destroy has changed in that silence. Thread-safe.
+ *
+ * <p>The commits of a group's members are no such change. Waiting for those to end, and then
+ * resetting or deleting the group, is how it is done.
  */
 final class LateChanges {
   /** The requests that would do harm if they were carried out late. */
@@ -67,20 +76,20 @@ final class LateChanges {
 
   private record Topic(String name) implements Subject {}
 
-  private record Group(String id) implements Subject {}
-
   /** All of a group's offsets, when they are set or deleted other than by a commit. */
   private record Reset(String group) implements Subject {}
 
   /** Another node may have taken commits before this one began to lead it. */
   private record Shard(int number) implements Subject {}
 
+  /** One that was committed by no member of its group. */
   private record Position(String group, String topic, int partition) implements Subject {}
 
   /** One request doesn't overtake another that ended the same silence. */
   private record Change(long atNanos, Errands.@Nullable Silence after) {}
 
   private final NodeContext node;
+  private final Guard guard;
   private final EmbeddedCoordinator coordinator;
   private final Clock clock;
   private final Errands errands;
@@ -91,12 +100,14 @@ final class LateChanges {
 
   LateChanges(
       NodeContext node,
+      Guard guard,
       EmbeddedCoordinator coordinator,
       CommittedOffsets offsets,
       Supplier<CompletableFuture<Void>> awake) {
     this.coordinator = coordinator;
     this.awake = awake;
     this.node = node;
+    this.guard = guard;
     clock = node.env().clock();
     errands = new Errands(node);
     coordinator.onTaking(shard -> note(new Shard(shard)));
@@ -120,21 +131,16 @@ final class LateChanges {
         : api;
   }
 
-  /** A refusal closes the connection. */
   private CompletableFuture<Reply> run(
       Request<?> request, Supplier<CompletableFuture<Reply>> work) {
     Errands.Silence silence = request.sender().silence();
     boolean isCommit = request.body() instanceof OffsetCommitRequest;
-    if (silence != null && request.peer().isJava() && !isCommit) {
-      // Its admin client asks again by itself if it is still waiting, which no other can be made
-      // to.
-      throw Errand.tooLate("The request may have been held up on its way");
-    }
     Supplier<CompletableFuture<Reply>> checked =
         () ->
             silence == null
                 ? work.get()
-                : requireNotOvertaken(request, silence).thenCompose(_ -> work.get());
+                : isOvertaken(request, silence)
+                    .thenCompose(overtaken -> overtaken ? askAgain(request) : work.get());
     // Commits must keep their order, and only their shard's true leader can make one.
     return errands
         .run(
@@ -143,23 +149,85 @@ final class LateChanges {
         .thenApply(reply -> noteOffsets(request, reply));
   }
 
-  private CompletableFuture<Void> requireNotOvertaken(Request<?> request, Errands.Silence silence) {
+  /**
+   * Only a client that still waits can ask again. Java's, kafka-python and kafkajs do so when told
+   * that a deletion has reached the wrong node. Any other refusal closes the connection.
+   */
+  private static CompletableFuture<Reply> askAgain(Request<?> request) {
+    if (request.body() instanceof DeleteTopicsRequest) {
+      return CompletableFuture.completedFuture(Reply.of(request.refuse(Errors.NOT_CONTROLLER)));
+    }
+    throw Errand.tooLate("The request may be older than a change that it would undo");
+  }
+
+  private CompletableFuture<Boolean> isOvertaken(Request<?> request, Errands.Silence silence) {
     List<? extends Subject> subjects = subjectsOf(request.body()).toList();
-    CompletableFuture<?> informed =
-        subjects.stream().anyMatch(Topic.class::isInstance)
-            ? node.metadata().latest().thenRun(this::noteStreams)
-            : CompletableFuture.completedFuture(null);
-    return informed.thenRun(
-        () -> {
-          for (Subject subject : subjects) {
-            Change last = changes.get(subject);
-            if (last != null
-                && !silence.equals(last.after)
-                && last.atNanos - silence.sinceNanos() > OWN_WORK_NANOS) {
-              throw Errand.tooLate("The request may be older than a change that it would undo");
-            }
-          }
-        });
+    if (!(request.body() instanceof DeleteTopicsRequest)
+        && subjects.stream().noneMatch(Topic.class::isInstance)) {
+      return CompletableFuture.completedFuture(anyChanged(subjects, silence));
+    }
+    // It will be denied, and must not tell which streams are busy.
+    if (!guard.allows(request, Grant.ADMIN, null)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            image -> {
+              noteStreams();
+              return anyChanged(subjects, silence)
+                  ? CompletableFuture.completedFuture(true)
+                  : anyAppended(emptiedBy(request.body(), image).toList(), silence);
+            });
+  }
+
+  private boolean anyChanged(List<? extends Subject> subjects, Errands.Silence silence) {
+    return subjects.stream()
+        .flatMap(subject -> Stream.ofNullable(changes.get(subject)))
+        .anyMatch(
+            last ->
+                !silence.equals(last.after)
+                    && last.atNanos - silence.sinceNanos() > OWN_WORK_NANOS);
+  }
+
+  /** A partition that doesn't answer may have taken events. */
+  private CompletableFuture<Boolean> anyAppended(
+      List<GroupId> partitions, Errands.Silence silence) {
+    return Futures.all(
+            partitions.stream()
+                .map(
+                    partition ->
+                        LastAppends.nanosSince(node, partition)
+                            .handle(
+                                (age, error) ->
+                                    error != null || age < clock.nanos() - silence.sinceNanos()))
+                .toList())
+        .thenApply(answers -> answers.contains(true));
+  }
+
+  /** A trim to a given offset takes only events that its sender knew of. */
+  private static Stream<GroupId> emptiedBy(AbstractRequest body, Image image) {
+    return switch (body) {
+      case DeleteTopicsRequest delete ->
+          delete.topics().stream()
+              .flatMap(
+                  topic ->
+                      Stream.ofNullable(
+                          topic.name() == null
+                              ? Topics.withId(image, topic.topicId())
+                              : image.get(StreamInfo.TABLE, topic.name())))
+              .flatMap(stream -> stream.groups().stream());
+      case DeleteRecordsRequest trim ->
+          trim.data().topics().stream()
+              .flatMap(
+                  topic ->
+                      topic.partitions().stream()
+                          .filter(part -> part.offset() == EventDeletion.END)
+                          .map(DeleteRecordsPartition::partitionIndex)
+                          .filter(number -> Topics.hasPartition(image, topic.name(), number))
+                          .map(number -> StreamInfo.require(image, topic.name()).group(number)));
+      default -> Stream.empty();
+    };
   }
 
   /** A member's commit has its generation to date it, and a topic's id names one stream. */
@@ -173,21 +241,23 @@ final class LateChanges {
       case IncrementalAlterConfigsRequest alter ->
           alter.data().resources().stream().map(r -> new Topic(r.resourceName()));
       case DeleteGroupsRequest delete ->
-          delete.data().groupsNames().stream()
-              .flatMap(group -> ofGroup(group, Stream.of(new Group(group))));
-      case OffsetDeleteRequest delete ->
-          ofGroup(delete.data().groupId(), Stream.of(new Group(delete.data().groupId())));
-      case OffsetCommitRequest commit when commit.data().generationIdOrMemberEpoch() < 0 ->
-          ofGroup(
-              commit.data().groupId(),
+          delete.data().groupsNames().stream().flatMap(this::ofGroup);
+      case OffsetDeleteRequest delete -> ofGroup(delete.data().groupId());
+      case OffsetCommitRequest commit when isByNoMember(commit) ->
+          Stream.concat(
+              ofGroup(commit.data().groupId()),
               commit.offsets().keySet().stream()
                   .map(p -> new Position(commit.data().groupId(), p.topic(), p.partition())));
       default -> Stream.empty();
     };
   }
 
-  private Stream<Subject> ofGroup(String group, Stream<? extends Subject> more) {
-    return Stream.concat(Stream.of(new Reset(group), new Shard(coordinator.shardOf(group))), more);
+  private static boolean isByNoMember(OffsetCommitRequest commit) {
+    return commit.data().generationIdOrMemberEpoch() < 0;
+  }
+
+  private Stream<Subject> ofGroup(String group) {
+    return Stream.of(new Reset(group), new Shard(coordinator.shardOf(group)));
   }
 
   private void note(Subject subject) {
@@ -204,6 +274,7 @@ final class LateChanges {
         && response.errorCode() == Errors.NONE.code()) {
       note(new Reset(delete.data().groupId()));
     } else if (request.body() instanceof OffsetCommitRequest commit
+        && isByNoMember(commit)
         && reply instanceof Reply.Plain(OffsetCommitResponseData response)) {
       String group = commit.data().groupId();
       var now = new Change(clock.nanos(), request.sender().silence());
@@ -211,7 +282,6 @@ final class LateChanges {
         for (var partition : topic.partitions()) {
           if (partition.errorCode() == Errors.NONE.code()) {
             changes.put(new Position(group, topic.name(), partition.partitionIndex()), now);
-            changes.put(new Group(group), now);
           }
         }
       }

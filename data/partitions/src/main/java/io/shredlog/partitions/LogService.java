@@ -61,6 +61,7 @@ public final class LogService implements Partitions {
     var service = new LogService(node, keys, segmentBytes, producers);
     new HoldSearch(node, service, service.replicas.holds).serve();
     LogBounds.serve(node, service);
+    LastAppends.serve(node, service);
     ReadSoFar.serve(node, service, service.fetches);
     FinalOffsets.serve(node, service);
     node.streams().findFinalOffsetsBy(stream -> FinalOffsets.of(node, stream));

@@ -132,7 +132,7 @@ public final class ApiHandler implements HttpHandler {
     exchange.setStreams(transit, null);
     Q request = bodies.read(exchange, principal, route);
     if (route.changes()) {
-      transit.requireInTime();
+      transit.requireInTime(route);
     }
     if (route.changes()
         || context.settings().secure()

@@ -2,10 +2,14 @@ package io.shredlog.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Errand;
+import io.shredlog.env.Refusal;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -22,6 +26,15 @@ final class Transit extends FilterInputStream {
   private static final String RUN = UUID.randomUUID() + "/";
   private static final ScopedValue<Long> FIRST_BYTE_NANOS = ScopedValue.newInstance();
 
+  /** What a proxy adds to a request that it has read whole, and so can hold up unseen. */
+  private static final List<String> PROXY_HEADERS =
+      List.of("Forwarded", "Via", "X-Forwarded-For", "X-Real-IP");
+
+  /** The operations that would also destroy whatever was appended, or held, while they waited. */
+  private static final Set<String> DESTRUCTIVE =
+      Set.of("stream/delete", "stream/trim", "quarantine/destroy", "hold/release");
+
+  private final boolean undated;
   private final long limitNanos;
   private long behindNanos;
   private boolean heldUp;
@@ -31,6 +44,8 @@ final class Transit extends FilterInputStream {
     super(exchange.getRequestBody());
     String echo = exchange.getRequestHeaders().getFirst(AdminServer.TIME_HEADER);
     long now = System.nanoTime();
+    undated =
+        echo == null && PROXY_HEADERS.stream().anyMatch(exchange.getRequestHeaders()::containsKey);
     if (echo == null) {
       limitNanos = Errands.LONGEST_SILENCE.toNanos();
       fallBehind(Math.max(silence.toNanos(), now - FIRST_BYTE_NANOS.get()));
@@ -81,7 +96,12 @@ final class Transit extends FilterInputStream {
   }
 
   /** Refuses if what has been read may be too old to act on. */
-  void requireInTime() {
+  void requireInTime(Route<?, ?> route) {
+    if (undated && DESTRUCTIVE.contains(route.path())) {
+      throw Refusal.invalid(
+          "A proxy may have held this request up. Send it again within 4 s, to the same node, with this answer's %s header."
+              .formatted(AdminServer.TIME_HEADER));
+    }
     if (heldUp) {
       throw Errand.tooLate("The request may have been held up on its way");
     }

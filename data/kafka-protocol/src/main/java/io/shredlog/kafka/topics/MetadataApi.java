@@ -13,6 +13,7 @@ import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.env.NodeId;
 import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.Guard;
+import io.shredlog.kafka.IdleAdministrators;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
@@ -82,7 +83,7 @@ public final class MetadataApi {
 
   private CompletableFuture<Reply> answer(
       Request<MetadataRequest> request, Image image, Errors ifMissing) {
-    // Any node does topic administration, so each names itself as the controller.
+    // Any node does topic administration, so each names itself as the controller, if any will do.
     var response =
         new MetadataResponseData()
             .setClusterId(node.settings().clusterId())
@@ -98,6 +99,9 @@ public final class MetadataApi {
               Set<NodeId> dead = new HashSet<>(silent);
               leaders.values().forEach(leader -> dead.remove(leader.node()));
               listBrokers(image, dead, response);
+              IdleAdministrators.controllerFor(request.peer(), image)
+                  .filter(named -> !dead.contains(named))
+                  .ifPresent(named -> response.setControllerId(named.value()));
               streams.forEach(
                   stream ->
                       response

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.shredlog.cluster.admin.Errands;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
@@ -37,6 +38,10 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long WATCH_PERIOD_MILLIS = 1000;
+
+  /** Ends, whenever the watch looks, before a request would be doubted for its silence. */
+  private static final Duration SHORT_IDLE =
+      Errands.LONGEST_SILENCE.minusMillis(2 * WATCH_PERIOD_MILLIS);
 
   /** A client that has logged in comes back with no back-off, and each login costs a handshake. */
   private static final long REFUSAL_PAUSE_MILLIS = 500;
@@ -394,6 +399,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       quietSinceNanos = System.nanoTime();
     } else if (passed(
         quietSinceNanos, frames.awaitingClient() ? limits.transfer() : limits.idle())) {
+      close();
+    } else if (passed(quietSinceNanos, SHORT_IDLE)
+        && !frames.awaitingClient()
+        && conversation.mayNotIdle()) {
       close();
     }
   }

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Limits limits;
   private final IntPredicate filesAllow;
   private final Supplier<CompletableFuture<Boolean>> cutOff;
+  private final Predicate<Peer> closedWhenIdle;
   private final ListenerResources resources;
   private final AtomicInteger connections = new AtomicInteger();
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -60,6 +62,7 @@ public final class KafkaServer implements AutoCloseable {
    *
    * @param filesAllow whether the process has the files to spare for so many connections
    * @param cutOff whether this node can direct a client nowhere
+   * @param closedWhenIdle whose connections may not fall silent, unless they produce or consume
    * @param apis asked for each new connection
    */
   public KafkaServer(
@@ -68,6 +71,7 @@ public final class KafkaServer implements AutoCloseable {
       Limits limits,
       IntPredicate filesAllow,
       Supplier<CompletableFuture<Boolean>> cutOff,
+      Predicate<Peer> closedWhenIdle,
       Function<ReplyMemory, List<Api<?>>> apis) {
     if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw Refusal.invalid(
@@ -78,6 +82,7 @@ public final class KafkaServer implements AutoCloseable {
     this.limits = limits;
     this.filesAllow = filesAllow;
     this.cutOff = cutOff;
+    this.closedWhenIdle = closedWhenIdle;
     this.resources = new ListenerResources(limits);
     int cores = Runtime.getRuntime().availableProcessors();
     this.threads = Urgency.ORDINARY.socketThreads("kafka", Math.clamp(cores / 2, 1, 8));
@@ -136,7 +141,8 @@ public final class KafkaServer implements AutoCloseable {
             apis.apply(resources.replies()),
             channel.remoteAddress().getAddress(),
             security == null ? null : security.passwords(),
-            cutOff);
+            cutOff,
+            closedWhenIdle);
     channel.pipeline().addLast(new Connection(channel, conversation, resources, producerThreads));
   }
 

@@ -6,12 +6,15 @@ import io.shredlog.cluster.admin.Errands;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -41,19 +44,33 @@ final class RequestDispatcher {
   private static final short HANDSHAKE_MAX = 1;
   private static final short AUTHENTICATE_MAX = 2;
 
+  private static final Set<ApiKeys> OF_PRODUCERS_AND_CONSUMERS =
+      EnumSet.of(
+          ApiKeys.PRODUCE,
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.FETCH,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.HEARTBEAT,
+          ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+          ApiKeys.OFFSET_COMMIT);
+
   private final Map<ApiKeys, Api<?>> apis = new EnumMap<>(ApiKeys.class);
   private final InetAddress address;
   private final Supplier<CompletableFuture<Boolean>> cutOff;
+  private final Predicate<Peer> closedWhenIdle;
   private final @Nullable ScramLogin login;
   private @Nullable String clientId;
   private String library = "";
+  private boolean producesOrConsumes;
 
   RequestDispatcher(
       List<Api<?>> served,
       InetAddress address,
       @Nullable Passwords passwords,
-      Supplier<CompletableFuture<Boolean>> cutOff) {
+      Supplier<CompletableFuture<Boolean>> cutOff,
+      Predicate<Peer> closedWhenIdle) {
     this.cutOff = cutOff;
+    this.closedWhenIdle = closedWhenIdle;
     served.forEach(api -> apis.put(api.key(), api));
     this.address = address;
     this.login = passwords == null ? null : new ScramLogin(passwords);
@@ -73,6 +90,15 @@ final class RequestDispatcher {
     }
     Peer.Login proven = login.proven();
     return proven == null ? address : proven.user();
+  }
+
+  /** Whether the connection must end before it has long been silent. */
+  boolean mayNotIdle() {
+    return !producesOrConsumes && loggedIn() && closedWhenIdle.test(peer());
+  }
+
+  private Peer peer() {
+    return new Peer(address, login == null ? null : login.proven(), library);
   }
 
   /** The answer to a frame that is a bare SASL token, or nothing if the frame is a request. */
@@ -115,7 +141,8 @@ final class RequestDispatcher {
     if (!loggedIn()) {
       throw new BadRequestException(key + " came before login");
     }
-    var peer = new Peer(address, login == null ? null : login.proven(), library);
+    producesOrConsumes |= OF_PRODUCERS_AND_CONSUMERS.contains(key);
+    Peer peer = peer();
     var body = Messages.decode(header, frame);
     return new Call(header, sender -> api.handle(new Request<>(header, body, peer, sender)));
   }

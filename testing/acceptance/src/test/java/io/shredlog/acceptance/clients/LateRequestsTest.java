@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -19,16 +18,26 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** Requests from clients that send nothing to say how long they will wait. */
@@ -140,15 +149,9 @@ class LateRequestsTest extends SharedCluster {
     int end = request.length() - 1;
     try (var whole = new Socket(first.getHost(), first.getPort());
         var inHead = new Socket(first.getHost(), first.getPort());
-        var inBody = new Socket(first.getHost(), first.getPort());
-        var java = wire()) {
+        var inBody = new Socket(first.getHost(), first.getPort())) {
       write(inHead, request.substring(0, 10));
       write(inBody, request.substring(0, end));
-      java.call(
-          new ApiVersionsRequestData()
-              .setClientSoftwareName("apache-kafka-java")
-              .setClientSoftwareVersion("4"),
-          3);
       Time.sleep(LONG_SILENCE);
       write(whole, request);
       write(inHead, request.substring(10));
@@ -156,7 +159,6 @@ class LateRequestsTest extends SharedCluster {
 
       assertThat(status(inHead)).contains("503");
       assertThat(status(inBody)).contains("503");
-      assertThat(java.call(deletionOf("unlucky"), 4)).isEmpty();
       Time.sleep(Duration.ofSeconds(3));
     }
 
@@ -212,7 +214,7 @@ class LateRequestsTest extends SharedCluster {
           .all()
           .get();
 
-      assertThat(deleter.call(deletionOf("since"), 4)).isEmpty();
+      assertThat(errorsOf(deleter, deletionOf("since"), 4)).containsExactly(Errors.NOT_CONTROLLER);
       var offset = new OffsetCommitRequestPartition().setCommittedOffset(10);
       var topic = new OffsetCommitRequestTopic().setName("read").setPartitions(List.of(offset));
       for (Wire wire : late) {
@@ -280,19 +282,70 @@ class LateRequestsTest extends SharedCluster {
     }
   }
 
-  /** The node gets the same bytes at the same times as from a tool that was idle, and waits. */
   @Test
-  @KnownBug("errands-2")
-  void aKafkaDeletionThatAProxyHeldUpSparesAStreamThatNobodyHasAltered() throws Exception {
-    create("unaltered");
-    try (var wire = wire()) {
+  void kafkaRequestsThatAProxyHeldUpSpareTheEventsThatWereAppendedMeanwhile() throws Exception {
+    Stream.of("named", "by-id", "emptied", "trimmed", "settled").forEach(LateRequestsTest::create);
+    var account = Account.on(cluster, "meanwhile");
+    var late = new ArrayList<Wire>();
+    try (var admin = account.admin();
+        var producer = account.producer()) {
+      for (String stream : List.of("trimmed", "settled")) {
+        producer.send(new ProducerRecord<>(stream, "old")).get();
+      }
+      Uuid id = admin.describeTopics(List.of("by-id")).allTopicNames().get().get("by-id").topicId();
+      Time.sleep(Duration.ofSeconds(1));
+      for (int n = 0; n < 5; n++) {
+        late.add(wire());
+      }
+      late.getFirst()
+          .call(
+              new ApiVersionsRequestData()
+                  .setClientSoftwareName("apache-kafka-java")
+                  .setClientSoftwareVersion("4"),
+              3);
+      Time.sleep(Duration.ofSeconds(1));
+      for (String stream : List.of("named", "by-id", "emptied", "trimmed")) {
+        producer.send(new ProducerRecord<>(stream, "new")).get();
+      }
       Time.sleep(LONG_SILENCE);
-      wire.send(wire.encode(deletionOf("unaltered"), 4));
-      Time.sleep(Duration.ofSeconds(3));
-    }
 
-    Time.sleep(Duration.ofSeconds(2));
-    assertThat(streams()).contains("unaltered");
+      var byId =
+          new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicState().setTopicId(id)));
+      assertThat(errorsOf(late.get(0), deletionOf("named"), 4))
+          .containsExactly(Errors.NOT_CONTROLLER);
+      assertThat(errorsOf(late.get(1), byId, 6)).containsExactly(Errors.NOT_CONTROLLER);
+      assertThat(late.get(2).call(trimOf("emptied", -1), 1)).isEmpty();
+      assertThat(errorsOf(late.get(3), trimOf("trimmed", 1), 1)).containsExactly(Errors.NONE);
+      assertThat(errorsOf(late.get(4), deletionOf("settled"), 4)).containsExactly(Errors.NONE);
+      assertThat(streams()).contains("named", "by-id").doesNotContain("settled");
+      var emptied = new TopicPartition("emptied", 0);
+      var start = admin.listOffsets(Map.of(emptied, OffsetSpec.earliest()));
+      assertThat(start.partitionResult(emptied).get().offset()).isZero();
+    } finally {
+      for (Wire wire : late) {
+        wire.close();
+      }
+    }
+  }
+
+  @Test
+  void aDeletionThatAProxyHasReadWholeMustEchoTheTime() throws Exception {
+    create("proxied");
+    String forwarded = "X-Forwarded-For: 127.0.0.1\r\n";
+
+    assertThat(deleteWith("proxied", forwarded)).contains("400");
+    assertThat(deleteWith("proxied", forwarded + echoOf(timeOf(first)))).contains("200");
+  }
+
+  private static Set<Errors> errorsOf(Wire wire, ApiMessage request, int version)
+      throws IOException {
+    return wire.call(request, version).orElseThrow().errorCounts().keySet();
+  }
+
+  private static DeleteRecordsRequestData trimOf(String stream, long offset) {
+    var partitions = List.of(new DeleteRecordsPartition().setOffset(offset));
+    return new DeleteRecordsRequestData()
+        .setTopics(List.of(new DeleteRecordsTopic().setName(stream).setPartitions(partitions)));
   }
 
   private static Wire wire() throws IOException {
@@ -312,8 +365,16 @@ class LateRequestsTest extends SharedCluster {
   }
 
   private String deleteEchoing(String stream, String time) throws IOException {
+    return deleteWith(stream, echoOf(time));
+  }
+
+  private static String echoOf(String time) {
+    return "Shredlog-Time: " + time + "\r\n";
+  }
+
+  private String deleteWith(String stream, String headers) throws IOException {
     try (var http = new Socket(first.getHost(), first.getPort())) {
-      write(http, deletionRequest(stream, "Shredlog-Time: " + time + "\r\n"));
+      write(http, deletionRequest(stream, headers));
       return status(http);
     }
   }
