@@ -1,5 +1,8 @@
 package io.shredlog.backup;
 
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.InvocationHandler;
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -121,6 +124,12 @@ final class Site implements AdminCalls, JobHost {
 
   /** The bytes of the largest request so far. */
   int largestRequest;
+
+  /** How long a backup waits for each chunk's keys, as on busy cores. */
+  Duration sealingTakes = Duration.ZERO;
+
+  /** How often one has begun to. */
+  int slowSealings;
 
   private Keys appendersKeys;
 
@@ -248,13 +257,31 @@ final class Site implements AdminCalls, JobHost {
     var services =
         new Services(keys, LogService.start(node, keys, migration.histories(), segmentBytes));
     migration.start(services.partitions);
-    BackupService.start(node, keys, services.partitions, new Feeds());
+    BackupService.start(node, slowed(node, keys), services.partitions, new Feeds());
     node.admin()
         .serve(
             OffsetRoutes.LIST,
             (_, _) -> completedFuture(offsets.toArray(OffsetRoutes.Committed[]::new)));
     node.admin().serve(OffsetRoutes.SET, (_, set) -> completedFuture(set(set.offsets())));
     return Optional.of(services);
+  }
+
+  private Keys slowed(NodeContext node, Keys keys) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("resolve") && sealingTakes.isPositive()) {
+            slowSealings++;
+            return node.env().threads().sharedLoop().sleep(sealingTakes)
+                .thenCompose(_ -> keys.resolve((KeyBatch) arguments[0], (Keys.Need) arguments[1], (Keys.Urgency) arguments[2]));
+          }
+          try {
+            return method.invoke(keys, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Keys)
+        Proxy.newProxyInstance(Keys.class.getClassLoader(), new Class<?>[] {Keys.class}, handler);
   }
 
   private Nothing set(List<OffsetRoutes.Committed> wanted) {

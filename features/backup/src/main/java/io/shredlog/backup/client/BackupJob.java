@@ -211,7 +211,11 @@ public final class BackupJob {
       } catch (Refusal refusal) {
         Bounds now = boundsOf(place);
         if (now.start() <= from && survives(place.stream())) {
-          throw refusal;
+          if (refusal.kind() != Refusal.Kind.TIMED_OUT) {
+            throw refusal;
+          }
+          host.advance(0); // The leader is still at work, unless another task has failed.
+          continue;
         }
         chunks.clear();
         start = Math.max(from, now.start());

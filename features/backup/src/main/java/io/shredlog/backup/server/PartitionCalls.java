@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -78,17 +80,19 @@ final class PartitionCalls {
   void serve() {
     Rpc rpc = node.env().rpc();
     rpc.serve(BOUNDS, (_, place) -> leading(place).thenApply(ChunkReader::boundsOf));
+    var reads = new PendingChunks(node.env().threads().sharedLoop(), this::makeChunk);
     rpc.serve(
-        READ,
-        (_, read) ->
-            leading(read.place())
-                .thenCompose(
-                    found -> reader.read(found, read.place().stream().info(), read.offset()))
-                .thenCompose(batches -> cipher.encrypt(read.place(), batches)));
+        READ, (_, read) -> reads.join(read, Releases.allows(node.metadata().image(), Release.V0_4)));
     rpc.serve(ASSIGN, (_, load) -> leading(load.place()).thenCompose(found -> assign(found, load)));
     rpc.serve(
         INHERIT, (_, load) -> leading(load.place()).thenCompose(found -> inherit(found, load)));
     rpc.serve(LOAD, (_, load) -> leading(load.place()).thenCompose(found -> load(found, load)));
+  }
+
+  private CompletableFuture<Events> makeChunk(EventsFrom read) {
+    return leading(read.place())
+        .thenCompose(found -> reader.read(found, read.place().stream().info(), read.offset()))
+        .thenCompose(batches -> cipher.encrypt(read.place(), batches));
   }
 
   CompletableFuture<Bounds> bounds(Place place) {
@@ -104,7 +108,26 @@ final class PartitionCalls {
     }
     return requireStream(place)
         .thenCompose(_ -> call(place, READ, read))
-        .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events));
+        .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events))
+        .exceptionallyCompose(PartitionCalls::notDone)
+        .thenApply(events -> requireFinished(place, events));
+  }
+
+  /** A read changes nothing, which leaves a time-out to mean that a leader is at work. */
+  private static CompletableFuture<Events> notDone(Throwable error) {
+    return CompletableFuture.failedFuture(
+        Futures.cause(error) instanceof Refusal refusal && refusal.kind() == Refusal.Kind.TIMED_OUT
+            ? Refusal.unavailable(refusal.getMessage())
+            : error);
+  }
+
+  private static Events requireFinished(Place place, Events events) {
+    if (PendingChunks.isUnfinished(events)) {
+      throw Refusal.timedOut(
+          "The leader of partition %d of '%s' is slow, and is still making this chunk. Ask again."
+              .formatted(place.partition(), place.stream().info().name()));
+    }
+    return events;
   }
 
   /** A key that is guessed is listed before it is stored, so this sees any that a chunk has. */
