@@ -49,6 +49,7 @@ public final class AdminClient {
   private static final int PROBE_EVERY_MILLIS = 500;
   private static final int MOST_PROBES_MISSED = 2;
   private static final int MOST_TRIES_WHEN_LATE = 10;
+  private static final int MOST_NODES_UNAVAILABLE = 3;
   private static final int READ_MILLIS = 70_000;
   private static final Duration OUTAGE_PATIENCE = Duration.ofSeconds(60);
   private static final Executor THREADS =
@@ -76,8 +77,9 @@ public final class AdminClient {
   }
 
   /**
-   * Does one operation. A query that is cut short is tried on the next node; an action is sent
-   * once, to a node that has just shown that it is working, and may end {@code TIMED_OUT}.
+   * Does one operation. A query that is cut short is tried on the next node, and so is anything
+   * that a node says it has not done. An action is otherwise sent once, to a node that has just
+   * shown that it is working, and may end {@code TIMED_OUT}.
    */
   public <Q, R> R call(Route<Q, R> route, Q request) {
     byte[] body = encoding.mapper().writeValueAsBytes(request);
@@ -100,6 +102,7 @@ public final class AdminClient {
    */
   private <R> R send(Route<?, R> route, byte[] body, boolean toAnyRelease) {
     String older = null;
+    var undone = new ArrayList<Refusal>();
     var nodes = new ArrayList<>(profile.admin());
     Collections.rotate(nodes, -current);
     var search = new NodeSearch(nodes, this::probe, THREADS);
@@ -109,15 +112,27 @@ public final class AdminClient {
         older = Objects.requireNonNullElse(found.get().release(), Release.V0_1.version());
         continue;
       }
+      // Those with a lease come first, and one without would do no better than the last.
+      if (!undone.isEmpty() && !found.get().ready()) {
+        break;
+      }
       current = profile.admin().indexOf(node);
       try {
         return post(found.get(), route, body);
+      } catch (Refusal refusal) {
+        undone.add(refusal);
+        if (!mayBeCutOff(route, refusal) || undone.size() == MOST_NODES_UNAVAILABLE) {
+          throw refusal;
+        }
       } catch (IOException | JacksonException _) {
         if (route.changes()) {
           throw Refusal.timedOut(
               "The node stopped answering, so the command may or may not have run. Run it again.");
         }
       }
+    }
+    if (!undone.isEmpty()) {
+      throw undone.getLast();
     }
     if (older != null && (route.equals(StatusRoutes.STATUS) || route.equals(StatusRoutes.ALARMS))) {
       return send(route, body, true);
@@ -134,6 +149,13 @@ public final class AdminClient {
     throw Refusal.unavailable(
         "No node answers at %s%s. Start the cluster, or check the profile."
             .formatted(profile.admin().getFirst(), cause));
+  }
+
+  /** Whether a node did nothing, for want of others that the next node may still reach. */
+  private static boolean mayBeCutOff(Route<?, ?> route, Refusal refusal) {
+    return refusal.retriable()
+        && !(route.changes() && refusal.kind() == Refusal.Kind.TIMED_OUT)
+        && !Errand.isTooLate(refusal);
   }
 
   /** Like {@link #call}, but rides out an outage of up to a minute. It must be safe to repeat. */

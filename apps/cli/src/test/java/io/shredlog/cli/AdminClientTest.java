@@ -9,7 +9,10 @@ import com.sun.net.httpserver.HttpServer;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.node.Documents;
 import io.shredlog.node.admin.AdminServer;
+import io.shredlog.node.admin.Problem;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,7 +38,9 @@ class AdminClientTest {
     SILENT,
     WITHOUT_LEASE,
     SILENT_ONCE_CALLED,
-    SLOW_TO_FINISH
+    SLOW_TO_FINISH,
+    JUST_CUT_OFF,
+    UNSURE
   }
 
   private final List<HttpServer> servers = new ArrayList<>();
@@ -69,6 +74,24 @@ class AdminClientTest {
   @Test
   void longCallToWorkingNodeIsAwaited() {
     assertThat(call(ACT, Kind.SLOW_TO_FINISH)).isEqualTo("SLOW_TO_FINISH");
+  }
+
+  @Test
+  void whatANodeThatWasJustCutOffHasNotDoneGoesToTheNext() {
+    assertThat(call(WHO, Kind.JUST_CUT_OFF, Kind.WELL)).isEqualTo("WELL");
+    assertThat(call(WHO, Kind.UNSURE, Kind.WELL)).isEqualTo("WELL");
+    assertThat(call(ACT, Kind.JUST_CUT_OFF, Kind.JUST_CUT_OFF, Kind.WELL)).isEqualTo("WELL");
+  }
+
+  @Test
+  void outageIsReportedInTheNodesWords() {
+    assertThatThrownBy(() -> call(ACT, Kind.JUST_CUT_OFF, Kind.WITHOUT_LEASE, Kind.SILENT))
+        .hasMessage("JUST_CUT_OFF");
+  }
+
+  @Test
+  void actionThatMayHaveBeenDoneGoesNoFurther() {
+    assertThatThrownBy(() -> call(ACT, Kind.UNSURE, Kind.WELL)).hasMessage("UNSURE");
   }
 
   private String call(Route<Nothing, String> route, Kind... kinds) {
@@ -111,6 +134,18 @@ class AdminClientTest {
       }
       if (isCall && kind == Kind.SLOW_TO_FINISH) {
         Waiting.pause(Duration.ofSeconds(2));
+      }
+      if (isCall && (kind == Kind.JUST_CUT_OFF || kind == Kind.UNSURE)) {
+        boolean unsure = kind == Kind.UNSURE;
+        var problem =
+            new Problem(unsure ? Refusal.Kind.TIMED_OUT : Refusal.Kind.UNAVAILABLE, kind.name());
+        AdminServer.respond(
+            exchange,
+            unsure ? 504 : 503,
+            "application/json",
+            Documents.JSON.writeValueAsBytes(problem));
+        exchange.close();
+        return;
       }
       boolean unready =
           kind == Kind.WITHOUT_LEASE && exchange.getRequestURI().getPath().equals("/ready");

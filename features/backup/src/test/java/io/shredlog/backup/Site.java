@@ -1,8 +1,5 @@
 package io.shredlog.backup;
 
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.InvocationHandler;
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -74,6 +71,9 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonHasher;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -271,8 +271,16 @@ final class Site implements AdminCalls, JobHost {
         (_, method, arguments) -> {
           if (method.getName().equals("resolve") && sealingTakes.isPositive()) {
             slowSealings++;
-            return node.env().threads().sharedLoop().sleep(sealingTakes)
-                .thenCompose(_ -> keys.resolve((KeyBatch) arguments[0], (Keys.Need) arguments[1], (Keys.Urgency) arguments[2]));
+            return node.env()
+                .threads()
+                .sharedLoop()
+                .sleep(sealingTakes)
+                .thenCompose(
+                    _ ->
+                        keys.resolve(
+                            (KeyBatch) arguments[0],
+                            (Keys.Need) arguments[1],
+                            (Keys.Urgency) arguments[2]));
           }
           try {
             return method.invoke(keys, arguments);

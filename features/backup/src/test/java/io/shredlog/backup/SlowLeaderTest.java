@@ -30,7 +30,9 @@ class SlowLeaderTest {
 
     assertThatThrownBy(() -> owner.backUp(store)).hasMessageContaining("15 minutes over one chunk");
 
-    assertThat(owner.backups()).extracting(BackupInfo::state).containsExactly(BackupInfo.State.REVOKED);
+    assertThat(owner.backups())
+        .extracting(BackupInfo::state)
+        .containsExactly(BackupInfo.State.REVOKED);
   }
 
   private static Site migrating(long seed) {

@@ -8,6 +8,7 @@ import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.SearchJob;
 import io.shredlog.backup.objectstore.ObjectStore;
+import io.shredlog.cli.AdminClient;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
@@ -179,7 +180,9 @@ public final class BackupCommands {
     @Override
     protected void run() {
       confirmation.require("Backup " + id + " can never be restored after this.");
-      BackupInfo backup = client().call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+      AdminClient admin = client();
+      admin.call(BackupRoutes.LIST, NOTHING); // It stays with the node that reaches the keepers.
+      BackupInfo backup = admin.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
       print(backup, () -> "Backup " + id + " is revoked.");
     }
   }

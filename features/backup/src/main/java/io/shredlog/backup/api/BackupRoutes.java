@@ -57,7 +57,10 @@ public final class BackupRoutes {
     }
   }
 
-  /** Asks for a chunk of the events from an offset, which must be below the partition's end. It times out only while the leader is still making the chunk, and asking again joins that work. */
+  /**
+   * Asks for a chunk of the events from an offset, which must be below the partition's end. It
+   * times out only while the leader is still making the chunk, and asking again joins that work.
+   */
   public record EventsFrom(Place place, long offset) {}
 
   /**

@@ -1,7 +1,5 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -14,6 +12,7 @@ import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -21,6 +20,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
@@ -82,7 +82,8 @@ final class PartitionCalls {
     rpc.serve(BOUNDS, (_, place) -> leading(place).thenApply(ChunkReader::boundsOf));
     var reads = new PendingChunks(node.env().threads().sharedLoop(), this::makeChunk);
     rpc.serve(
-        READ, (_, read) -> reads.join(read, Releases.allows(node.metadata().image(), Release.V0_4)));
+        READ,
+        (_, read) -> reads.join(read, Releases.allows(node.metadata().image(), Release.V0_4)));
     rpc.serve(ASSIGN, (_, load) -> leading(load.place()).thenCompose(found -> assign(found, load)));
     rpc.serve(
         INHERIT, (_, load) -> leading(load.place()).thenCompose(found -> inherit(found, load)));

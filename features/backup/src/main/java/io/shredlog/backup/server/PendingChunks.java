@@ -57,7 +57,8 @@ final class PendingChunks {
     }
     var answer = new CompletableFuture<Events>();
     var unfinished = new Events(asked.offset(), asked.offset(), new byte[0]);
-    Timer timer = mayBeUnfinished ? loop.after(ANSWER_WITHIN, () -> answer.complete(unfinished)) : () -> {};
+    Timer timer =
+        mayBeUnfinished ? loop.after(ANSWER_WITHIN, () -> answer.complete(unfinished)) : () -> {};
     read.whenComplete(
         (chunk, error) -> {
           timer.cancel();
