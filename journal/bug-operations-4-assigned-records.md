@@ -8,7 +8,7 @@
 
 **Fix.** An assignment is noted in the metadata. From then on that key is never lent, running libraries [drop it](bug-access-2-cached-quarantine-key.md), and its records are marked as withheld, not as erased, even once it is destroyed.
 
-**Still open.** The library can't open the living person's kept record: its only key has been destroyed, which is the purpose of `destroy`. The consumer must fetch that offset again, as the command and the manual now say.
+**A limit, which the manual states.** The library can't open the living person's kept record: its only key has been destroyed, which is the purpose of `destroy`. The consumer must fetch that offset again, before retention takes it.
 Having the library fetch it was rejected, since a kept event need not have its partition or offset, and may outlive the stream's retention.
 
 No fix can open every such record:
