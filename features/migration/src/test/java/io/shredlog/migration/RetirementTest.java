@@ -156,7 +156,7 @@ class RetirementTest {
     quayside.cluster.awaitJoined();
     quayside.world.runFor(Duration.ofSeconds(secondsLater));
     quayside.readers(Orders.STRICTER).append(0, Orders.history(0, 5, 5));
-    assertTrue(quayside.disksShowing("city-").contains(3));
+    quayside.world.runUntil("node 3 has them", () -> quayside.disksShowing("city-").contains(3));
 
     quayside.call(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-3", false));
 
