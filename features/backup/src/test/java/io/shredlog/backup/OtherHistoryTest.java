@@ -74,6 +74,31 @@ class OtherHistoryTest {
     site.sleep(Duration.ofSeconds(5));
 
     site.visit(people.get(2));
+    loseAllPower();
+
+    assertThat(site.hasAlarm("keys-lost")).isFalse();
+    assertThat(site.open(site.readSealed()).stream().map(Site::nameIn)).endsWith(nameOf(2));
+  }
+
+  @Test
+  void norDoesItCostTheRecoveryItselfBeforeTheFirstNewKey() {
+    settle(Site.owner(1, Site.POLICY));
+    List<SimDisk> old = site.images();
+    electAnother(8);
+    var store = new MemoryStore();
+    List<Event> kept = site.visit(people.get(1)).readSealed();
+    site.backUp(store);
+    restore(old);
+    site.recoverPartitions(2);
+    site.beginKeyRecovery(store).complete();
+
+    loseAllPower();
+
+    assertThat(site.hasAlarm("keys-lost")).isFalse();
+    assertThat(site.open(kept).stream().map(Site::nameIn)).endsWith(nameOf(1));
+  }
+
+  private void loseAllPower() {
     site.loseLogNodes();
     // The nodes are back before the keepers can vouch for their disks.
     site.world
@@ -85,9 +110,6 @@ class OtherHistoryTest {
     site.sleep(Duration.ofSeconds(10));
     site.world.network().heal();
     site.sleep(Duration.ofSeconds(10));
-
-    assertThat(site.hasAlarm("keys-lost")).isFalse();
-    assertThat(site.open(site.readSealed()).stream().map(Site::nameIn)).endsWith(nameOf(2));
   }
 
   private void settle(Site started) {

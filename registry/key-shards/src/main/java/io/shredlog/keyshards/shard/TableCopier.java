@@ -15,6 +15,7 @@ import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.keyshards.ledger.LedgerView;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -80,14 +81,18 @@ public final class TableCopier implements KeyTables {
                     ShardFormat.cut(view.identity(), cut.epoch, cut.rowsKept)));
     node.env()
         .rpc()
-        .serve(
-            MEND,
-            (_, mend) ->
-                workers.compose(
-                    () ->
-                        commit(
-                            hosted.require(mend.shard),
-                            ShardFormat.mend(view.identity(), mend.epoch, mend.first, mend.rows))));
+        .serve(MEND, (_, mend) -> workers.compose(() -> mend(hosted.require(mend.shard), mend)));
+  }
+
+  /**
+   * The row that enters an epoch ends a recovery, so newer disks can no longer return. Its leader
+   * then leaves its note, which deletes those of the history that was given up.
+   */
+  private CompletableFuture<Rows> mend(ShardMachine shard, Mend mend) {
+    byte[] command = ShardFormat.mend(view.identity(), mend.epoch, mend.first, mend.rows);
+    return Arrays.equals(mend.rows, ShardTable.rowThatEnters(mend.epoch))
+        ? shard.propose(command).thenApply(_ -> rowsOf(shard, 0, 0))
+        : commit(shard, command);
   }
 
   @Override
