@@ -6,7 +6,7 @@
 
 **Cause and fix.** Every failure of a login gave the same final error, and none was logged. Each is now logged with its reason, and a failure of the node's own closes the connection, which clients retry.
 
-**Still open.** The two refusals remain unexplained.
+**Never repeated.** The two refusals remain unexplained. They lost nothing, and nobody has seen another, so this is no longer a known issue. The logging stays.
 
 **Tried.** A secure cluster with 600 users lost all power eight times, with its unsynced writes and names taken back or torn. Before every other cut a user had just been added. Of 5,308 logins that were answered across those restarts, none was refused, and no node logged a failed one.
 

@@ -16,7 +16,8 @@ Setting room aside in the ledger's open file was weighed too. No other program c
 
 **Test.** `newPeopleGetKeysWhileHalfOfTheKeepersDisksAreFull`. It used to shrink the disks to nothing, which no program could survive. It now fills them with another program's file, as the reproducer does, and writes 2 MB to the ledger. The reproducer passes, with both alarms.
 
-**Still open.** A program that goes on taking whatever is freed uses the room up, and half of the keepers that can't write are then as good as down. A key that is handed out unrecorded brings the false `erased` back. The old test stays, as `andEvenOnceTheirSpareRoomIsUsedUp`, after a checker (a model) found the new one weaker.
+**A limit, and no bug.** A program that goes on taking whatever is freed uses the room up, and half of the keepers that can't write are then as good as down. A key that is handed out unrecorded brings the false `erased` back. A record must be on most keepers to outlive the loss of any half, and most of them can't write. So the wait is what P5 asks for, and the manual states it.
+The old test had stayed as an expected failure. It is now `onceTheirSpareRoomIsUsedUpNewPeopleWaitUntilThereIsRoom`, which demands a refusal that can be retried, that old keys are served, and that it ends with room.
 
 Three more ways were weighed, and none was built.
 

@@ -1,10 +1,11 @@
 package io.shredlog.keyshards;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys.Need;
 import java.time.Duration;
@@ -105,12 +106,17 @@ class RecordedKeysTest {
   }
 
   @Test
-  @KnownBug("errands-4")
-  void andEvenOnceTheirSpareRoomIsUsedUp() {
+  void onceTheirSpareRoomIsUsedUpNewPeopleWaitUntilThereIsRoom() {
     List<String> people = neighbours(2);
-    registry.create(1, people.getFirst());
+    String known = registry.create(1, people.getFirst());
     fillHalfOfTheKeepers();
 
+    assertThatThrownBy(() -> registry.create(1, people.getLast()))
+        .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.retriable()).isTrue());
+    assertThat(registry.find(2, people.getFirst())).isEqualTo(known);
+
+    registry.keepers().forEach(keeper -> registry.world.machine(keeper).disk().setCapacity(1 << 30));
+    registry.advance(10);
     assertThat(registry.create(1, people.getLast())).hasSize(64);
   }
 
